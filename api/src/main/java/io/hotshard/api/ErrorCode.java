@@ -1,0 +1,22 @@
+package io.hotshard.api;
+
+/** Why a request has no result. Ordinals are wire and storage values, so add new constants at the end. */
+public enum ErrorCode {
+    INVALID_ARGUMENT,
+    INVALID_REQUEST_ID,
+    UNAUTHENTICATED,
+    PERMISSION_DENIED,
+    UNKNOWN_FUNCTION,
+    TOO_LARGE,
+    REQUEST_ID_CONFLICT,
+    REQUEST_EXPIRED,
+    OVERLOADED,
+    UNAVAILABLE,
+    TIMEOUT,
+    FUNCTION_FAILED;
+
+    /** Returns whether a retry with the same request ID can produce a result. */
+    public boolean isRetryable() {
+        return this == OVERLOADED || this == UNAVAILABLE || this == TIMEOUT;
+    }
+}

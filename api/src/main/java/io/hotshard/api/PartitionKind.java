@@ -1,0 +1,58 @@
+package io.hotshard.api;
+
+/**
+ * A family of partitions, such as {@code event} in {@code event:42}.
+ *
+ * <p>A partition's hash determines its shard and is part of every stored key, so the hash function is a storage
+ * format. It is a bijection within one kind.
+ */
+public final class PartitionKind {
+    private final String name;
+    private final long salt;
+
+    private PartitionKind(String name) {
+        this.name = name;
+        this.salt = mixBits(name.hashCode());
+    }
+
+    public static PartitionKind define(String name) {
+        return new PartitionKind(Names.requireIdentifier("partition kind", name));
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    public long hashPartition(long partitionId) {
+        return mixBits(partitionId ^ salt);
+    }
+
+    /** Inverts {@link #hashPartition}. */
+    public long getPartitionId(long partitionHash) {
+        long bits = (partitionHash ^ (partitionHash >>> 33)) * 0x9CB4B2F8129337DBL;
+        bits = (bits ^ (bits >>> 33)) * 0x4F74430C22A54005L;
+        return bits ^ (bits >>> 33) ^ salt;
+    }
+
+    /** The 64-bit finalizer of MurmurHash3. */
+    private static long mixBits(long bits) {
+        bits = (bits ^ (bits >>> 33)) * 0xFF51AFD7ED558CCDL;
+        bits = (bits ^ (bits >>> 33)) * 0xC4CEB9FE1A85EC53L;
+        return bits ^ (bits >>> 33);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof PartitionKind kind && name.equals(kind.name);
+    }
+
+    @Override
+    public int hashCode() {
+        return name.hashCode();
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+}

@@ -1,0 +1,67 @@
+package io.hotshard.api;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The result of a function: a value, or a business rejection. A rejection discards the function's writes. */
+public final class Result<V extends Record> {
+    private static final Result<Empty> EMPTY = new Result<>(new Empty(), null);
+
+    private final @Nullable V value;
+    private final @Nullable Enum<?> rejection;
+
+    private Result(@Nullable V value, @Nullable Enum<?> rejection) {
+        this.value = value;
+        this.rejection = rejection;
+    }
+
+    public static <V extends Record> Result<V> ok(V value) {
+        return new Result<>(Objects.requireNonNull(value, "value"), null);
+    }
+
+    public static Result<Empty> ok() {
+        return EMPTY;
+    }
+
+    public static <V extends Record> Result<V> reject(Enum<?> rejection) {
+        return new Result<>(null, Objects.requireNonNull(rejection, "rejection"));
+    }
+
+    public boolean isOk() {
+        return rejection == null;
+    }
+
+    /** Returns the value, or throws IllegalStateException for a rejection. */
+    public V getValue() {
+        if (value == null) {
+            throw new IllegalStateException("result with status=" + rejection + " has no value");
+        }
+        return value;
+    }
+
+    public @Nullable Enum<?> getRejection() {
+        return rejection;
+    }
+
+    /** Returns "OK" or the name of the rejection. */
+    public String getStatus() {
+        return rejection == null ? "OK" : rejection.name();
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Result<?> result
+                && rejection == result.rejection
+                && Objects.equals(value, result.value);
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(value, getStatus());
+    }
+
+    @Override
+    public String toString() {
+        return value == null ? getStatus() : "OK " + value;
+    }
+}

@@ -1,0 +1,75 @@
+package io.hotshard.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A function's access to the database, valid until the function returns. Reads see the function's own writes. All
+ * writes take effect together if the function returns an OK result, and not at all otherwise.
+ *
+ * <p>A function can access any row of its home partition, and rows of lendable tables in any partition. A lendable
+ * row that is on another shard reads as absent; that execution is then discarded, whatever it returns or throws, and
+ * the function runs again once every row that it accessed is present.
+ */
+public interface TransactionContext {
+    /** Returns the row with this key, or null. */
+    <R extends Record> @Nullable R get(Table<R> table, long partitionId, long firstKey, long secondKey);
+
+    default <R extends Record> @Nullable R get(Table<R> table, long partitionId, long key) {
+        return get(table, partitionId, key, 0);
+    }
+
+    default <R extends Record> @Nullable R get(Table<R> table, long partitionId) {
+        return get(table, partitionId, 0, 0);
+    }
+
+    /** Inserts row, or replaces the row with the same key. */
+    <R extends Record> void put(Table<R> table, R row);
+
+    /** Deletes the row with this key, if there is one. */
+    void delete(Table<?> table, long partitionId, long firstKey, long secondKey);
+
+    default void delete(Table<?> table, long partitionId, long key) {
+        delete(table, partitionId, key, 0);
+    }
+
+    default void delete(Table<?> table, long partitionId) {
+        delete(table, partitionId, 0, 0);
+    }
+
+    /** Returns up to limit rows of the home partition in signed key order, starting at the given key inclusive. */
+    <R extends Record> List<R> scan(Table<R> table, long partitionId, long firstKey, long secondKey, int limit);
+
+    default <R extends Record> List<R> scan(Table<R> table, long partitionId, long key, int limit) {
+        return scan(table, partitionId, key, Long.MIN_VALUE, limit);
+    }
+
+    /** Names a lendable row that the function may access later, so that one round trip borrows it with the others. */
+    void prefetch(Table<?> table, long partitionId, long firstKey, long secondKey);
+
+    default void prefetch(Table<?> table, long partitionId, long key) {
+        prefetch(table, partitionId, key, 0);
+    }
+
+    default void prefetch(Table<?> table, long partitionId) {
+        prefetch(table, partitionId, 0, 0);
+    }
+
+    /** Returns the shard's logged time in milliseconds since the epoch. It never decreases. */
+    long getTimeMs();
+
+    /**
+     * Returns a positive ID that no other transaction of the home partition has. Later requests get higher IDs, and
+     * a function that runs again for the same request gets the same ID, so it can be the key of a borrowed row.
+     */
+    long getTransactionId();
+
+    /**
+     * Runs function once, as its own transaction, when the logged time reaches timeMs. The home partition of
+     * arguments must be the caller's.
+     */
+    <A extends Record> ScheduledCall schedule(long timeMs, TransactionFunction<A, ?> function, A arguments);
+
+    /** Cancels a scheduled call of the home partition, unless it has run. */
+    void cancel(ScheduledCall call);
+}

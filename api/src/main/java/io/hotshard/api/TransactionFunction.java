@@ -1,0 +1,170 @@
+package io.hotshard.api;
+
+import io.hotshard.api.codec.Codec;
+import io.hotshard.api.codec.Codecs;
+import io.hotshard.api.codec.ResultCodec;
+import java.util.List;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Declares a function with arguments A and result value V. Servers run it, and clients call it by this declaration.
+ *
+ * <pre>{@code
+ * TransactionFunction.define("depositFunds", Deposit.class, Balance.class)
+ *         .homeIn(FAN, Deposit::fanId)
+ *         .writes(Wallets::depositFunds);
+ * }</pre>
+ */
+public final class TransactionFunction<A extends Record, V extends Record> {
+    /** A function's code. It can run more than once per request, so it must have no effect outside context. */
+    @FunctionalInterface
+    public interface Body<A extends Record, V extends Record> {
+        Result<V> execute(TransactionContext context, A arguments);
+    }
+
+    private final String name;
+    private final Class<A> argumentType;
+    private final Class<V> valueType;
+    private final List<Enum<?>> rejections;
+    private final Codec<A> argumentCodec;
+    private final Codec<Result<V>> resultCodec;
+    private final PartitionKind homeKind;
+    private final ToLongFunction<A> homeSelector;
+    private final Priority priority;
+    private final boolean internal;
+    private final boolean readOnly;
+    private final Body<A, V> body;
+
+    private TransactionFunction(Builder<A, V> builder, boolean readOnly, Body<A, V> body) {
+        if (builder.homeKind == null || builder.homeSelector == null) {
+            throw new IllegalStateException("function " + builder.name + " has no home partition; call homeIn");
+        }
+        this.name = builder.name;
+        this.argumentType = builder.argumentType;
+        this.valueType = builder.valueType;
+        this.rejections = List.of(builder.rejections);
+        this.argumentCodec = Codecs.getCodec(argumentType);
+        this.resultCodec = new ResultCodec<>(valueType, builder.rejections);
+        this.homeKind = builder.homeKind;
+        this.homeSelector = builder.homeSelector;
+        this.priority = builder.priority;
+        this.internal = builder.internal;
+        this.readOnly = readOnly;
+        this.body = body;
+    }
+
+    public static <A extends Record, V extends Record> Builder<A, V> define(
+            String name, Class<A> argumentType, Class<V> valueType) {
+        return new Builder<>(Names.requireIdentifier("function", name), argumentType, valueType);
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    /** Returns the ID that stands for the name on the wire and in scheduled calls. */
+    public int getId() {
+        return name.hashCode();
+    }
+
+    public Class<A> getArgumentType() {
+        return argumentType;
+    }
+
+    public Class<V> getValueType() {
+        return valueType;
+    }
+
+    public List<Enum<?>> getRejections() {
+        return rejections;
+    }
+
+    public Codec<A> getArgumentCodec() {
+        return argumentCodec;
+    }
+
+    public Codec<Result<V>> getResultCodec() {
+        return resultCodec;
+    }
+
+    public PartitionKind getHomeKind() {
+        return homeKind;
+    }
+
+    public long hashHomePartition(A arguments) {
+        return homeKind.hashPartition(homeSelector.applyAsLong(arguments));
+    }
+
+    public Priority getPriority() {
+        return priority;
+    }
+
+    public boolean isInternal() {
+        return internal;
+    }
+
+    public boolean isReadOnly() {
+        return readOnly;
+    }
+
+    public Body<A, V> getBody() {
+        return body;
+    }
+
+    @Override
+    public String toString() {
+        return name;
+    }
+
+    /** Collects a declaration; {@link #reads} or {@link #writes} completes it. */
+    public static final class Builder<A extends Record, V extends Record> {
+        private final String name;
+        private final Class<A> argumentType;
+        private final Class<V> valueType;
+        private Enum<?>[] rejections = {};
+        private @Nullable PartitionKind homeKind;
+        private @Nullable ToLongFunction<A> homeSelector;
+        private Priority priority = Priority.NORMAL;
+        private boolean internal;
+
+        private Builder(String name, Class<A> argumentType, Class<V> valueType) {
+            this.name = name;
+            this.argumentType = argumentType;
+            this.valueType = valueType;
+        }
+
+        /** Names the partition on whose shard the function runs. */
+        public Builder<A, V> homeIn(PartitionKind kind, ToLongFunction<A> partitionIdSelector) {
+            homeKind = kind;
+            homeSelector = partitionIdSelector;
+            return this;
+        }
+
+        /** Names the enum of rejections. Stored results refer to ordinals, so add new constants at the end. */
+        public Builder<A, V> rejectWith(Class<? extends Enum<?>> rejectionType) {
+            rejections = rejectionType.getEnumConstants();
+            return this;
+        }
+
+        public Builder<A, V> withPriority(Priority newPriority) {
+            priority = newPriority;
+            return this;
+        }
+
+        /** Hides the function from clients, so that it runs only as a scheduled call. */
+        public Builder<A, V> makeInternal() {
+            internal = true;
+            return this;
+        }
+
+        /** Completes a function that only reads. Its calls need no request ID and are not logged. */
+        public TransactionFunction<A, V> reads(Body<A, V> body) {
+            return new TransactionFunction<>(this, true, body);
+        }
+
+        public TransactionFunction<A, V> writes(Body<A, V> body) {
+            return new TransactionFunction<>(this, false, body);
+        }
+    }
+}

@@ -1,0 +1,140 @@
+package io.hotshard.api.codec;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** Reads the encodings of {@link ByteWriter}. Malformed input throws {@link MalformedDataException}. */
+public final class ByteReader {
+    private byte[] array;
+    private int position;
+    private int limit;
+
+    public ByteReader() {
+        this(new byte[0]);
+    }
+
+    public ByteReader(byte[] array) {
+        this(array, 0, array.length);
+    }
+
+    public ByteReader(byte[] array, int offset, int length) {
+        this.array = array;
+        this.position = offset;
+        this.limit = offset + length;
+    }
+
+    /** Points this reader at other bytes and returns it. */
+    public ByteReader wrap(byte[] newArray, int offset, int length) {
+        array = newArray;
+        position = offset;
+        limit = offset + length;
+        return this;
+    }
+
+    public byte[] getArray() {
+        return array;
+    }
+
+    /** Returns the offset of the next byte in {@link #getArray}. */
+    public int getPosition() {
+        return position;
+    }
+
+    public int getRemainingBytes() {
+        return limit - position;
+    }
+
+    public boolean hasRemaining() {
+        return position < limit;
+    }
+
+    /** Skips byteCount bytes and returns their offset in {@link #getArray}. */
+    public int skipBytes(int byteCount) {
+        int offset = position;
+        if (byteCount < 0 || byteCount > limit - offset) {
+            throw createTruncationError(byteCount);
+        }
+        position = offset + byteCount;
+        return offset;
+    }
+
+    /** Returns the next byte as a value from 0 to 255. */
+    public int readByte() {
+        return array[skipBytes(1)] & 0xFF;
+    }
+
+    public boolean readBoolean() {
+        return readByte() != 0;
+    }
+
+    public int readInt() {
+        return (int) ByteWriter.INT.get(array, skipBytes(Integer.BYTES));
+    }
+
+    public long readLong() {
+        return (long) ByteWriter.LONG.get(array, skipBytes(Long.BYTES));
+    }
+
+    public long readVarLong() {
+        long value = 0;
+        for (int shift = 0; shift < Long.SIZE; shift += 7) {
+            byte next = array[skipBytes(1)];
+            value |= (next & 0x7FL) << shift;
+            if (next >= 0) {
+                return value;
+            }
+        }
+        throw new MalformedDataException("variable-width integer exceeds 10 bytes");
+    }
+
+    public long readSignedVarLong() {
+        long zigzag = readVarLong();
+        return (zigzag >>> 1) ^ -(zigzag & 1);
+    }
+
+    /** Reads a variable-width integer from 0 to Integer.MAX_VALUE. */
+    public int readVarInt() {
+        long value = readVarLong();
+        if (value < 0 || value > Integer.MAX_VALUE) {
+            throw new MalformedDataException("value=" + value + " is not a non-negative 32-bit integer");
+        }
+        return (int) value;
+    }
+
+    /** Reads a byte or element count, which cannot exceed the remaining bytes and so is safe to allocate. */
+    public int readLength() {
+        int length = readVarInt();
+        if (length > limit - position) {
+            throw createTruncationError(length);
+        }
+        return length;
+    }
+
+    /** Reads one byte as an index into constants. */
+    public <E extends Enum<E>> E readEnum(E[] constants) {
+        int ordinal = readByte();
+        if (ordinal >= constants.length) {
+            throw new MalformedDataException("ordinal=" + ordinal + " is not a constant of "
+                    + constants.getClass().getComponentType().getSimpleName());
+        }
+        return constants[ordinal];
+    }
+
+    public byte[] readBytes(int byteCount) {
+        int offset = skipBytes(byteCount);
+        return Arrays.copyOfRange(array, offset, offset + byteCount);
+    }
+
+    public byte[] readSizedBytes() {
+        return readBytes(readLength());
+    }
+
+    public String readString() {
+        int byteCount = readLength();
+        return new String(array, skipBytes(byteCount), byteCount, StandardCharsets.UTF_8);
+    }
+
+    private MalformedDataException createTruncationError(int byteCount) {
+        return new MalformedDataException("expected " + byteCount + " bytes but " + getRemainingBytes() + " remain");
+    }
+}

@@ -1,0 +1,125 @@
+package io.hotshard.api.codec;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** A growable output buffer. Fixed-width integers are little-endian; variable-width ones are LEB128. */
+public final class ByteWriter {
+    static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final int MAX_VAR_LONG_BYTES = 10;
+
+    private byte[] array;
+    private int length;
+
+    public ByteWriter() {
+        this(64);
+    }
+
+    public ByteWriter(int initialCapacity) {
+        array = new byte[initialCapacity];
+    }
+
+    /** Returns the backing array, which any later write can replace. */
+    public byte[] getArray() {
+        return array;
+    }
+
+    public int getLength() {
+        return length;
+    }
+
+    /** Discards the bytes from newLength on. */
+    public void truncate(int newLength) {
+        length = newLength;
+    }
+
+    public void clear() {
+        length = 0;
+    }
+
+    public byte[] toByteArray() {
+        return Arrays.copyOf(array, length);
+    }
+
+    /** Appends byteCount unspecified bytes and returns their offset in {@link #getArray}. */
+    public int reserveBytes(int byteCount) {
+        ensureCapacity(byteCount);
+        int offset = length;
+        length = offset + byteCount;
+        return offset;
+    }
+
+    public void writeByte(int value) {
+        int offset = reserveBytes(1);
+        array[offset] = (byte) value;
+    }
+
+    public void writeBoolean(boolean value) {
+        writeByte(value ? 1 : 0);
+    }
+
+    public void writeInt(int value) {
+        int offset = reserveBytes(Integer.BYTES);
+        INT.set(array, offset, value);
+    }
+
+    public void setInt(int offset, int value) {
+        INT.set(array, offset, value);
+    }
+
+    public void writeLong(long value) {
+        int offset = reserveBytes(Long.BYTES);
+        LONG.set(array, offset, value);
+    }
+
+    /** Writes value as an unsigned integer of 1 to 10 bytes. */
+    public void writeVarLong(long value) {
+        ensureCapacity(MAX_VAR_LONG_BYTES);
+        byte[] bytes = array;
+        int offset = length;
+        while ((value & ~0x7FL) != 0) {
+            bytes[offset++] = (byte) (value | 0x80);
+            value >>>= 7;
+        }
+        bytes[offset] = (byte) value;
+        length = offset + 1;
+    }
+
+    /** Writes value in zigzag form, so that a small negative value is short too. */
+    public void writeSignedVarLong(long value) {
+        writeVarLong((value << 1) ^ (value >> 63));
+    }
+
+    public void writeBytes(byte[] source) {
+        writeBytes(source, 0, source.length);
+    }
+
+    public void writeBytes(byte[] source, int sourceOffset, int byteCount) {
+        int offset = reserveBytes(byteCount);
+        System.arraycopy(source, sourceOffset, array, offset, byteCount);
+    }
+
+    /** Writes byteCount and then the bytes. */
+    public void writeSizedBytes(byte[] source, int sourceOffset, int byteCount) {
+        writeVarLong(byteCount);
+        writeBytes(source, sourceOffset, byteCount);
+    }
+
+    public void writeSizedBytes(byte[] source) {
+        writeSizedBytes(source, 0, source.length);
+    }
+
+    public void writeString(String value) {
+        writeSizedBytes(value.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private void ensureCapacity(int byteCount) {
+        if (byteCount > array.length - length) {
+            array = Arrays.copyOf(array, Math.max(Math.addExact(length, byteCount), 2 * array.length));
+        }
+    }
+}

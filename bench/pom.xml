@@ -1,0 +1,26 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.hotshard</groupId>
+    <artifactId>hotshard-parent</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+  <artifactId>hotshard-bench</artifactId>
+  <description>Load generator, history recorder and checkers</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.hotshard</groupId>
+      <artifactId>hotshard-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.hotshard</groupId>
+      <artifactId>hotshard-ticketing</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+    </dependency>
+  </dependencies>
+</project>

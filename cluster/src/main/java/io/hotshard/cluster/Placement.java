@@ -1,0 +1,30 @@
+package io.hotshard.cluster;
+
+import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.Directory.HashRange;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Computes the initial placement of a cluster. */
+public final class Placement {
+    private Placement() {}
+
+    /** Divides the hashes equally among shardCount shards, and places shard s on the nodes from s on. */
+    public static Directory createDirectory(List<String> nodeAddresses, int shardCount, int replicaCount) {
+        int nodeCount = nodeAddresses.size();
+        if (shardCount < 1 || replicaCount < 1 || replicaCount > nodeCount) {
+            throw new IllegalArgumentException("cannot place shardCount=" + shardCount + " shards of replicaCount="
+                    + replicaCount + " on nodeCount=" + nodeCount + " nodes");
+        }
+        long rangeWidth = Long.divideUnsigned(-1L, shardCount);
+        List<HashRange> ranges = IntStream.range(0, shardCount)
+                .mapToObj(shardId -> new HashRange(Long.MIN_VALUE + shardId * rangeWidth, shardId))
+                .toList();
+        List<List<Integer>> replicaNodeIds = IntStream.range(0, shardCount)
+                .mapToObj(shardId -> IntStream.range(shardId, shardId + replicaCount)
+                        .mapToObj(index -> index % nodeCount)
+                        .toList())
+                .toList();
+        return new Directory(1, nodeAddresses, replicaNodeIds, ranges);
+    }
+}

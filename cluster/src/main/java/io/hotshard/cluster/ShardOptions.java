@@ -1,0 +1,40 @@
+package io.hotshard.cluster;
+
+/**
+ * The settings of one replica.
+ *
+ * @param clusterCreationTimeMs the same on all nodes; request IDs older than this minus the retention are expired
+ * @param resultRetentionMs how long after its timestamp a request ID is answered
+ * @param maxRowMemoryBytes row memory above which calls that add data are refused
+ * @param resultMemoryBytes the memory budget of request results
+ * @param maxQueuedBytes the limit of calls that wait for the executor
+ * @param minUsableDiskBytes usable disk space below which writes are refused
+ * @param logSegmentBytes the size of a log file
+ * @param minCheckpointIntervalBytes a checkpoint starts when the log has grown by this and by the size of the rows
+ * @param electionTimeoutMs the least silence from the leader after which a follower stands for election
+ */
+public record ShardOptions(
+        long clusterCreationTimeMs,
+        long resultRetentionMs,
+        long maxRowMemoryBytes,
+        long resultMemoryBytes,
+        long maxQueuedBytes,
+        long minUsableDiskBytes,
+        int logSegmentBytes,
+        long minCheckpointIntervalBytes,
+        int electionTimeoutMs) {
+    private static final int MIB = 1024 * 1024;
+
+    public static ShardOptions createDefault(long clusterCreationTimeMs, long maxRowMemoryBytes) {
+        return new ShardOptions(
+                clusterCreationTimeMs,
+                24 * 3_600_000L,
+                maxRowMemoryBytes,
+                128 * MIB,
+                8 * MIB,
+                256 * MIB,
+                16 * MIB,
+                128 * MIB,
+                200);
+    }
+}

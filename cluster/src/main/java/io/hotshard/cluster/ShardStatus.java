@@ -1,0 +1,23 @@
+package io.hotshard.cluster;
+
+import io.hotshard.engine.EngineStatistics;
+import io.hotshard.replication.ReplicaStatus;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of one shard's replica on one node.
+ *
+ * @param serving whether the replica leads and executes calls
+ * @param writeRefusal why the replica refuses writes, or null if it does not
+ */
+public record ShardStatus(
+        int shardId,
+        int nodeId,
+        boolean serving,
+        @Nullable String writeRefusal,
+        long rowCount,
+        long rowMemoryBytes,
+        long resultMemoryBytes,
+        long logBytes,
+        ReplicaStatus replica,
+        EngineStatistics engine) {}

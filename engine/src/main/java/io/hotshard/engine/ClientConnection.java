@@ -1,0 +1,10 @@
+package io.hotshard.engine;
+
+/** A client's connection, compared by identity. Several shards can share one, each from its own thread. */
+public interface ClientConnection {
+    /** Queues frame without blocking or calling back. A closed connection drops it. */
+    void sendFrame(byte[] frame);
+
+    /** Returns false while the client is not reading its replies, or the connection is closed. */
+    boolean isWritable();
+}

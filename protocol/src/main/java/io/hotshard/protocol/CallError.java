@@ -1,0 +1,51 @@
+package io.hotshard.protocol;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Outcome;
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+
+/**
+ * The reply to an attempt that has no result.
+ *
+ * @param outcome describes this attempt only; an earlier attempt with the same request ID may have been applied
+ * @param retryDelayMs the least delay before a retry
+ * @param leaderNodeId the shard's leader if the sender knows that it is another node, else {@link Frames#NO_NODE}
+ * @param directoryVersion the sender's version if the call went to the wrong shard or node, else 0
+ */
+public record CallError(
+        ErrorCode code, Outcome outcome, String message, int retryDelayMs, int leaderNodeId, long directoryVersion) {
+    private static final ErrorCode[] CODES = ErrorCode.values();
+    private static final Outcome[] OUTCOMES = Outcome.values();
+
+    public CallError(ErrorCode code, Outcome outcome, String message) {
+        this(code, outcome, message, 0, Frames.NO_NODE, 0);
+    }
+
+    public void encode(ByteWriter writer) {
+        writer.writeByte(code.ordinal());
+        writer.writeByte(outcome.ordinal());
+        writer.writeString(message);
+        writer.writeVarLong(retryDelayMs);
+        writer.writeVarLong(leaderNodeId + 1L);
+        writer.writeVarLong(directoryVersion);
+    }
+
+    /** Returns this error as a reply of a {@link ReplyFrame}. */
+    public byte[] encodeReply() {
+        ByteWriter writer = new ByteWriter();
+        writer.writeByte(ReplyFrame.ERROR);
+        encode(writer);
+        return writer.toByteArray();
+    }
+
+    public static CallError decode(ByteReader reader) {
+        return new CallError(
+                reader.readEnum(CODES),
+                reader.readEnum(OUTCOMES),
+                reader.readString(),
+                reader.readVarInt(),
+                reader.readVarInt() - 1,
+                reader.readVarLong());
+    }
+}

@@ -1,0 +1,23 @@
+package io.hotshard.protocol;
+
+/** The first byte of a frame is one of these ordinals, so add new constants at the end. */
+public enum FrameType {
+    /** Opens a connection: {@link Hello}. The node answers a client with DIRECTORY or CONNECTION_ERROR. */
+    HELLO,
+    /** Precedes the closing of a connection by a node. The body is one {@link CallError}. */
+    CONNECTION_ERROR,
+    /** Asks for DIRECTORY. No body. */
+    DIRECTORY_REQUEST,
+    /** The body is a {@link Directory}. */
+    DIRECTORY,
+    /** Client to shard: {@link CallFrame}. */
+    CALLS,
+    /** Shard to client: {@link ReplyFrame}. */
+    REPLIES,
+    /** Client to shard, for administrators only: {@link ExportFrame}. The shard answers in REPLIES. */
+    EXPORT,
+    /** Between the replicas of one shard. */
+    REPLICATION,
+    /** Between the leaders of two shards. */
+    LOANS
+}

@@ -1,0 +1,59 @@
+package io.hotshard.replication;
+
+import io.hotshard.storage.log.LogPosition;
+
+/** One replica of a shard's log. It performs no I/O and no method blocks. Shard thread only. */
+public interface Replica {
+    /** Handles a REPLICATION frame. A malformed frame throws MalformedDataException and changes nothing. */
+    void receiveFrame(int senderNodeId, byte[] frame);
+
+    /** Reports that the connection to nodeId closed. If that node leads, an election starts at once. */
+    void handleDisconnect(int nodeId);
+
+    /**
+     * Runs timers, flushes the log, sends what is pending and applies a bounded amount of committed batches. Call it
+     * after every group of inputs, disk completions included. Returns the monotonic time by which to call it again.
+     */
+    long poll();
+
+    long getTerm();
+
+    /** Returns the leader's node ID, or -1 if it is unknown. */
+    int getLeaderNodeId();
+
+    long getCommitIndex();
+
+    /** Returns the last entry that the state machine reflects, which on a leader may be uncommitted. */
+    LogPosition getAppliedPosition();
+
+    /** Appends a batch that the leading state machine has executed, and returns its index. */
+    long appendBatch(byte[] batch);
+
+    /**
+     * Requests proof that this replica still leads, and returns a round number. {@link #getConfirmedRound} reaches it
+     * once a quorum has answered a message sent after this call. The commit of a later batch is such a proof too.
+     */
+    long requestConfirmation();
+
+    long getConfirmedRound();
+
+    /** Returns the greatest wall time that a majority of the voters have reported reaching. Leader only. */
+    long getQuorumTimeMs();
+
+    /**
+     * Starts handing leadership to nodeId, or to the best follower for -1. Returns false if no such follower is
+     * reachable, verified and nearly caught up.
+     */
+    boolean transferLeadership(int nodeId);
+
+    /** Returns whether a transfer is in progress. The state machine should start no new batch meanwhile. */
+    boolean isTransferringLeadership();
+
+    /** While false, this replica does not stand for election. It still votes. */
+    void setElectable(boolean electable);
+
+    /** Lets this replica count as verified without proof. Acknowledged batches can be lost. */
+    void forceVerification();
+
+    ReplicaStatus getStatus();
+}

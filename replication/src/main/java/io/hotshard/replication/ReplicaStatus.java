@@ -1,0 +1,31 @@
+package io.hotshard.replication;
+
+import java.util.List;
+
+/**
+ * A replica's view of its shard.
+ *
+ * @param leaderNodeId -1 if unknown
+ * @param verified whether the replica holds its own committed incarnation entry
+ * @param followers empty unless the replica leads
+ */
+public record ReplicaStatus(
+        Role role,
+        long term,
+        int leaderNodeId,
+        boolean verified,
+        long lastIndex,
+        long commitIndex,
+        long appliedIndex,
+        List<FollowerStatus> followers) {
+    public enum Role {
+        /** Started with an empty or damaged directory; does not vote until it has caught up. */
+        REJOINING,
+        FOLLOWER,
+        CANDIDATE,
+        LEADER
+    }
+
+    /** The leader's view of a follower. */
+    public record FollowerStatus(int nodeId, boolean reachable, boolean verified, boolean caughtUp, long lagEntries) {}
+}

@@ -1,0 +1,40 @@
+package io.hotshard.storage.checkpoint;
+
+import io.hotshard.storage.log.LogPosition;
+import java.util.function.Consumer;
+
+/** Streams the latest checkpoint from one replica to another. No method blocks. Shard thread only. */
+public interface CheckpointTransfer {
+    /** Reads a checkpoint, whose files are retained until it is closed. */
+    interface Source {
+        /** Returns the position after which the log must be replayed. */
+        LogPosition getPosition();
+
+        /** Reads the next chunk, of up to about 1 MiB; an empty chunk is the end. Calls may be pipelined. */
+        void readChunk(Consumer<byte[]> onRead);
+
+        void close();
+    }
+
+    /** Receives the chunks of a {@link Source}, each once and in order. */
+    interface Sink {
+        void writeChunk(byte[] chunk, Runnable onWritten);
+
+        /**
+         * Verifies the checkpoint, makes it durable and loads it. If that succeeds, it replaces the rows and results
+         * immediately before onFinished receives true. It cannot be aborted.
+         */
+        void finish(Consumer<Boolean> onFinished);
+
+        void abort();
+    }
+
+    /** Returns the position after which the latest durable checkpoint needs the log, or ORIGIN if there is none. */
+    LogPosition getCheckpointPosition();
+
+    /** Opens the latest durable checkpoint, which must exist. */
+    Source openSource();
+
+    /** Starts receiving a checkpoint, and cancels any that is being written locally. One sink at a time. */
+    Sink openSink();
+}

@@ -1,0 +1,44 @@
+package io.hotshard.storage.checkpoint;
+
+import io.hotshard.storage.log.LogPosition;
+import io.hotshard.storage.results.ResultStore;
+import io.hotshard.storage.rows.RowStore;
+
+/**
+ * One shard's rows and request results, and their checkpoints. No method blocks. Shard thread only.
+ *
+ * <p>A checkpoint holds exactly the results through its start position. Its rows are copied while later entries are
+ * applied, so they are consistent only after the log has been replayed through its end position.
+ */
+public interface ShardStore extends CheckpointTransfer, AutoCloseable {
+    /** Returns the current rows. Installing a checkpoint replaces the instance. */
+    RowStore getRows();
+
+    /** Returns the current results. Installing a checkpoint replaces the instance. */
+    ResultStore getResults();
+
+    /** Returns the end position of the latest durable checkpoint, or ORIGIN. */
+    LogPosition getCheckpointEndPosition();
+
+    /** Returns whether opening found a damaged checkpoint and so started empty. */
+    boolean wasDamaged();
+
+    /** Returns whether a checkpoint is being written or received. */
+    boolean isCheckpointInProgress();
+
+    /** Starts a checkpoint, between batches. appliedPosition is the last applied entry, committed or not. */
+    void startCheckpoint(LogPosition appliedPosition);
+
+    /**
+     * Does about 100 microseconds of checkpoint work, between batches. The checkpoint becomes durable only after
+     * commitIndex reaches its end position. Returns whether another call could make progress at once.
+     */
+    boolean continueCheckpoint(LogPosition appliedPosition, long commitIndex);
+
+    /** Discards the checkpoint being written, unless its end has committed. Must precede any undo of a batch. */
+    void cancelCheckpoint();
+
+    /** Frees the memory. No disk task may be running. */
+    @Override
+    void close();
+}

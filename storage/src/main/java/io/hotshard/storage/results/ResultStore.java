@@ -1,0 +1,46 @@
+package io.hotshard.storage.results;
+
+import io.hotshard.api.codec.ByteWriter;
+import java.util.function.Consumer;
+
+/**
+ * One shard's request results, keyed by home partition and request ID. Recent results are in memory, within a byte
+ * budget, and older ones in immutable files. A result is opaque bytes. No method blocks. Shard thread only.
+ */
+public interface ResultStore {
+    enum Lookup {
+        ABSENT,
+        FOUND,
+        /** Not in memory, but a file may hold it; call {@link #findOnDisk}. */
+        MAYBE_ON_DISK
+    }
+
+    /** Looks in memory. If it returns FOUND, it has appended the result to output. */
+    Lookup find(long partitionHash, long requestIdHigh, long requestIdLow, ByteWriter output);
+
+    /**
+     * Searches the files. If the callback receives an empty array, no result existed at the time of this call; the
+     * caller must keep the request from executing in between. A stored result is never empty.
+     */
+    void findOnDisk(long partitionHash, long requestIdHigh, long requestIdLow, Consumer<byte[]> onCompleted);
+
+    /** Adds a result, which must not be present, to the open batch. It is visible to {@link #find} at once. */
+    void add(long partitionHash, long requestIdHigh, long requestIdLow, byte[] result, int offset, int length);
+
+    /** Assigns the results added since the previous call to the log entry at logIndex. */
+    void closeBatch(long logIndex);
+
+    /** Allows the results of entries through logIndex to be written to files. */
+    void commitThrough(long logIndex);
+
+    /** Removes the results of the open batch and of all entries that are not committed. */
+    void rollBackUncommitted();
+
+    /** Allows the removal of results whose request ID has a timestamp below the committed expiry floor. */
+    void expireBefore(long floorMs);
+
+    /** Returns whether memory is over budget because files are not written fast enough; writes should be refused. */
+    boolean isBacklogged();
+
+    long getMemoryBytes();
+}

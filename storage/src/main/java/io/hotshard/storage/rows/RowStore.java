@@ -1,0 +1,52 @@
+package io.hotshard.storage.rows;
+
+import io.hotshard.api.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One shard's rows, off-heap, in signed order of (partitionHash, tableId, firstKey, secondKey). tableId is from 0 to
+ * 255. A value has from 0 to {@link #MAX_VALUE_BYTES} bytes. One thread at a time.
+ */
+public interface RowStore extends AutoCloseable {
+    int ABSENT = -1;
+    int MAX_VALUE_BYTES = 8 * 1024 * 1024;
+
+    /** Receives rows in key order. It must not modify the store, and value is valid only during the call. */
+    @FunctionalInterface
+    interface RowVisitor {
+        /** Returns whether to continue. */
+        boolean visitRow(long partitionHash, int tableId, long firstKey, long secondKey, byte[] value, int length);
+    }
+
+    /** Appends the row's value to output and returns its length, or returns ABSENT. */
+    int get(long partitionHash, int tableId, long firstKey, long secondKey, ByteWriter output);
+
+    /** Stores a row. Appends the previous value to previousValue and returns its length, or returns ABSENT. */
+    int put(
+            long partitionHash,
+            int tableId,
+            long firstKey,
+            long secondKey,
+            byte[] value,
+            int offset,
+            int length,
+            @Nullable ByteWriter previousValue);
+
+    /** Removes a row. Appends its value to previousValue and returns its length, or returns ABSENT. */
+    int delete(long partitionHash, int tableId, long firstKey, long secondKey, @Nullable ByteWriter previousValue);
+
+    /** Visits the rows of one table in one partition, from the given key inclusive. */
+    void scanPartition(long partitionHash, int tableId, long firstKey, long secondKey, RowVisitor visitor);
+
+    /** Visits the rows of all partitions and tables, from the given key inclusive. */
+    void scanAll(long partitionHash, int tableId, long firstKey, long secondKey, RowVisitor visitor);
+
+    long getRowCount();
+
+    /** Returns the off-heap bytes that hold rows and their index, not counting free blocks. */
+    long getUsedBytes();
+
+    /** Frees the memory. */
+    @Override
+    void close();
+}
