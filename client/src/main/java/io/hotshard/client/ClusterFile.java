@@ -1,0 +1,143 @@
+package io.hotshard.client;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.hotshard.client.net.Addresses;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The contents of cluster.json: how to reach a cluster. Unknown keys are ignored.
+ *
+ * @param token the application token, which can call functions
+ * @param adminToken the token for exports and administration
+ * @param caCertificate the cluster's certificate authority in PEM; if present, connections use TLS
+ * @param nodes some or all of the nodes; a client learns the others from the directory
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record ClusterFile(
+        String token, @Nullable String adminToken, @Nullable String caCertificate, List<Node> nodes) {
+    private static final int FORMAT_VERSION = 1;
+    private static final ObjectMapper MAPPER = new ObjectMapper();
+
+    /** One node. address is host:port. Only a local cluster has dataDirectory and pidFile. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    public record Node(
+            int id,
+            String address,
+            String httpUrl,
+            @Nullable String dataDirectory,
+            @Nullable String pidFile) {
+        public Node {
+            if (id < 0) {
+                throw new IllegalArgumentException("id=" + id + " is negative");
+            }
+            Addresses.parseAddress(address);
+        }
+    }
+
+    public ClusterFile {
+        nodes = List.copyOf(nodes);
+        if (nodes.isEmpty()) {
+            throw new IllegalArgumentException("nodes must be an array of at least one node");
+        }
+        if (nodes.stream().map(Node::id).distinct().count() < nodes.size()) {
+            throw new IllegalArgumentException("nodes has a repeated id");
+        }
+    }
+
+    /** Reads path. The message of an IOException names the file, and the key that is invalid. */
+    public static ClusterFile readFile(Path path) throws IOException {
+        try {
+            return parseCluster(MAPPER.readTree(Files.readAllBytes(path)));
+        } catch (NoSuchFileException e) {
+            throw new IOException("cluster file " + path + " does not exist", e);
+        } catch (JsonProcessingException e) {
+            // The parser's message quotes the input, which can be a token.
+            String position =
+                    e.getLocation() == null ? "" : " at " + e.getLocation().offsetDescription();
+            throw new IOException("cluster file " + path + " is not valid JSON" + position);
+        } catch (IOException e) {
+            throw new IOException("cluster file " + path + " is not readable: " + e, e);
+        } catch (IllegalArgumentException e) {
+            throw new IOException("cluster file " + path + ": " + e.getMessage(), e);
+        }
+    }
+
+    /** Replaces path atomically with a file that only its owner can read. */
+    public void writeFile(Path path) throws IOException {
+        JsonNode root =
+                MAPPER.createObjectNode().put("version", FORMAT_VERSION).setAll(MAPPER.<ObjectNode>valueToTree(this));
+        // A temporary file has owner-only permissions from its creation.
+        Path temporaryFile = Files.createTempFile(path.toAbsolutePath().getParent(), "cluster", ".tmp");
+        Files.writeString(temporaryFile, root.toPrettyString() + "\n");
+        Files.move(temporaryFile, path, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** Returns the node with this id, or throws IllegalArgumentException. */
+    public Node getNode(int nodeId) {
+        return nodes.stream()
+                .filter(node -> node.id() == nodeId)
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("the cluster file has no node with id=" + nodeId));
+    }
+
+    @Override
+    public String toString() {
+        return "ClusterFile[tls=" + (caCertificate != null) + ", nodes=" + nodes + "]";
+    }
+
+    private static ClusterFile parseCluster(JsonNode root) {
+        if (root.has("version") && getInt(root, "version") != FORMAT_VERSION) {
+            throw new IllegalArgumentException(
+                    "version=" + root.get("version") + " is not the supported version=" + FORMAT_VERSION);
+        }
+        List<Node> nodes = new ArrayList<>();
+        for (JsonNode node : root.path("nodes")) {
+            nodes.add(parseNode(node, nodes.size()));
+        }
+        return new ClusterFile(
+                getString(root, "token"), findString(root, "adminToken"), findString(root, "caCertificate"), nodes);
+    }
+
+    private static Node parseNode(JsonNode node, int index) {
+        try {
+            return new Node(
+                    getInt(node, "id"),
+                    getString(node, "address"),
+                    getString(node, "httpUrl"),
+                    findString(node, "dataDirectory"),
+                    findString(node, "pidFile"));
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException("nodes[" + index + "]." + e.getMessage(), e);
+        }
+    }
+
+    private static int getInt(JsonNode object, String key) {
+        if (!object.path(key).isInt()) {
+            throw new IllegalArgumentException(key + " must be an integer");
+        }
+        return object.path(key).intValue();
+    }
+
+    private static String getString(JsonNode object, String key) {
+        JsonNode value = object.path(key);
+        if (!value.isTextual() || value.textValue().isEmpty()) {
+            throw new IllegalArgumentException(key + " must be a non-empty string");
+        }
+        return value.textValue();
+    }
+
+    private static @Nullable String findString(JsonNode object, String key) {
+        return object.hasNonNull(key) ? getString(object, key) : null;
+    }
+}
