@@ -44,7 +44,7 @@ public final class TransactionFunction<A extends Record, V extends Record> {
         this.argumentType = builder.argumentType;
         this.valueType = builder.valueType;
         this.rejections = List.of(builder.rejections);
-        this.argumentCodec = Codecs.getCodec(argumentType);
+        this.argumentCodec = Codecs.getArgumentCodec(argumentType);
         this.resultCodec = new ResultCodec<>(valueType, builder.rejections);
         this.homeKind = builder.homeKind;
         this.homeSelector = builder.homeSelector;
@@ -80,6 +80,7 @@ public final class TransactionFunction<A extends Record, V extends Record> {
         return rejections;
     }
 
+    /** Returns a codec that rejects truncated arguments and trailing bytes. */
     public Codec<A> getArgumentCodec() {
         return argumentCodec;
     }

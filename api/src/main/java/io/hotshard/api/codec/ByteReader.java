@@ -92,6 +92,18 @@ public final class ByteReader {
         return (zigzag >>> 1) ^ -(zigzag & 1);
     }
 
+    public int readSignedVarInt() {
+        long value = readSignedVarLong();
+        if (value != (int) value) {
+            throw new MalformedDataException("value=" + value + " is not a 32-bit integer");
+        }
+        return (int) value;
+    }
+
+    public double readDouble() {
+        return Double.longBitsToDouble(readLong());
+    }
+
     /** Reads a variable-width integer from 0 to Integer.MAX_VALUE. */
     public int readVarInt() {
         long value = readVarLong();
@@ -112,7 +124,10 @@ public final class ByteReader {
 
     /** Reads one byte as an index into constants. */
     public <E extends Enum<E>> E readEnum(E[] constants) {
-        int ordinal = readByte();
+        return getConstant(constants, readByte());
+    }
+
+    static <E> E getConstant(E[] constants, int ordinal) {
         if (ordinal >= constants.length) {
             throw new MalformedDataException("ordinal=" + ordinal + " is not a constant of "
                     + constants.getClass().getComponentType().getSimpleName());

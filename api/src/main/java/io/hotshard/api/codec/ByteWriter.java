@@ -94,6 +94,14 @@ public final class ByteWriter {
         writeVarLong((value << 1) ^ (value >> 63));
     }
 
+    public void writeSignedVarInt(int value) {
+        writeSignedVarLong(value);
+    }
+
+    public void writeDouble(double value) {
+        writeLong(Double.doubleToLongBits(value));
+    }
+
     public void writeBytes(byte[] source) {
         writeBytes(source, 0, source.length);
     }

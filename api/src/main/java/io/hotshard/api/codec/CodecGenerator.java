@@ -1,0 +1,230 @@
+package io.hotshard.api.codec;
+
+import static org.objectweb.asm.Opcodes.ACC_FINAL;
+import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
+import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.ARETURN;
+import static org.objectweb.asm.Opcodes.CHECKCAST;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.I2L;
+import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
+import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
+import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
+import static org.objectweb.asm.Opcodes.L2I;
+import static org.objectweb.asm.Opcodes.LCONST_0;
+import static org.objectweb.asm.Opcodes.LLOAD;
+import static org.objectweb.asm.Opcodes.LRETURN;
+import static org.objectweb.asm.Opcodes.NEW;
+import static org.objectweb.asm.Opcodes.RETURN;
+import static org.objectweb.asm.Opcodes.V17;
+
+import io.hotshard.api.codec.GeneratedCodec.Mode;
+import io.hotshard.api.codec.RecordSchema.Component;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Constructor;
+import java.util.List;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Type;
+
+/**
+ * Writes the subclass of {@link GeneratedCodec} for one record. Primitive components go straight to the reader or
+ * writer. Every other component has its own call site of a value codec, which is monomorphic and so is inlined.
+ */
+final class CodecGenerator {
+    private static final List<String> KEY_GETTER_NAMES = List.of("getPartitionId", "getFirstKey", "getSecondKey");
+
+    private final RecordSchema schema;
+    private final List<Component> keyComponents;
+    private final String recordName;
+    private final ClassWriter classWriter = new ClassWriter(ClassWriter.COMPUTE_MAXS);
+
+    private CodecGenerator(RecordSchema schema, List<Component> keyComponents, Class<?> codecInterface) {
+        this.schema = schema;
+        this.keyComponents = keyComponents;
+        this.recordName = Type.getInternalName(schema.recordType());
+        String[] interfaceNames = {Type.getInternalName(codecInterface)};
+        String superclassName = Type.getInternalName(GeneratedCodec.class);
+        classWriter.visit(
+                V17, ACC_PUBLIC | ACC_FINAL, recordName.concat("Codec"), null, superclassName, interfaceNames);
+        generateConstructor();
+    }
+
+    /** Returns the (RecordSchema, Mode) constructor of a {@link Codec}. */
+    static Constructor<?> generateRecordCodec(RecordSchema schema) {
+        CodecGenerator generator = new CodecGenerator(schema, List.of(), Codec.class);
+        generator.generateEncoder("encode");
+        generator.generateDecoder("decode", 1, ByteReader.class);
+        return generator.defineClass();
+    }
+
+    /** Returns the (RecordSchema, Mode) constructor of a {@link RowCodec}. */
+    static Constructor<?> generateRowCodec(RecordSchema schema) {
+        CodecGenerator generator = new CodecGenerator(schema, RowKeys.findKeyComponents(schema), RowCodec.class);
+        generator.generateEncoder("encodeValue");
+        generator.generateDecoder("decodeRow", getKeySlot(3), long.class, long.class, long.class, ByteReader.class);
+        for (int keyIndex = 0; keyIndex < KEY_GETTER_NAMES.size(); keyIndex++) {
+            generator.generateKeyGetter(keyIndex);
+        }
+        return generator.defineClass();
+    }
+
+    private Constructor<?> defineClass() {
+        return Nestmates.defineNestmate(schema.recordType(), classWriter.toByteArray())
+                .getConstructors()[0];
+    }
+
+    private void generateConstructor() {
+        MethodVisitor code = beginMethod("<init>", void.class, RecordSchema.class, Mode.class);
+        for (int slot = 0; slot <= 2; slot++) {
+            code.visitVarInsn(ALOAD, slot);
+        }
+        emitCall(code, GeneratedCodec.class, "<init>", void.class, RecordSchema.class, Mode.class);
+        endMethod(code, RETURN);
+    }
+
+    private void generateKeyGetter(int keyIndex) {
+        MethodVisitor code = beginMethod(KEY_GETTER_NAMES.get(keyIndex), long.class, Object.class);
+        if (keyIndex >= keyComponents.size()) {
+            code.visitInsn(LCONST_0);
+        } else {
+            Component component = keyComponents.get(keyIndex);
+            emitAccessorCall(code, component);
+            if (component.type().javaType() == int.class) {
+                code.visitInsn(I2L);
+            }
+        }
+        endMethod(code, LRETURN);
+    }
+
+    private void generateEncoder(String methodName) {
+        MethodVisitor code = beginMethod(methodName, void.class, Object.class, ByteWriter.class);
+        for (int index = 0; index < schema.components().size(); index++) {
+            if (findKeyIndex(index) < 0) {
+                emitComponentWrite(code, index);
+            }
+        }
+        endMethod(code, RETURN);
+    }
+
+    private void emitComponentWrite(MethodVisitor code, int index) {
+        int writerSlot = 2;
+        Component component = schema.components().get(index);
+        Class<?> javaType = component.type().javaType();
+        if (javaType.isPrimitive()) {
+            code.visitVarInsn(ALOAD, writerSlot);
+            emitAccessorCall(code, component);
+            emitCall(code, ByteWriter.class, "write".concat(getEncodingName(component)), void.class, javaType);
+            return;
+        }
+        emitComponentCodec(code, index);
+        if (component.type().optional()) {
+            emitAccessorCall(code, component);
+        } else {
+            code.visitVarInsn(ALOAD, 0);
+            emitAccessorCall(code, component);
+            code.visitLdcInsn(index);
+            emitCall(code, GeneratedCodec.class, "requireComponent", Object.class, Object.class, int.class);
+        }
+        code.visitVarInsn(ALOAD, writerSlot);
+        emitCall(code, Codec.class, "encode", void.class, Object.class, ByteWriter.class);
+    }
+
+    private void generateDecoder(String methodName, int readerSlot, Class<?>... parameterTypes) {
+        MethodVisitor code = beginMethod(methodName, Object.class, parameterTypes);
+        code.visitTypeInsn(NEW, recordName);
+        code.visitInsn(DUP);
+        for (int index = 0; index < schema.components().size(); index++) {
+            emitComponentRead(code, index, readerSlot);
+        }
+        code.visitVarInsn(ALOAD, 0);
+        code.visitVarInsn(ALOAD, readerSlot);
+        emitCall(code, GeneratedCodec.class, "checkEndOfInput", void.class, ByteReader.class);
+        emitCall(code, schema.recordType(), "<init>", void.class, schema.getComponentTypes());
+        endMethod(code, ARETURN);
+    }
+
+    private void emitComponentRead(MethodVisitor code, int index, int readerSlot) {
+        Component component = schema.components().get(index);
+        Class<?> javaType = component.type().javaType();
+        int keyIndex = findKeyIndex(index);
+        if (keyIndex >= 0) {
+            code.visitVarInsn(LLOAD, getKeySlot(keyIndex));
+            if (javaType == int.class) {
+                code.visitInsn(L2I);
+            }
+        } else if (javaType.isPrimitive()) {
+            emitComponentReader(code, index, readerSlot);
+            emitCall(code, ByteReader.class, "read".concat(getEncodingName(component)), javaType);
+        } else {
+            emitComponentCodec(code, index);
+            emitComponentReader(code, index, readerSlot);
+            emitCall(code, Codec.class, "decode", Object.class, ByteReader.class);
+            code.visitTypeInsn(CHECKCAST, Type.getInternalName(javaType));
+        }
+    }
+
+    /** Pushes a component of the record in slot 1. */
+    private void emitAccessorCall(MethodVisitor code, Component component) {
+        code.visitVarInsn(ALOAD, 1);
+        code.visitTypeInsn(CHECKCAST, recordName);
+        emitCall(
+                code, schema.recordType(), component.getName(), component.type().javaType());
+    }
+
+    private static void emitComponentCodec(MethodVisitor code, int index) {
+        code.visitVarInsn(ALOAD, 0);
+        code.visitLdcInsn(index);
+        emitCall(code, GeneratedCodec.class, "getComponentCodec", Codec.class, int.class);
+    }
+
+    private static void emitComponentReader(MethodVisitor code, int index, int readerSlot) {
+        code.visitVarInsn(ALOAD, 0);
+        code.visitVarInsn(ALOAD, readerSlot);
+        code.visitLdcInsn(index);
+        emitCall(code, GeneratedCodec.class, "selectReader", ByteReader.class, ByteReader.class, int.class);
+    }
+
+    private static void emitCall(
+            MethodVisitor code, Class<?> owner, String name, Class<?> returnType, Class<?>... parameterTypes) {
+        int opcode = name.equals("<init>") ? INVOKESPECIAL : owner.isInterface() ? INVOKEINTERFACE : INVOKEVIRTUAL;
+        String descriptor = MethodType.methodType(returnType, parameterTypes).toMethodDescriptorString();
+        code.visitMethodInsn(opcode, Type.getInternalName(owner), name, descriptor, owner.isInterface());
+    }
+
+    private MethodVisitor beginMethod(String name, Class<?> returnType, Class<?>... parameterTypes) {
+        String descriptor = MethodType.methodType(returnType, parameterTypes).toMethodDescriptorString();
+        return classWriter.visitMethod(ACC_PUBLIC, name, descriptor, null, null);
+    }
+
+    private static void endMethod(MethodVisitor code, int returnOpcode) {
+        code.visitInsn(returnOpcode);
+        code.visitMaxs(0, 0);
+    }
+
+    /** Returns the position of a component in keyComponents, or -1. Record equality would link an invokedynamic. */
+    private int findKeyIndex(int componentIndex) {
+        int keyIndex = keyComponents.size() - 1;
+        while (keyIndex >= 0
+                && keyComponents.get(keyIndex) != schema.components().get(componentIndex)) {
+            keyIndex--;
+        }
+        return keyIndex;
+    }
+
+    /** Returns the local variable slot of a parameter of decodeRow. A long takes two slots. */
+    private static int getKeySlot(int parameterIndex) {
+        return 1 + 2 * parameterIndex;
+    }
+
+    /** Returns the suffix of the {@link ByteReader} and {@link ByteWriter} methods for a primitive component. */
+    private static String getEncodingName(Component component) {
+        return switch (component.type().kind()) {
+            case BOOLEAN -> "Boolean";
+            case INT -> "SignedVarInt";
+            case LONG -> "SignedVarLong";
+            case DOUBLE -> "Double";
+            default -> throw new IllegalStateException(component.getQualifiedName() + " is not primitive");
+        };
+    }
+}

@@ -1,0 +1,156 @@
+package io.hotshard.api.codec;
+
+import io.hotshard.api.codec.GeneratedCodec.Mode;
+import io.hotshard.api.codec.RecordSchema.Component;
+import io.hotshard.api.codec.ValueType.Kind;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The codecs of components that are objects. Each reads exactly the bytes that it wrote, and at least one. */
+final class ValueCodecs {
+    private ValueCodecs() {}
+
+    /** Returns the codec of type, which is that of component or of its elements. */
+    @SuppressWarnings("unchecked")
+    static Codec<Object> createCodec(ValueType type, Component component) {
+        Codec<?> codec = switch (type.kind()) {
+            case BOOLEAN, INT, LONG, DOUBLE, STRING, BYTE_ARRAY -> new ScalarCodec(type.kind());
+            case INT_ARRAY -> new IntArrayCodec();
+            case LONG_ARRAY -> new LongArrayCodec();
+            case ENUM -> new EnumCodec((Enum<?>[]) type.javaType().getEnumConstants());
+            case LIST -> new ListCodec(type.requireElementType(), component);
+            case RECORD -> Codecs.createRecordCodec(type.javaType(), Mode.NESTED);
+        };
+        return type.optional() ? new OptionalCodec((Codec<Object>) codec) : (Codec<Object>) codec;
+    }
+
+    private record ScalarCodec(Kind kind) implements Codec<Object> {
+        @Override
+        public void encode(Object value, ByteWriter writer) {
+            switch (kind) {
+                case BOOLEAN -> writer.writeBoolean((Boolean) value);
+                case INT -> writer.writeSignedVarInt((Integer) value);
+                case LONG -> writer.writeSignedVarLong((Long) value);
+                case DOUBLE -> writer.writeDouble((Double) value);
+                case STRING -> writer.writeString((String) value);
+                case BYTE_ARRAY -> writer.writeSizedBytes((byte[]) value);
+                default -> throw new IllegalStateException("kind=" + kind + " is not scalar");
+            }
+        }
+
+        @Override
+        public Object decode(ByteReader reader) {
+            return switch (kind) {
+                case BOOLEAN -> reader.readBoolean();
+                case INT -> reader.readSignedVarInt();
+                case LONG -> reader.readSignedVarLong();
+                case DOUBLE -> reader.readDouble();
+                case STRING -> reader.readString();
+                case BYTE_ARRAY -> reader.readSizedBytes();
+                default -> throw new IllegalStateException("kind=" + kind + " is not scalar");
+            };
+        }
+    }
+
+    private static final class IntArrayCodec implements Codec<int[]> {
+        @Override
+        public void encode(int[] values, ByteWriter writer) {
+            writer.writeVarLong(values.length);
+            for (int value : values) {
+                writer.writeSignedVarInt(value);
+            }
+        }
+
+        @Override
+        public int[] decode(ByteReader reader) {
+            int[] values = new int[reader.readLength()];
+            for (int i = 0; i < values.length; i++) {
+                values[i] = reader.readSignedVarInt();
+            }
+            return values;
+        }
+    }
+
+    private static final class LongArrayCodec implements Codec<long[]> {
+        @Override
+        public void encode(long[] values, ByteWriter writer) {
+            writer.writeVarLong(values.length);
+            for (long value : values) {
+                writer.writeSignedVarLong(value);
+            }
+        }
+
+        @Override
+        public long[] decode(ByteReader reader) {
+            long[] values = new long[reader.readLength()];
+            for (int i = 0; i < values.length; i++) {
+                values[i] = reader.readSignedVarLong();
+            }
+            return values;
+        }
+    }
+
+    private record EnumCodec(Enum<?>[] constants) implements Codec<Enum<?>> {
+        @Override
+        public void encode(Enum<?> value, ByteWriter writer) {
+            writer.writeVarLong(value.ordinal());
+        }
+
+        @Override
+        public Enum<?> decode(ByteReader reader) {
+            return ByteReader.getConstant(constants, reader.readVarInt());
+        }
+    }
+
+    private static final class ListCodec implements Codec<List<?>> {
+        private final Codec<Object> elementCodec;
+        private final boolean elementsOptional;
+        private final Component component;
+
+        ListCodec(ValueType elementType, Component component) {
+            this.elementCodec = createCodec(elementType, component);
+            this.elementsOptional = elementType.optional();
+            this.component = component;
+        }
+
+        @Override
+        public void encode(List<?> elements, ByteWriter writer) {
+            writer.writeVarLong(elements.size());
+            for (Object element : elements) {
+                if (element == null && !elementsOptional) {
+                    throw RecordSchema.createError(component.declaration(), "has a null element");
+                }
+                elementCodec.encode(element, writer);
+            }
+        }
+
+        @Override
+        public List<?> decode(ByteReader reader) {
+            int elementCount = reader.readLength();
+            List<Object> elements = new ArrayList<>(elementCount);
+            for (int i = 0; i < elementCount; i++) {
+                elements.add(elementCodec.decode(reader));
+            }
+            return Collections.unmodifiableList(elements);
+        }
+    }
+
+    // Codec's type parameter is non-null for its users; null passes only between this class and generated code.
+    @SuppressWarnings("NullAway")
+    private record OptionalCodec(Codec<Object> valueCodec) implements Codec<Object> {
+        @Override
+        public void encode(@Nullable Object value, ByteWriter writer) {
+            writer.writeBoolean(value != null);
+            if (value != null) {
+                valueCodec.encode(value, writer);
+            }
+        }
+
+        @Override
+        public @Nullable Object decode(ByteReader reader) {
+            return reader.readBoolean() ? valueCodec.decode(reader) : null;
+        }
+    }
+}

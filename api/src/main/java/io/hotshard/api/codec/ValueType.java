@@ -1,0 +1,30 @@
+package io.hotshard.api.codec;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** The type of a record component or list element. Only a LIST has an elementType. */
+public record ValueType(
+        Kind kind,
+        Class<?> javaType,
+        boolean optional,
+        @Nullable ValueType elementType) {
+    /** The supported families of types. A boxed type has the kind of its primitive type. */
+    public enum Kind {
+        BOOLEAN,
+        INT,
+        LONG,
+        DOUBLE,
+        STRING,
+        BYTE_ARRAY,
+        INT_ARRAY,
+        LONG_ARRAY,
+        ENUM,
+        LIST,
+        RECORD
+    }
+
+    public ValueType requireElementType() {
+        return Objects.requireNonNull(elementType, "elementType");
+    }
+}

@@ -1,0 +1,251 @@
+package io.hotshard.api.codec;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotSame;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.Empty;
+import io.hotshard.api.Key;
+import io.hotshard.api.OpaqueId;
+import io.hotshard.api.PartitionId;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+
+@SuppressWarnings("UnusedVariable") // Generated code reads the components.
+class CodecsTest {
+    private enum Color {
+        RED,
+        GREEN
+    }
+
+    private record Point(int x, @Nullable Long y) {}
+
+    private record Sample(
+            boolean flag,
+            int count,
+            long amount,
+            double ratio,
+            String text,
+            Color color,
+            Point point,
+            List<List<Point>> grid,
+            List<@Nullable String> labels,
+            @Nullable Boolean optionalFlag,
+            @Nullable Integer optionalCount,
+            @Nullable Double optionalRatio,
+            @Nullable Point optionalPoint) {}
+
+    record ArraySample(byte[] bytes, int[] ints, long[] longs, int @Nullable [] optionalInts) {}
+
+    record Row(
+            String name,
+            @Key int firstKey,
+            @PartitionId long ownerId,
+            @Key long secondKey,
+            long amount) {}
+
+    private static final Sample SAMPLE = new Sample(
+            true,
+            Integer.MIN_VALUE,
+            Long.MAX_VALUE,
+            -0.25,
+            "Zürich 🎫",
+            Color.GREEN,
+            new Point(-1, Long.MIN_VALUE),
+            List.of(List.of(), List.of(new Point(1, null), new Point(2, 3L))),
+            Arrays.asList("a", null),
+            false,
+            7,
+            1.5,
+            null);
+
+    @Test
+    void roundTripsEveryComponentType() {
+        assertEquals(SAMPLE, decode(Codecs.getCodec(Sample.class), encode(SAMPLE)));
+        assertEquals(SAMPLE, decode(Codecs.getArgumentCodec(Sample.class), encode(SAMPLE)));
+        assertEquals(new Empty(), decode(Codecs.getCodec(Empty.class), encode(new Empty())));
+
+        ArraySample expected = new ArraySample(
+                new byte[] {-1, 0}, new int[] {Integer.MAX_VALUE, -5}, new long[] {Long.MIN_VALUE, 9}, null);
+        ArraySample actual = decode(Codecs.getCodec(ArraySample.class), encode(expected));
+        assertArrayEquals(expected.bytes(), actual.bytes());
+        assertArrayEquals(expected.ints(), actual.ints());
+        assertArrayEquals(expected.longs(), actual.longs());
+        assertNull(actual.optionalInts());
+    }
+
+    @Test
+    void keepsStorageFormat() {
+        record Stored(boolean flag, int count, String text, Color color, List<Point> points) {}
+        Stored stored = new Stored(true, -65, "ab", Color.GREEN, List.of(new Point(1, 2L)));
+        assertEquals("0181010261620101020104", HexFormat.of().formatHex(encode(stored)));
+    }
+
+    @Test
+    void omitsKeysFromRowValue() {
+        RowCodec<Row> codec = Codecs.getRowCodec(Row.class);
+        Row row = new Row("a", -3, 42, Long.MIN_VALUE, 1);
+        ByteWriter writer = new ByteWriter();
+        codec.encodeValue(row, writer);
+        assertArrayEquals(new byte[] {1, 'a', 2}, writer.toByteArray());
+        assertEquals(42, codec.getPartitionId(row));
+        assertEquals(-3, codec.getFirstKey(row));
+        assertEquals(Long.MIN_VALUE, codec.getSecondKey(row));
+        assertEquals(row, codec.decodeRow(42, -3, Long.MIN_VALUE, new ByteReader(writer.toByteArray())));
+    }
+
+    @Test
+    void returnsZeroForUndeclaredKeys() {
+        record Singleton(@PartitionId long ownerId) {}
+        RowCodec<Singleton> codec = Codecs.getRowCodec(Singleton.class);
+        assertEquals(0, codec.getFirstKey(new Singleton(5)));
+        assertEquals(0, codec.getSecondKey(new Singleton(5)));
+    }
+
+    @Test
+    void decodesOlderAndNewerVersions() {
+        record Version1(long id) {}
+        record Version2(
+                long id,
+                int count,
+                String text,
+                List<Point> points,
+                Point point,
+                @Nullable Color color) {}
+        Version2 padded = new Version2(7, 0, "", List.of(), new Point(0, null), null);
+        assertEquals(padded, decode(Codecs.getCodec(Version2.class), encode(new Version1(7))));
+        assertEquals(new Version1(7), decode(Codecs.getCodec(Version1.class), encode(padded)));
+    }
+
+    @Test
+    void rejectsTruncatedAndOverlongArguments() {
+        record Arguments(
+                long id, List<Point> points, @Nullable String note) {}
+        Codec<Arguments> codec = Codecs.getArgumentCodec(Arguments.class);
+        Arguments arguments = new Arguments(300, List.of(new Point(1, null)), null);
+        byte[] bytes = encode(arguments);
+        assertEquals(arguments, decode(codec, Arrays.copyOf(bytes, bytes.length - 1)));
+        for (int length = 0; length < bytes.length - 1; length++) {
+            byte[] prefix = Arrays.copyOf(bytes, length);
+            assertThrows(MalformedDataException.class, () -> decode(codec, prefix), "length=" + length);
+        }
+        assertThrows(MalformedDataException.class, () -> decode(codec, Arrays.copyOf(bytes, bytes.length + 1)));
+    }
+
+    @Test
+    void throwsOnlyMalformedDataExceptionForCorruptInput() {
+        SplittableRandom random = new SplittableRandom(1);
+        for (Record value : List.of(SAMPLE, new ArraySample(new byte[3], new int[3], new long[3], new int[3]))) {
+            Codec<?> codec = Codecs.getCodec(value.getClass());
+            int failureCount = 0;
+            for (int trial = 0; trial < 20_000; trial++) {
+                byte[] bytes = encode(value);
+                for (int i = random.nextInt(6); i >= 0; i--) {
+                    bytes[random.nextInt(bytes.length)] = (byte) random.nextInt();
+                }
+                try {
+                    codec.decode(new ByteReader(bytes, 0, 1 + random.nextInt(bytes.length)));
+                } catch (MalformedDataException e) {
+                    failureCount++;
+                }
+            }
+            assertTrue(failureCount > 1_000 && failureCount < 20_000, "failureCount=" + failureCount);
+        }
+    }
+
+    @Test
+    void rejectsLengthBeyondInputBeforeAllocating() {
+        record Longs(long[] values) {}
+        ByteWriter writer = new ByteWriter();
+        writer.writeVarLong(Integer.MAX_VALUE);
+        assertThrows(MalformedDataException.class, () -> decode(Codecs.getCodec(Longs.class), writer.toByteArray()));
+    }
+
+    @Test
+    void namesUnsupportedComponent() {
+        record WithMap(Map<String, String> entries) {}
+        record Tree(List<Tree> children) {}
+        record Empties(List<Empty> values) {}
+        record TextId(@OpaqueId String id) {}
+        assertErrorNames("WithMap.entries", () -> Codecs.getCodec(WithMap.class));
+        assertErrorNames("Tree.children", () -> Codecs.getCodec(Tree.class));
+        assertErrorNames("Empties.values", () -> Codecs.getCodec(Empties.class));
+        assertErrorNames("TextId.id", () -> Codecs.getCodec(TextId.class));
+    }
+
+    @Test
+    void namesInvalidKeyComponent() {
+        record IntPartition(@PartitionId int id) {}
+        record TwoPartitions(
+                @PartitionId long first, @PartitionId long second) {}
+        record TextKey(@PartitionId long id, @Key String name) {}
+        record ThreeKeys(
+                @PartitionId long id,
+                @Key int first,
+                @Key int second,
+                @Key int third) {}
+        assertErrorNames("Point has no @PartitionId", () -> Codecs.getRowCodec(Point.class));
+        assertErrorNames("IntPartition.id", () -> Codecs.getRowCodec(IntPartition.class));
+        assertErrorNames("TwoPartitions.second", () -> Codecs.getRowCodec(TwoPartitions.class));
+        assertErrorNames("TextKey.name", () -> Codecs.getRowCodec(TextKey.class));
+        assertErrorNames("ThreeKeys.third", () -> Codecs.getRowCodec(ThreeKeys.class));
+    }
+
+    @Test
+    void namesNullInRequiredComponent() {
+        record Names(List<String> values) {}
+        assertErrorNames("Names.values is null", () -> encode(new Names(null)));
+        assertErrorNames("Names.values has a null element", () -> encode(new Names(Arrays.asList("a", null))));
+    }
+
+    @Test
+    void supportsRecordOfAnotherClassLoader() throws IOException {
+        Class<? extends Record> foreignType = new CopyingClassLoader().copyClass(TopLevelRecord.class);
+        assertNotSame(TopLevelRecord.class, foreignType);
+        byte[] bytes = encode(new TopLevelRecord(5, "name"));
+        Record decoded = decode(Codecs.getCodec(foreignType), bytes);
+        assertEquals(foreignType, decoded.getClass());
+        assertArrayEquals(bytes, encode(decoded));
+    }
+
+    private static final class CopyingClassLoader extends ClassLoader {
+        CopyingClassLoader() {
+            super(CodecsTest.class.getClassLoader());
+        }
+
+        Class<? extends Record> copyClass(Class<?> type) throws IOException {
+            try (InputStream input = type.getResourceAsStream(type.getSimpleName() + ".class")) {
+                byte[] classFile = input.readAllBytes();
+                return defineClass(type.getName(), classFile, 0, classFile.length)
+                        .asSubclass(Record.class);
+            }
+        }
+    }
+
+    private static void assertErrorNames(String expectedText, Executable action) {
+        String message = assertThrows(IllegalArgumentException.class, action).getMessage();
+        assertTrue(message.contains(expectedText), message);
+    }
+
+    @SuppressWarnings("unchecked")
+    private static byte[] encode(Record value) {
+        ByteWriter writer = new ByteWriter();
+        Codecs.getCodec((Class<Record>) value.getClass()).encode(value, writer);
+        return writer.toByteArray();
+    }
+
+    private static <T> T decode(Codec<T> codec, byte[] bytes) {
+        return codec.decode(new ByteReader(bytes));
+    }
+}
