@@ -1,0 +1,113 @@
+package io.hotshard.storage.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The files of an existing local directory. Interrupting a thread closes the file that it is using. */
+public final class LocalFileSystem implements FileSystem {
+    private final Path directory;
+
+    public LocalFileSystem(Path directory) {
+        this.directory = directory;
+    }
+
+    @Override
+    public List<String> listFiles() throws IOException {
+        try (Stream<Path> paths = Files.list(directory)) {
+            return paths.map(path -> path.getFileName().toString()).sorted().toList();
+        }
+    }
+
+    @Override
+    public OpenFile createFile(String name) throws IOException {
+        Path path = directory.resolve(name);
+        return new LocalFile(path, FileChannel.open(path, CREATE, TRUNCATE_EXISTING, READ, WRITE));
+    }
+
+    @Override
+    public OpenFile openFile(String name) throws IOException {
+        Path path = directory.resolve(name);
+        return new LocalFile(path, FileChannel.open(path, READ, WRITE));
+    }
+
+    @Override
+    public void renameFile(String name, String newName) throws IOException {
+        Files.move(directory.resolve(name), directory.resolve(newName), StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    @Override
+    public void deleteFile(String name) throws IOException {
+        Files.delete(directory.resolve(name));
+    }
+
+    @Override
+    public void syncDirectory() throws IOException {
+        try (FileChannel channel = FileChannel.open(directory, READ)) {
+            channel.force(true);
+        }
+    }
+
+    @Override
+    public long getUsableBytes() {
+        // One statvfs call; Files.getFileStore would also parse the mount table.
+        return directory.toFile().getUsableSpace();
+    }
+
+    @Override
+    public String toString() {
+        return directory.toString();
+    }
+
+    private record LocalFile(Path path, FileChannel channel) implements OpenFile {
+        @Override
+        public long getSize() throws IOException {
+            return channel.size();
+        }
+
+        @Override
+        public void read(long position, ByteBuffer destination) throws IOException {
+            while (destination.hasRemaining()) {
+                int byteCount = channel.read(destination, position);
+                if (byteCount < 0) {
+                    throw new EOFException(path + " ends before position=" + position);
+                }
+                position += byteCount;
+            }
+        }
+
+        @Override
+        public void write(long position, ByteBuffer source) throws IOException {
+            while (source.hasRemaining()) {
+                position += channel.write(source, position);
+            }
+        }
+
+        @Override
+        public void truncate(long size) throws IOException {
+            channel.truncate(size);
+        }
+
+        @Override
+        public void sync() throws IOException {
+            // This is fdatasync, which also persists a changed file size.
+            channel.force(false);
+        }
+
+        @Override
+        public void close() throws IOException {
+            channel.close();
+        }
+    }
+}

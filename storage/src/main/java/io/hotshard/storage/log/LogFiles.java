@@ -1,0 +1,57 @@
+package io.hotshard.storage.log;
+
+import io.hotshard.storage.disk.FileSystem;
+import io.hotshard.storage.disk.FileSystem.OpenFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.regex.Pattern;
+
+/** Names and reads the log's files. A segment file's number is only an identity; its header gives its order. */
+final class LogFiles {
+    static final int PAGE_BYTES = 4096;
+
+    private static final String SEGMENT_PREFIX = "log-";
+    private static final Pattern SEGMENT_NAME = Pattern.compile(SEGMENT_PREFIX + "[0-9]{1,18}");
+
+    /** FileChannel reads into the heap through a native buffer of the same size, which its thread then retains. */
+    private static final int MAX_READ_BYTES = 1024 * 1024;
+
+    private LogFiles() {}
+
+    static boolean isSegmentName(String fileName) {
+        return SEGMENT_NAME.matcher(fileName).matches();
+    }
+
+    static String formatSegmentName(long fileNumber) {
+        return SEGMENT_PREFIX + fileNumber;
+    }
+
+    static long parseFileNumber(String segmentName) {
+        return Long.parseLong(segmentName.substring(SEGMENT_PREFIX.length()));
+    }
+
+    static ByteBuffer readAll(FileSystem files, String fileName) throws IOException {
+        return readPrefix(files, fileName, Integer.MAX_VALUE);
+    }
+
+    static ByteBuffer readPrefix(FileSystem files, String fileName, int maxBytes) throws IOException {
+        try (OpenFile file = files.openFile(fileName)) {
+            return readRange(file, 0, (int) Math.min(file.getSize(), maxBytes));
+        }
+    }
+
+    static ByteBuffer readRange(OpenFile file, int startOffset, int endOffset) throws IOException {
+        ByteBuffer bytes = ByteBuffer.allocate(endOffset - startOffset);
+        for (int start = 0; start < bytes.limit(); start += MAX_READ_BYTES) {
+            file.read((long) startOffset + start, bytes.slice(start, Math.min(MAX_READ_BYTES, bytes.limit() - start)));
+        }
+        return bytes;
+    }
+
+    static void checkVersion(String fileName, int version, int supportedVersion) throws IOException {
+        if (version != supportedVersion) {
+            throw new IOException(
+                    fileName + " has format version=" + version + ", but this build reads version=" + supportedVersion);
+        }
+    }
+}

@@ -1,0 +1,124 @@
+package io.hotshard.storage.log;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** The term and location of every retained entry. A running log and a recovery update it from the same records. */
+final class LogIndex {
+    private final List<Segment> segments = new ArrayList<>();
+
+    /** The start position, followed by the first entry of each later term. */
+    private final List<LogPosition> termStarts = new ArrayList<>();
+
+    LogIndex(LogPosition startPosition) {
+        termStarts.add(startPosition);
+    }
+
+    LogPosition getStartPosition() {
+        return termStarts.getFirst();
+    }
+
+    long getLastIndex() {
+        return segments.isEmpty()
+                ? getStartPosition().index()
+                : segments.getLast().getLastIndex();
+    }
+
+    LogPosition getLastPosition() {
+        return getPosition(getLastIndex());
+    }
+
+    LogPosition getPosition(long index) {
+        return new LogPosition(getTerm(index), index);
+    }
+
+    long getTerm(long index) {
+        checkRange(index, getStartPosition().index());
+        int termIndex = termStarts.size() - 1;
+        while (termStarts.get(termIndex).index() > index) {
+            termIndex--;
+        }
+        return termStarts.get(termIndex).term();
+    }
+
+    /** Returns the segments, oldest first. The caller must not modify the list. */
+    List<Segment> getSegments() {
+        return segments;
+    }
+
+    Segment findSegment(long index) {
+        checkRange(index, getStartPosition().index() + 1);
+        int segmentIndex = segments.size() - 1;
+        while (segments.get(segmentIndex).getFirstIndex() > index) {
+            segmentIndex--;
+        }
+        return segments.get(segmentIndex);
+    }
+
+    long getBytesAfter(long index) {
+        long byteCount = 0;
+        for (Segment segment : segments.reversed()) {
+            if (segment.getLastIndex() <= index) {
+                break;
+            }
+            boolean containsIndex = segment.getFirstIndex() <= index;
+            byteCount += segment.getEndOffset() - (containsIndex ? segment.getEntryEndOffset(index) : 0);
+        }
+        return byteCount;
+    }
+
+    /** Starts the segment with this sequence in file, and returns its header. */
+    SegmentHeader addSegment(SegmentFile file, long sequence) {
+        SegmentHeader header = segments.isEmpty()
+                ? new SegmentHeader(sequence, sequence, getLastPosition(), 0)
+                : new SegmentHeader(
+                        sequence,
+                        segments.getFirst().getSequence(),
+                        getLastPosition(),
+                        segments.getLast().getEndOffset());
+        segments.add(new Segment(file, sequence, getLastIndex() + 1));
+        return header;
+    }
+
+    /** Applies an entry or a truncation, which is the next record of the last segment. */
+    void addRecord(LogRecord record) {
+        segments.getLast().addRecord(record);
+        if (record.kind() == LogRecord.Kind.TRUNCATION) {
+            removeEntriesAfter(record.getPosition());
+        } else if (record.entry().term() != termStarts.getLast().term()) {
+            termStarts.add(record.getPosition());
+        }
+    }
+
+    /** Removes and returns the oldest segments that have no entry after index, unless they have no entry at all. */
+    List<Segment> removeSegmentsThrough(long index) {
+        List<Segment> removed = segments.stream()
+                .takeWhile(segment -> segment.getLastIndex() <= index)
+                .toList();
+        if (removed.isEmpty()
+                || removed.getLast().getLastIndex() == getStartPosition().index()) {
+            return List.of();
+        }
+        LogPosition startPosition = getPosition(removed.getLast().getLastIndex());
+        termStarts.removeIf(termStart -> termStart.index() <= startPosition.index());
+        termStarts.addFirst(startPosition);
+        segments.subList(0, removed.size()).clear();
+        return removed;
+    }
+
+    void checkRange(long index, long minIndex) {
+        if (index < minIndex || index > getLastIndex()) {
+            throw new IllegalStateException("index=" + index + " is outside " + minIndex + ".." + getLastIndex());
+        }
+    }
+
+    private void removeEntriesAfter(LogPosition position) {
+        segments.forEach(segment -> segment.removeEntriesAfter(position.index()));
+        termStarts.removeIf(termStart -> termStart.index() > position.index());
+        if (termStarts.isEmpty() || termStarts.getLast().term() != position.term()) {
+            // A recovery gets here if the truncation reached into a segment that has since been compacted.
+            termStarts.clear();
+            termStarts.add(position);
+        }
+    }
+}

@@ -1,0 +1,156 @@
+package io.hotshard.storage.log;
+
+import io.hotshard.storage.disk.FileSystem;
+import io.hotshard.storage.disk.FileSystem.OpenFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the longest intact prefix of a log, makes it durable and deletes all other segment files.
+ *
+ * <p>Only one group is ever unsynced. An unreadable record is therefore a torn write if no later group exists, and
+ * damage otherwise. Damage within the very last group looks like a torn write.
+ */
+final class LogRecovery {
+    /** What a log continues from. */
+    record Result(LogIndex index, byte @Nullable [] hardState, boolean damaged, long nextFileNumber) {}
+
+    private record StoredSegment(String fileName, SegmentHeader header) {}
+
+    private final FileSystem files;
+    private final NavigableMap<Long, StoredSegment> segmentsBySequence = new TreeMap<>();
+    private final List<String> headerlessFileNames = new ArrayList<>();
+    private LogIndex index = new LogIndex(LogPosition.ORIGIN);
+    private int lastGroupOffset;
+
+    private LogRecovery(FileSystem files) {
+        this.files = files;
+    }
+
+    static Result recoverLog(FileSystem files) throws IOException {
+        return new LogRecovery(files).recover();
+    }
+
+    private Result recover() throws IOException {
+        List<String> fileNames =
+                files.listFiles().stream().filter(LogFiles::isSegmentName).toList();
+        readHeaders(fileNames);
+        VoteFile vote = VoteFile.read(files);
+        // The first segment is written before the first vote.
+        boolean intact = (segmentsBySequence.isEmpty() ? vote == null : replaySegments()) && !hasLostNewestHeader();
+        if (!intact && vote != null && !vote.logDamaged()) {
+            // The repair erases the evidence, and a crash may follow before the caller has acted on it.
+            new VoteFile(vote.hardState(), true).write(files);
+        }
+        sealLastSegment();
+        deleteUnusedFiles(fileNames);
+        long lastFileNumber =
+                fileNames.stream().mapToLong(LogFiles::parseFileNumber).max().orElse(0);
+        boolean damaged = !intact || (vote != null && vote.logDamaged());
+        return new Result(index, vote == null ? null : vote.hardState(), damaged, lastFileNumber + 1);
+    }
+
+    private void readHeaders(List<String> fileNames) throws IOException {
+        for (String fileName : fileNames) {
+            SegmentHeader header = SegmentHeader.read(files, fileName);
+            if (header == null) {
+                headerlessFileNames.add(fileName);
+            } else {
+                segmentsBySequence.put(header.sequence(), new StoredSegment(fileName, header));
+            }
+        }
+    }
+
+    /** Replays the segments that the newest header names, and returns whether they are intact. */
+    private boolean replaySegments() throws IOException {
+        SegmentHeader newest = segmentsBySequence.lastEntry().getValue().header();
+        for (long sequence = newest.firstSequence(); sequence <= newest.sequence(); sequence++) {
+            StoredSegment stored = segmentsBySequence.get(sequence);
+            if (stored == null) {
+                return false;
+            }
+            if (sequence == newest.firstSequence()) {
+                index = new LogIndex(stored.header().previousPosition());
+            } else if (stored.header().previousEndOffset() != getLastSegment().getEndOffset()
+                    || !stored.header().previousPosition().equals(index.getLastPosition())) {
+                return false;
+            }
+            ByteBuffer bytes = LogFiles.readAll(files, stored.fileName());
+            // A recovery shortens the last segment, so no file is assumed to be longer than its records.
+            index.addSegment(new SegmentFile(stored.fileName(), true, 0), sequence);
+            replayRecords(bytes, getLastSegment());
+            if (sequence == newest.sequence()) {
+                return !LogRecord.hasGroupAfter(bytes, getLastSegment().getEndOffset(), sequence);
+            }
+        }
+        return false;
+    }
+
+    private void replayRecords(ByteBuffer bytes, Segment segment) {
+        lastGroupOffset = 0;
+        LogRecord record;
+        while ((record = LogRecord.read(bytes, 0, segment.getEndOffset())) != null
+                && record.sequence() == segment.getSequence()
+                && continuesLog(record)) {
+            if (record.startsGroup()) {
+                lastGroupOffset = record.offset();
+            }
+            index.addRecord(record);
+        }
+    }
+
+    private boolean continuesLog(LogRecord record) {
+        return switch (record.kind()) {
+            case ENTRY -> record.entry().index() == index.getLastIndex() + 1;
+            case TRUNCATION -> record.entry().index() < index.getLastIndex();
+            case SEGMENT_HEADER -> false;
+        };
+    }
+
+    private boolean hasLostNewestHeader() throws IOException {
+        long nextSequence = segmentsBySequence.isEmpty() ? 0 : segmentsBySequence.lastKey() + 1;
+        for (String fileName : headerlessFileNames) {
+            if (LogRecord.hasGroupAfter(LogFiles.readAll(files, fileName), 0, nextSequence)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Cuts off what follows the last intact record, and writes the last group again. A sync alone would not do: after
+     * a failed fsync Linux keeps the unwritten pages in its cache and regards them as clean.
+     */
+    private void sealLastSegment() throws IOException {
+        if (index.getSegments().isEmpty()) {
+            return;
+        }
+        int endOffset = getLastSegment().getEndOffset();
+        try (OpenFile file = files.openFile(getLastSegment().getFileName())) {
+            file.write(lastGroupOffset, LogFiles.readRange(file, lastGroupOffset, endOffset));
+            file.truncate(endOffset);
+            file.sync();
+        }
+    }
+
+    /** Spare files go too, because a torn write can have left records in them whose sequence is used again. */
+    private void deleteUnusedFiles(List<String> fileNames) throws IOException {
+        List<String> usedFileNames =
+                index.getSegments().stream().map(Segment::getFileName).toList();
+        for (String fileName : fileNames) {
+            if (!usedFileNames.contains(fileName)) {
+                files.deleteFile(fileName);
+            }
+        }
+        files.syncDirectory();
+    }
+
+    private Segment getLastSegment() {
+        return index.getSegments().getLast();
+    }
+}

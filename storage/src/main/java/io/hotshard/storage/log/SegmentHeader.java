@@ -1,0 +1,39 @@
+package io.hotshard.storage.log;
+
+import io.hotshard.storage.disk.FileSystem;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first record of a segment. The header with the highest sequence defines which segments form the log, so a
+ * compaction or a reset is one atomic write, and a missing file is always noticed.
+ *
+ * @param sequence numbers the segments consecutively; a file gets a new one each time that it is reused
+ * @param firstSequence the oldest segment that the log retains
+ * @param previousPosition the last entry when this segment was started
+ * @param previousEndOffset where the records of the preceding segment end
+ */
+record SegmentHeader(long sequence, long firstSequence, LogPosition previousPosition, int previousEndOffset) {
+    private static final int FORMAT_VERSION = 1;
+    private static final int PAYLOAD_BYTES = Integer.BYTES + Long.BYTES + Integer.BYTES;
+    static final int RECORD_BYTES = LogRecord.HEADER_BYTES + PAYLOAD_BYTES;
+
+    LogRecord toRecord() {
+        ByteBuffer payload = ByteBuffer.allocate(PAYLOAD_BYTES);
+        payload.putInt(FORMAT_VERSION).putLong(firstSequence).putInt(previousEndOffset);
+        LogEntry entry = new LogEntry(previousPosition.term(), previousPosition.index(), 0, payload.array());
+        return new LogRecord(LogRecord.Kind.SEGMENT_HEADER, sequence, 0, true, entry);
+    }
+
+    /** Returns the header of a file, or null if it has no intact one. */
+    static @Nullable SegmentHeader read(FileSystem files, String fileName) throws IOException {
+        LogRecord record = LogRecord.read(LogFiles.readPrefix(files, fileName, LogFiles.PAGE_BYTES), 0, 0);
+        if (record == null || record.kind() != LogRecord.Kind.SEGMENT_HEADER) {
+            return null;
+        }
+        ByteBuffer payload = ByteBuffer.wrap(record.entry().payload());
+        LogFiles.checkVersion(fileName, payload.getInt(), FORMAT_VERSION);
+        return new SegmentHeader(record.sequence(), payload.getLong(), record.getPosition(), payload.getInt());
+    }
+}

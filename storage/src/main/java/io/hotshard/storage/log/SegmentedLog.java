@@ -1,0 +1,325 @@
+package io.hotshard.storage.log;
+
+import io.hotshard.storage.disk.Disk;
+import io.hotshard.storage.disk.FileSystem;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A log in segment files. A segment is append-only: a truncation is one more record, and each opening starts a new
+ * segment, so no offset of a segment is ever written with two different records.
+ *
+ * <p>The shard thread decides where each record goes and queues the write. One task at a time performs all queued
+ * writes as a group, with one fdatasync.
+ */
+public final class SegmentedLog implements Log, AutoCloseable {
+    private static final byte[] NO_PAYLOAD = {};
+
+    /** One step of a log task. */
+    @FunctionalInterface
+    private interface Write {
+        void run(FileSystem files) throws IOException;
+    }
+
+    private final Disk disk;
+    private final int segmentBytes;
+    private final SegmentWriter writer;
+    private final SpareFiles spareFiles;
+    private final boolean damaged;
+    private final Long2ObjectHashMap<LogEntry> cache = new Long2ObjectHashMap<>();
+
+    /** Counts the changes that remove entries. Each invalidates the reads in progress, whose files may be reused. */
+    private final AtomicLong removalCount = new AtomicLong();
+
+    private LogIndex index;
+    private byte @Nullable [] hardState;
+    private long lastSequence;
+    private long durableIndex;
+    private long releasedIndex;
+
+    /** The cache holds exactly the entries after this index. */
+    private long evictedIndex;
+
+    private List<Write> queuedWrites = new ArrayList<>();
+    private List<Runnable> queuedCallbacks = new ArrayList<>();
+    private long queuedBytes;
+
+    /** Whether the queued writes end with a record that the next one shares its fsync with. */
+    private boolean groupOpen;
+
+    private boolean flushRequested;
+    private boolean taskRunning;
+
+    /** The index through which the current entries are durable when the running task completes. */
+    private long writingIndex;
+
+    private SegmentedLog(Disk disk, int segmentBytes, LogRecovery.Result recovered) throws IOException {
+        this.disk = disk;
+        this.segmentBytes = segmentBytes;
+        writer = new SegmentWriter(segmentBytes);
+        spareFiles = new SpareFiles(disk, segmentBytes, recovered.nextFileNumber());
+        index = recovered.index();
+        hardState = recovered.hardState();
+        damaged = recovered.damaged();
+        durableIndex = index.getLastIndex();
+        releasedIndex = durableIndex;
+        evictedIndex = durableIndex;
+        lastSequence = index.getSegments().isEmpty() ? 1 : getLastSegment().getSequence() + 1;
+        SegmentFile file = spareFiles.createFirstFile();
+        writer.startSegment(disk.getFileSystem(), file, index.addSegment(file, lastSequence));
+        writer.finishGroup();
+    }
+
+    /** Creates an empty log with this hard state, in a directory that holds no log. Blocks. */
+    public static void format(FileSystem files, byte[] hardState) throws IOException {
+        SegmentWriter writer = new SegmentWriter(0);
+        SegmentFile file = new SegmentFile(LogFiles.formatSegmentName(1), false, 0);
+        writer.startSegment(files, file, new LogIndex(LogPosition.ORIGIN).addSegment(file, 1));
+        writer.finishGroup();
+        writer.close();
+        new VoteFile(hardState, false).write(files);
+    }
+
+    /**
+     * Recovers the log in a directory, which may be empty. All its entries are then durable, and none is cached.
+     * Blocks and submits no task. If it finds damage, every later opening reports that too, until the next {@link
+     * #saveHardState}.
+     */
+    public static SegmentedLog open(Disk disk, int segmentBytes) throws IOException {
+        return new SegmentedLog(disk, segmentBytes, LogRecovery.recoverLog(disk.getFileSystem()));
+    }
+
+    @Override
+    public LogPosition getStartPosition() {
+        return index.getStartPosition();
+    }
+
+    @Override
+    public long getLastIndex() {
+        return index.getLastIndex();
+    }
+
+    @Override
+    public long getDurableIndex() {
+        return durableIndex;
+    }
+
+    @Override
+    public long getTerm(long entryIndex) {
+        return index.getTerm(entryIndex);
+    }
+
+    @Override
+    public long getBytesAfter(long entryIndex) {
+        return index.getBytesAfter(entryIndex);
+    }
+
+    @Override
+    public void append(LogEntry entry) {
+        if (entry.index() != getLastIndex() + 1) {
+            throw new IllegalStateException("index=" + entry.index() + " does not follow lastIndex=" + getLastIndex());
+        }
+        queueRecord(LogRecord.Kind.ENTRY, entry);
+        cache.put(entry.index(), entry);
+    }
+
+    @Override
+    public void flush() {
+        flushRequested = !queuedWrites.isEmpty();
+        if (flushRequested && !taskRunning) {
+            submitQueuedWrites();
+        }
+        spareFiles.prepareFiles();
+    }
+
+    @Override
+    public @Nullable LogEntry findCachedEntry(long entryIndex) {
+        return cache.get(entryIndex);
+    }
+
+    @Override
+    public void releaseCache(long entryIndex) {
+        releasedIndex = Math.max(releasedIndex, Math.min(entryIndex, getLastIndex()));
+        while (evictedIndex < Math.min(releasedIndex, durableIndex)) {
+            cache.remove(++evictedIndex);
+        }
+    }
+
+    @Override
+    public void readEntries(long fromIndex, int maxBytes, Consumer<List<LogEntry>> onRead) {
+        Segment segment = index.findSegment(fromIndex);
+        Disk.Task<List<LogEntry>> read;
+        if (fromIndex > evictedIndex) {
+            List<LogEntry> entries = collectCachedEntries(fromIndex, maxBytes);
+            read = _ -> entries;
+        } else {
+            read = SegmentRead.planRead(segment, fromIndex, evictedIndex, maxBytes)::readEntries;
+        }
+        long expectedRemovalCount = removalCount.get();
+        disk.submit(
+                Disk.Queue.READ,
+                files -> {
+                    try {
+                        return read.run(files);
+                    } catch (IOException e) {
+                        if (removalCount.get() == expectedRemovalCount) {
+                            throw e;
+                        }
+                        return List.<LogEntry>of();
+                    }
+                },
+                entries -> onRead.accept(removalCount.get() == expectedRemovalCount ? entries : List.of()));
+    }
+
+    @Override
+    public void truncateSuffix(long fromIndex) {
+        long oldLastIndex = getLastIndex();
+        if (fromIndex == oldLastIndex + 1) {
+            return;
+        }
+        long lastIndex = fromIndex - 1;
+        queueRecord(LogRecord.Kind.TRUNCATION, new LogEntry(getTerm(lastIndex), lastIndex, 0, NO_PAYLOAD));
+        for (long entryIndex = Math.max(lastIndex, evictedIndex) + 1; entryIndex <= oldLastIndex; entryIndex++) {
+            cache.remove(entryIndex);
+        }
+        durableIndex = Math.min(durableIndex, lastIndex);
+        writingIndex = Math.min(writingIndex, lastIndex);
+        releasedIndex = Math.min(releasedIndex, lastIndex);
+        evictedIndex = Math.min(evictedIndex, lastIndex);
+        removalCount.incrementAndGet();
+    }
+
+    @Override
+    public void compactPrefix(long entryIndex) {
+        List<Segment> removed = index.removeSegmentsThrough(Math.min(entryIndex, durableIndex));
+        if (!removed.isEmpty()) {
+            releaseCache(getStartPosition().index());
+            retireSegments(removed);
+        }
+    }
+
+    @Override
+    public void reset(LogPosition position) {
+        List<Segment> removed = index.getSegments();
+        index = new LogIndex(position);
+        cache.clear();
+        durableIndex = position.index();
+        writingIndex = durableIndex;
+        releasedIndex = durableIndex;
+        evictedIndex = durableIndex;
+        retireSegments(removed);
+    }
+
+    @Override
+    public byte @Nullable [] getHardState() {
+        return hardState;
+    }
+
+    @Override
+    public void saveHardState(byte[] newHardState, Runnable onDurable) {
+        VoteFile vote = new VoteFile(newHardState, false);
+        hardState = newHardState;
+        queuedWrites.add(files -> {
+            writer.finishGroup();
+            vote.write(files);
+        });
+        groupOpen = false;
+        queuedCallbacks.add(onDurable);
+        flush();
+    }
+
+    @Override
+    public boolean wasDamaged() {
+        return damaged;
+    }
+
+    /** Closes the last segment's file without writing anything. No disk task may be running. */
+    @Override
+    public void close() {
+        try {
+            writer.close();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void queueRecord(LogRecord.Kind kind, LogEntry entry) {
+        int recordBytes = LogRecord.HEADER_BYTES + entry.payload().length;
+        int offset = getLastSegment().getEndOffset();
+        if (offset > SegmentHeader.RECORD_BYTES && recordBytes > segmentBytes - offset) {
+            queueNewSegment();
+        }
+        LogRecord record = new LogRecord(kind, lastSequence, getLastSegment().getEndOffset(), !groupOpen, entry);
+        index.addRecord(record);
+        queuedWrites.add(_ -> writer.writeRecord(record));
+        queuedBytes += recordBytes;
+        groupOpen = true;
+    }
+
+    private void queueNewSegment() {
+        SegmentFile file = spareFiles.takeFile();
+        SegmentHeader header = index.addSegment(file, ++lastSequence);
+        queuedWrites.add(files -> writer.startSegment(files, file, header));
+        groupOpen = true;
+    }
+
+    /** Writes a segment header that excludes the removed segments, and reuses their files once it is durable. */
+    private void retireSegments(List<Segment> removed) {
+        removalCount.incrementAndGet();
+        queueNewSegment();
+        queuedCallbacks.add(() -> removed.forEach(segment -> spareFiles.recycleFile(segment.getWrittenFile())));
+        flush();
+    }
+
+    private void submitQueuedWrites() {
+        List<Write> writes = queuedWrites;
+        List<Runnable> callbacks = queuedCallbacks;
+        spareFiles.recordGroupBytes(queuedBytes);
+        queuedWrites = new ArrayList<>();
+        queuedCallbacks = new ArrayList<>();
+        queuedBytes = 0;
+        groupOpen = false;
+        flushRequested = false;
+        taskRunning = true;
+        writingIndex = getLastIndex();
+        Disk.Task<List<Runnable>> task = files -> {
+            for (Write write : writes) {
+                write.run(files);
+            }
+            writer.finishGroup();
+            return callbacks;
+        };
+        disk.submit(Disk.Queue.LOG, task, this::completeWrites);
+    }
+
+    private void completeWrites(List<Runnable> callbacks) {
+        taskRunning = false;
+        durableIndex = writingIndex;
+        if (flushRequested) {
+            submitQueuedWrites();
+        }
+        releaseCache(releasedIndex);
+        callbacks.forEach(Runnable::run);
+    }
+
+    private List<LogEntry> collectCachedEntries(long fromIndex, int maxBytes) {
+        List<LogEntry> entries = new ArrayList<>();
+        long byteCount = 0;
+        LogEntry entry;
+        while ((entries.isEmpty() || byteCount < maxBytes) && (entry = cache.get(fromIndex + entries.size())) != null) {
+            entries.add(entry);
+            byteCount += LogRecord.HEADER_BYTES + entry.payload().length;
+        }
+        return entries;
+    }
+
+    private Segment getLastSegment() {
+        return index.getSegments().getLast();
+    }
+}

@@ -1,0 +1,133 @@
+package io.hotshard.storage.log;
+
+import io.hotshard.storage.disk.Disk;
+import io.hotshard.storage.disk.FileSystem;
+import io.hotshard.storage.disk.FileSystem.OpenFile;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * The files for future segments. Overwriting a file syncs faster than extending it, because the file system has no
+ * metadata to commit, so compacted segments are reused and new files are filled with zeros. Shard thread only.
+ */
+final class SpareFiles {
+    /** One file can be taken while a background step holds the other. */
+    private static final int MIN_FILE_COUNT = 2;
+
+    private static final int MAX_FILE_COUNT = 12;
+
+    /** Bounds the time for which a commit can queue behind zeros in the device. */
+    private static final int STEP_BYTES = 128 * 1024;
+
+    /** With larger groups the log is limited by bandwidth, which prewriting would halve. */
+    private static final int MAX_GROUP_BYTES_FOR_PREWRITING = 32 * 1024;
+
+    private static final int GROUP_AVERAGE_WEIGHT = 16;
+    private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(STEP_BYTES);
+    private static final Comparator<SegmentFile> MOST_WRITTEN_FIRST =
+            Comparator.comparingInt(SegmentFile::writtenBytes).reversed();
+
+    private final Disk disk;
+    private final int segmentBytes;
+
+    /** In MOST_WRITTEN_FIRST order, without the file that a background step holds. */
+    private final List<SegmentFile> spareFiles = new ArrayList<>();
+
+    private long nextFileNumber;
+    private long averageGroupBytes;
+    private boolean stepRunning;
+    private boolean diskNearlyFull;
+
+    SpareFiles(Disk disk, int segmentBytes, long nextFileNumber) {
+        this.disk = disk;
+        this.segmentBytes = segmentBytes;
+        this.nextFileNumber = nextFileNumber;
+    }
+
+    /** Returns a fully prewritten file, if the disk has room. Blocks. */
+    SegmentFile createFirstFile() throws IOException {
+        return prewrite(disk.getFileSystem(), allocateName(), segmentBytes);
+    }
+
+    /** Returns the best spare file, or one that the caller must create. */
+    SegmentFile takeFile() {
+        diskNearlyFull = false;
+        return spareFiles.isEmpty() ? allocateName() : spareFiles.removeFirst();
+    }
+
+    /** Accepts a file that is durably no part of the log. */
+    void recycleFile(SegmentFile file) {
+        if (spareFiles.size() < MAX_FILE_COUNT && file.writtenBytes() > segmentBytes / 2) {
+            addFile(file);
+            return;
+        }
+        Disk.Task<Boolean> deletion = files -> {
+            files.deleteFile(file.name());
+            return true;
+        };
+        disk.submit(Disk.Queue.BACKGROUND, deletion, _ -> {});
+    }
+
+    void recordGroupBytes(long groupBytes) {
+        averageGroupBytes += (groupBytes - averageGroupBytes) / GROUP_AVERAGE_WEIGHT;
+    }
+
+    /** Starts the next background step, if one is needed. Each completed step starts its successor. */
+    void prepareFiles() {
+        if (stepRunning || diskNearlyFull) {
+            return;
+        }
+        if (spareFiles.size() < MIN_FILE_COUNT) {
+            submitStep(allocateName(), 0);
+        } else if (averageGroupBytes <= MAX_GROUP_BYTES_FOR_PREWRITING) {
+            for (int index = 0; index < MIN_FILE_COUNT; index++) {
+                int writtenBytes = spareFiles.get(index).writtenBytes();
+                if (writtenBytes < segmentBytes) {
+                    submitStep(spareFiles.remove(index), Math.min(segmentBytes, writtenBytes + STEP_BYTES));
+                    return;
+                }
+            }
+        }
+    }
+
+    private void submitStep(SegmentFile file, int targetBytes) {
+        stepRunning = true;
+        disk.submit(Disk.Queue.BACKGROUND, files -> prewrite(files, file, targetBytes), preparedFile -> {
+            stepRunning = false;
+            diskNearlyFull = preparedFile.writtenBytes() < targetBytes;
+            addFile(preparedFile);
+            prepareFiles();
+        });
+    }
+
+    /** Creates the file if necessary, and extends it to targetBytes unless the disk is nearly full. */
+    private SegmentFile prewrite(FileSystem files, SegmentFile spare, int targetBytes) throws IOException {
+        int writtenBytes = spare.writtenBytes();
+        try (OpenFile file = spare.created() ? files.openFile(spare.name()) : files.createFile(spare.name())) {
+            if (writtenBytes < targetBytes && files.getUsableBytes() >= 2L * segmentBytes) {
+                while (writtenBytes < targetBytes) {
+                    int length = Math.min(STEP_BYTES, targetBytes - writtenBytes);
+                    file.write(writtenBytes, ZEROS.slice(0, length));
+                    writtenBytes += length;
+                }
+                file.sync();
+            }
+        }
+        if (!spare.created()) {
+            files.syncDirectory();
+        }
+        return new SegmentFile(spare.name(), true, writtenBytes);
+    }
+
+    private void addFile(SegmentFile file) {
+        spareFiles.add(file);
+        spareFiles.sort(MOST_WRITTEN_FIRST);
+    }
+
+    private SegmentFile allocateName() {
+        return new SegmentFile(LogFiles.formatSegmentName(nextFileNumber++), false, 0);
+    }
+}
