@@ -34,7 +34,7 @@ public final class MemoryFileSystem implements FileSystem {
     private long operationCount;
     private long crashOperationCount = NEVER;
     private boolean crashed;
-    private boolean nextSyncFails;
+    private long syncsBeforeFailure = NEVER;
     private int restartCount;
 
     public MemoryFileSystem(long seed) {
@@ -76,11 +76,15 @@ public final class MemoryFileSystem implements FileSystem {
     }
 
     /**
-     * Sets whether the next sync of a file throws. As on Linux, part of that data then never reaches the device,
-     * although reads may still return it and later syncs succeed.
+     * Lets allowedCount more file syncs succeed, and fails the next. As on Linux, part of that data then never reaches
+     * the device, although reads may still return it and later syncs succeed.
      */
-    public void setNextSyncFails(boolean fails) {
-        nextSyncFails = fails;
+    public void failSyncAfter(long allowedCount) {
+        syncsBeforeFailure = allowedCount;
+    }
+
+    public void cancelSyncFailure() {
+        syncsBeforeFailure = NEVER;
     }
 
     /** Makes writes fail that would raise the total size of the files above capacityBytes. */
@@ -261,11 +265,11 @@ public final class MemoryFileSystem implements FileSystem {
         public void sync() throws IOException {
             checkOpen();
             startOperation();
-            if (!nextSyncFails) {
+            if (syncsBeforeFailure-- > 0) {
                 file.sync();
                 return;
             }
-            nextSyncFails = false;
+            cancelSyncFailure();
             file.syncPartially(random);
             if (random.nextInt(4) == 0) {
                 file.dropCache();

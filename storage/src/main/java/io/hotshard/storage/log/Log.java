@@ -30,7 +30,8 @@ public interface Log {
     void flush();
 
     /** Returns the entry if it is in memory, which holds for every entry above the released or durable index. */
-    @Nullable LogEntry findCachedEntry(long index);
+    @Nullable
+    LogEntry findCachedEntry(long index);
 
     /** Allows entries through index to leave memory once they are durable. */
     void releaseCache(long index);
