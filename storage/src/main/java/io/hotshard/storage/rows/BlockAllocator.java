@@ -1,0 +1,187 @@
+package io.hotshard.storage.rows;
+
+import static io.hotshard.storage.rows.NativeMemory.NULL;
+import static io.hotshard.storage.rows.NativeMemory.getInt;
+import static io.hotshard.storage.rows.NativeMemory.getLong;
+import static io.hotshard.storage.rows.NativeMemory.setInt;
+import static io.hotshard.storage.rows.NativeMemory.setLong;
+
+import org.agrona.collections.LongArrayList;
+
+/**
+ * Allocates uninitialized blocks of native memory, which have no header: the caller passes the size to {@link #free}.
+ *
+ * <p>A small block comes from a slab, an aligned range that holds blocks of one size class. An empty slab can be reused
+ * for any class, which matters because partitions tend to grow through the classes together. Slabs come from chunks,
+ * which are kept until {@link #close}. A large block comes directly from the C allocator.
+ */
+final class BlockAllocator implements AutoCloseable {
+    static final int MAX_SMALL_BYTES = 4096;
+    /** Every address fits in this many bits. */
+    static final int ADDRESS_BITS = 48;
+
+    private static final int GRANULE_BYTES = 16;
+    private static final int SLAB_BYTES = 64 * 1024;
+    private static final long MIN_CHUNK_BYTES = 4L * SLAB_BYTES;
+    private static final long MAX_CHUNK_BYTES = 64L * 1024 * 1024;
+
+    // Slabs and large blocks start with the links of a doubly linked list.
+    private static final int NEXT_OFFSET = 0;
+    private static final int PREVIOUS_OFFSET = 8;
+    private static final int LARGE_HEADER_BYTES = 16;
+    private static final int FREE_BLOCK_OFFSET = 16;
+    private static final int LIVE_BYTES_OFFSET = 24;
+    private static final int SLAB_HEADER_BYTES = 64;
+
+    private static final int LARGE_BLOCK_LIST = 0;
+    private static final int EMPTY_SLAB_LIST = MAX_SMALL_BYTES / GRANULE_BYTES + 1;
+
+    /** Between the two named lists, index blockBytes / GRANULE_BYTES lists the partly used slabs of that size. */
+    private final long[] listHeads = new long[EMPTY_SLAB_LIST + 1];
+
+    private final LongArrayList chunks = new LongArrayList();
+    private long nextSlab;
+    private long chunkEnd;
+    private long chunkBytes = MIN_CHUNK_BYTES;
+    private long usedBytes;
+
+    /** Returns the usable size of a block of byteCount bytes. There are 8 small size classes per power of two. */
+    static int roundUpSize(int byteCount) {
+        int step = byteCount > MAX_SMALL_BYTES
+                ? GRANULE_BYTES
+                : Math.max(GRANULE_BYTES, Integer.highestOneBit(byteCount) >> 3);
+        return (byteCount + step - 1) & -step;
+    }
+
+    long getUsedBytes() {
+        return usedBytes;
+    }
+
+    long allocate(int byteCount) {
+        int blockBytes = roundUpSize(byteCount);
+        long block = blockBytes <= MAX_SMALL_BYTES ? allocateSmall(blockBytes) : allocateLarge(blockBytes);
+        usedBytes += blockBytes;
+        return block;
+    }
+
+    /** byteCount is in the same size class as the argument of {@link #allocate}. */
+    void free(long block, int byteCount) {
+        int blockBytes = roundUpSize(byteCount);
+        usedBytes -= blockBytes;
+        if (blockBytes <= MAX_SMALL_BYTES) {
+            freeSmall(block, blockBytes);
+        } else {
+            freeLarge(block - LARGE_HEADER_BYTES);
+        }
+    }
+
+    @Override
+    public void close() {
+        while (listHeads[LARGE_BLOCK_LIST] != NULL) {
+            freeLarge(listHeads[LARGE_BLOCK_LIST]);
+        }
+        chunks.forEachOrderedLong(NativeMemory::free);
+        chunks.clear();
+        usedBytes = 0;
+    }
+
+    private long allocateSmall(int blockBytes) {
+        int listIndex = blockBytes / GRANULE_BYTES;
+        if (listHeads[listIndex] == NULL) {
+            addToList(listIndex, allocateSlab());
+        }
+        long slab = listHeads[listIndex];
+        int liveBytes = getInt(slab + LIVE_BYTES_OFFSET);
+        long block = getLong(slab + FREE_BLOCK_OFFSET);
+        if (block == NULL) {
+            // With no free block, the live blocks are contiguous.
+            block = slab + SLAB_HEADER_BYTES + liveBytes;
+        } else {
+            setLong(slab + FREE_BLOCK_OFFSET, getLong(block));
+        }
+        setInt(slab + LIVE_BYTES_OFFSET, liveBytes + blockBytes);
+        if (isSlabFull(liveBytes + blockBytes, blockBytes)) {
+            removeFromList(listIndex, slab);
+        }
+        return block;
+    }
+
+    private void freeSmall(long block, int blockBytes) {
+        int listIndex = blockBytes / GRANULE_BYTES;
+        long slab = block & -SLAB_BYTES;
+        int liveBytes = getInt(slab + LIVE_BYTES_OFFSET);
+        setLong(block, getLong(slab + FREE_BLOCK_OFFSET));
+        setLong(slab + FREE_BLOCK_OFFSET, block);
+        setInt(slab + LIVE_BYTES_OFFSET, liveBytes - blockBytes);
+        if (isSlabFull(liveBytes, blockBytes)) {
+            addToList(listIndex, slab);
+        } else if (liveBytes == blockBytes) {
+            removeFromList(listIndex, slab);
+            addToList(EMPTY_SLAB_LIST, slab);
+        }
+    }
+
+    private static boolean isSlabFull(int liveBytes, int blockBytes) {
+        return SLAB_HEADER_BYTES + liveBytes + blockBytes > SLAB_BYTES;
+    }
+
+    private long allocateSlab() {
+        long slab = listHeads[EMPTY_SLAB_LIST];
+        if (slab != NULL) {
+            removeFromList(EMPTY_SLAB_LIST, slab);
+        } else {
+            if (nextSlab == chunkEnd) {
+                allocateChunk();
+            }
+            slab = nextSlab;
+            nextSlab += SLAB_BYTES;
+        }
+        setLong(slab + FREE_BLOCK_OFFSET, NULL);
+        setInt(slab + LIVE_BYTES_OFFSET, 0);
+        return slab;
+    }
+
+    private void allocateChunk() {
+        nextSlab = NativeMemory.allocate(chunkBytes, SLAB_BYTES);
+        chunks.addLong(nextSlab);
+        chunkEnd = nextSlab + chunkBytes;
+        if (chunkEnd >>> ADDRESS_BITS != 0) {
+            throw new IllegalStateException("chunkEnd=" + chunkEnd + " exceeds " + ADDRESS_BITS + " bits");
+        }
+        chunkBytes = Math.min(2 * chunkBytes, MAX_CHUNK_BYTES);
+    }
+
+    private long allocateLarge(int blockBytes) {
+        long header = NativeMemory.allocate((long) LARGE_HEADER_BYTES + blockBytes, GRANULE_BYTES);
+        addToList(LARGE_BLOCK_LIST, header);
+        return header + LARGE_HEADER_BYTES;
+    }
+
+    private void freeLarge(long header) {
+        removeFromList(LARGE_BLOCK_LIST, header);
+        NativeMemory.free(header);
+    }
+
+    private void addToList(int listIndex, long element) {
+        long head = listHeads[listIndex];
+        setLong(element + NEXT_OFFSET, head);
+        setLong(element + PREVIOUS_OFFSET, NULL);
+        if (head != NULL) {
+            setLong(head + PREVIOUS_OFFSET, element);
+        }
+        listHeads[listIndex] = element;
+    }
+
+    private void removeFromList(int listIndex, long element) {
+        long next = getLong(element + NEXT_OFFSET);
+        long previous = getLong(element + PREVIOUS_OFFSET);
+        if (next != NULL) {
+            setLong(next + PREVIOUS_OFFSET, previous);
+        }
+        if (previous != NULL) {
+            setLong(previous + NEXT_OFFSET, next);
+        } else {
+            listHeads[listIndex] = next;
+        }
+    }
+}

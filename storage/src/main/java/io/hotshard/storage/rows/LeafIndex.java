@@ -1,0 +1,96 @@
+package io.hotshard.storage.rows;
+
+import static io.hotshard.storage.rows.NativeMemory.getLong;
+import static io.hotshard.storage.rows.NativeMemory.setLong;
+
+/**
+ * Operates on the trees that order the leaves of partitions with two or more leaves. An entry holds a leaf's address and
+ * the inclusive lower bound of its keys. The first entry's bound precedes every key.
+ */
+final class LeafIndex extends EntryTree {
+    private static final int TABLE_ID_OFFSET = KEY_OFFSET;
+    private static final int FIRST_KEY_OFFSET = KEY_OFFSET + 8;
+    private static final int SECOND_KEY_OFFSET = KEY_OFFSET + 16;
+    private static final int ENTRY_BYTES = 32;
+    private static final int TABLE_ID_BEFORE_ALL = -1;
+
+    private final long[] newEntry = new long[ENTRY_BYTES / Long.BYTES];
+
+    LeafIndex(BlockAllocator allocator) {
+        super(allocator, ENTRY_BYTES);
+    }
+
+    static int getTableId(long entry) {
+        return (int) getLong(entry + TABLE_ID_OFFSET);
+    }
+
+    /** Returns whether the entry's lower bound is greater than the key. */
+    static boolean startsAfter(long entry, int tableId, long firstKey, long secondKey) {
+        int entryTableId = getTableId(entry);
+        if (entryTableId != tableId) {
+            return entryTableId > tableId;
+        }
+        long entryFirstKey = getLong(entry + FIRST_KEY_OFFSET);
+        return entryFirstKey != firstKey ? entryFirstKey > firstKey : getLong(entry + SECOND_KEY_OFFSET) > secondKey;
+    }
+
+    /** Returns the entry of the leaf whose range contains the key. */
+    long findEntry(long root, int tableId, long firstKey, long secondKey) {
+        long node = root;
+        while (true) {
+            long entry = getAddress(node);
+            for (int count = getEntryCount(node); count > 1; count -= count >> 1) {
+                long middleEntry = entry + (long) (count >> 1) * ENTRY_BYTES;
+                if (!startsAfter(middleEntry, tableId, firstKey, secondKey)) {
+                    entry = middleEntry;
+                }
+            }
+            recordPath(node, entry);
+            if (getHeight(node) == 0) {
+                return entry;
+            }
+            node = getLong(entry);
+        }
+    }
+
+    /** Returns the entry at height 0 that has the same key as entry. */
+    long findEntryByKeyOf(long root, long entry) {
+        return findEntry(
+                root, getTableId(entry), getLong(entry + FIRST_KEY_OFFSET), getLong(entry + SECOND_KEY_OFFSET));
+    }
+
+    /** Adds a leaf with the given lower bound. rootWord is a tree or a single leaf. Returns the new root word. */
+    long insertLeaf(long rootWord, long leaf, int tableId, long firstKey, long secondKey) {
+        long root = rootWord;
+        if (!isNode(rootWord)) {
+            root = allocateNode(0, 1);
+            writeEntry(getAddress(root), prepareEntry(rootWord, TABLE_ID_BEFORE_ALL, 0, 0));
+        }
+        findEntry(root, tableId, firstKey, secondKey);
+        return insertAfterPath(root, prepareEntry(leaf, tableId, firstKey, secondKey));
+    }
+
+    /** Removes the leaf whose range contains the key. Returns the new root word, which is a leaf if only one remains. */
+    long removeLeaf(long root, int tableId, long firstKey, long secondKey) {
+        long entry = findEntry(root, tableId, firstKey, secondKey);
+        if (getTableId(entry) == TABLE_ID_BEFORE_ALL) {
+            // The first entry must remain, so it takes over the second entry's leaf.
+            setLong(entry, getLong(findEntryByKeyOf(root, findSuccessor(root))));
+        }
+        long newRoot = removeAtPath(root);
+        if (getEntryCount(newRoot) > 1) {
+            return newRoot;
+        }
+        long onlyLeaf = getLong(getAddress(newRoot));
+        freeNode(newRoot);
+        return onlyLeaf;
+    }
+
+    private long[] prepareEntry(long leaf, int tableId, long firstKey, long secondKey) {
+        newEntry[0] = leaf;
+        newEntry[1] = tableId;
+        newEntry[2] = firstKey;
+        newEntry[3] = secondKey;
+        return newEntry;
+    }
+}

@@ -1,0 +1,251 @@
+package io.hotshard.storage.rows;
+
+import static io.hotshard.storage.rows.NativeMemory.NULL;
+import static io.hotshard.storage.rows.NativeMemory.getLong;
+import static io.hotshard.storage.rows.NativeMemory.setLong;
+
+import io.hotshard.api.codec.ByteWriter;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link RowStore} in native memory. The {@link PartitionIndex} holds one root word per partition. As a partition
+ * grows, that word is an {@link InlineRow}, then the address of one {@link Leaf}, then the root of a {@link LeafIndex}.
+ * No operation moves more than a few small blocks per tree level, so growth causes no pause.
+ *
+ * <p>An empty store holds no native memory. After an OutOfMemoryError, only {@link #close} is safe.
+ */
+public final class OffHeapRowStore implements RowStore {
+    private final BlockAllocator allocator = new BlockAllocator();
+    private final PartitionIndex partitionIndex = new PartitionIndex(allocator);
+    private final LeafIndex leafIndex = new LeafIndex(allocator);
+    private final RowCursor cursor = new RowCursor(partitionIndex, leafIndex);
+    private final LeafResizer resizer = new LeafResizer(allocator, leafIndex, cursor);
+    private final RowScanner scanner = new RowScanner(partitionIndex, leafIndex);
+    private long rowCount;
+    private boolean isClosed;
+
+    public OffHeapRowStore() {}
+
+    @Override
+    public int get(long partitionHash, int tableId, long firstKey, long secondKey, ByteWriter output) {
+        checkAccess(tableId);
+        long rootAddress = cursor.seekPartition(partitionHash);
+        if (rootAddress == NULL) {
+            return ABSENT;
+        }
+        if (InlineRow.isInline(getLong(rootAddress))) {
+            return readInlineRow(rootAddress, tableId, firstKey, secondKey, output);
+        }
+        int index = cursor.seekRow(tableId, firstKey, secondKey);
+        return index < 0 ? ABSENT : readRow(cursor.getLeaf(), index, output);
+    }
+
+    @Override
+    public int put(
+            long partitionHash,
+            int tableId,
+            long firstKey,
+            long secondKey,
+            byte[] value,
+            int offset,
+            int length,
+            @Nullable ByteWriter previousValue) {
+        checkAccess(tableId);
+        checkValue(value, offset, length);
+        long rootAddress = cursor.seekPartition(partitionHash);
+        if (rootAddress == NULL) {
+            partitionIndex.insertAfterSearch(
+                    partitionHash, createRootWord(tableId, firstKey, secondKey, value, offset, length));
+            cursor.invalidatePartitions();
+            rowCount++;
+            return ABSENT;
+        }
+        if (InlineRow.isInline(getLong(rootAddress))) {
+            int previousLength = readInlineRow(rootAddress, tableId, firstKey, secondKey, previousValue);
+            if (previousLength != ABSENT) {
+                setLong(rootAddress, createRootWord(tableId, firstKey, secondKey, value, offset, length));
+                return previousLength;
+            }
+            moveInlineRowToLeaf(rootAddress, getRowBytes(length));
+        }
+        int index = cursor.seekRow(tableId, firstKey, secondKey);
+        if (index < 0) {
+            insertRow(~index, tableId, firstKey, secondKey, value, offset, length);
+            rowCount++;
+            return ABSENT;
+        }
+        int previousLength = readRow(cursor.getLeaf(), index, previousValue);
+        replaceValue(index, previousLength, value, offset, length);
+        return previousLength;
+    }
+
+    @Override
+    public int delete(
+            long partitionHash, int tableId, long firstKey, long secondKey, @Nullable ByteWriter previousValue) {
+        checkAccess(tableId);
+        long rootAddress = cursor.seekPartition(partitionHash);
+        if (rootAddress == NULL) {
+            return ABSENT;
+        }
+        if (InlineRow.isInline(getLong(rootAddress))) {
+            int previousLength = readInlineRow(rootAddress, tableId, firstKey, secondKey, previousValue);
+            if (previousLength != ABSENT) {
+                rowCount--;
+                removePartition(partitionHash);
+            }
+            return previousLength;
+        }
+        int index = cursor.seekRow(tableId, firstKey, secondKey);
+        if (index < 0) {
+            return ABSENT;
+        }
+        long leaf = cursor.getLeaf();
+        int previousLength = readRow(leaf, index, previousValue);
+        freeExternalValue(leaf, Leaf.getSlot(leaf, index), previousLength);
+        Leaf.removeRow(leaf, index);
+        rowCount--;
+        if (resizer.releaseSpace(tableId, firstKey, secondKey)) {
+            removePartition(partitionHash);
+        }
+        return previousLength;
+    }
+
+    @Override
+    public void scanPartition(long partitionHash, int tableId, long firstKey, long secondKey, RowVisitor visitor) {
+        checkAccess(tableId);
+        long rootAddress = cursor.seekPartition(partitionHash);
+        if (rootAddress != NULL) {
+            scanner.scanTables(rootAddress, tableId, firstKey, secondKey, tableId, visitor);
+        }
+    }
+
+    @Override
+    public void scanAll(long partitionHash, int tableId, long firstKey, long secondKey, RowVisitor visitor) {
+        checkAccess(tableId);
+        scanner.scanAll(partitionHash, tableId, firstKey, secondKey, visitor);
+    }
+
+    @Override
+    public long getRowCount() {
+        return rowCount;
+    }
+
+    @Override
+    public long getUsedBytes() {
+        return allocator.getUsedBytes();
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        rowCount = 0;
+        allocator.close();
+    }
+
+    /** Returns the root word of a partition that has only this row. */
+    private long createRootWord(int tableId, long firstKey, long secondKey, byte[] value, int offset, int length) {
+        if (InlineRow.canHold(firstKey, secondKey, length)) {
+            return InlineRow.packRow(tableId, value, offset, length);
+        }
+        long leaf = resizer.allocateLeaf(getRowBytes(length));
+        writeValue(leaf, Leaf.insertRow(leaf, 0, tableId, firstKey, secondKey, length), value, offset, length);
+        return leaf;
+    }
+
+    private void moveInlineRowToLeaf(long rootAddress, int extraBytes) {
+        long rootWord = getLong(rootAddress);
+        int length = InlineRow.getLength(rootWord);
+        long leaf = resizer.allocateLeaf(getRowBytes(length) + extraBytes);
+        long slot = Leaf.insertRow(leaf, 0, InlineRow.getTableId(rootWord), 0, 0, length);
+        NativeMemory.copyBytes(rootAddress, Leaf.getValueAddress(leaf, slot), length);
+        setLong(rootAddress, leaf);
+    }
+
+    private void removePartition(long partitionHash) {
+        partitionIndex.removePartition(partitionHash);
+        cursor.invalidatePartitions();
+    }
+
+    private void insertRow(
+            int index, int tableId, long firstKey, long secondKey, byte[] value, int offset, int length) {
+        int reservedIndex = resizer.reserveSpace(index, getRowBytes(length), tableId, firstKey, secondKey);
+        long leaf = cursor.getLeaf();
+        long slot = Leaf.insertRow(leaf, reservedIndex, tableId, firstKey, secondKey, length);
+        writeValue(leaf, slot, value, offset, length);
+    }
+
+    private void replaceValue(int index, int previousLength, byte[] value, int offset, int length) {
+        long leaf = cursor.getLeaf();
+        long slot = Leaf.getSlot(leaf, index);
+        if (length == previousLength) {
+            NativeMemory.writeBytes(Leaf.getValueAddress(leaf, slot), value, offset, length);
+            return;
+        }
+        freeExternalValue(leaf, slot, previousLength);
+        if (Leaf.tryResizeRow(leaf, slot, length)) {
+            writeValue(leaf, slot, value, offset, length);
+            return;
+        }
+        int tableId = Leaf.getTableId(slot);
+        long firstKey = Leaf.getFirstKey(slot);
+        long secondKey = Leaf.getSecondKey(slot);
+        Leaf.removeRow(leaf, index);
+        insertRow(index, tableId, firstKey, secondKey, value, offset, length);
+    }
+
+    /** Initializes the slot's payload. */
+    private void writeValue(long leaf, long slot, byte[] value, int offset, int length) {
+        if (Leaf.isExternal(length)) {
+            Leaf.setExternalValue(leaf, slot, allocator.allocate(length), length);
+        }
+        NativeMemory.writeBytes(Leaf.getValueAddress(leaf, slot), value, offset, length);
+    }
+
+    private void freeExternalValue(long leaf, long slot, int length) {
+        if (Leaf.isExternal(length)) {
+            allocator.free(Leaf.getValueAddress(leaf, slot), length);
+        }
+    }
+
+    private static int getRowBytes(int valueLength) {
+        return Leaf.SLOT_BYTES + Leaf.getPayloadBytes(valueLength);
+    }
+
+    private static int readInlineRow(
+            long rootAddress, int tableId, long firstKey, long secondKey, @Nullable ByteWriter output) {
+        long rootWord = getLong(rootAddress);
+        return InlineRow.hasKey(rootWord, tableId, firstKey, secondKey)
+                ? readValue(rootAddress, InlineRow.getLength(rootWord), output)
+                : ABSENT;
+    }
+
+    private static int readRow(long leaf, int index, @Nullable ByteWriter output) {
+        long slot = Leaf.getSlot(leaf, index);
+        return readValue(Leaf.getValueAddress(leaf, slot), Leaf.getValueLength(leaf, slot), output);
+    }
+
+    private static int readValue(long address, int length, @Nullable ByteWriter output) {
+        if (output != null) {
+            int offset = output.reserveBytes(length);
+            NativeMemory.readBytes(address, output.getArray(), offset, length);
+        }
+        return length;
+    }
+
+    private void checkAccess(int tableId) {
+        if (isClosed) {
+            throw new IllegalStateException("the row store is closed");
+        }
+        if (tableId < 0 || tableId > RowScanner.MAX_TABLE_ID) {
+            throw new IllegalArgumentException("tableId=" + tableId + " is outside 0.." + RowScanner.MAX_TABLE_ID);
+        }
+    }
+
+    private static void checkValue(byte[] value, int offset, int length) {
+        Objects.checkFromIndexSize(offset, length, value.length);
+        if (length > MAX_VALUE_BYTES) {
+            throw new IllegalArgumentException("length=" + length + " exceeds MAX_VALUE_BYTES=" + MAX_VALUE_BYTES);
+        }
+    }
+}

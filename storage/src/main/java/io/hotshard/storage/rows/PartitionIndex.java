@@ -1,0 +1,128 @@
+package io.hotshard.storage.rows;
+
+import static io.hotshard.storage.rows.NativeMemory.NULL;
+import static io.hotshard.storage.rows.NativeMemory.getLong;
+
+/**
+ * Maps each partitionHash, in signed order, to the partition's root word: an {@link InlineRow}, the address of a {@link
+ * Leaf}, or the root node of a {@link LeafIndex}.
+ *
+ * <p>Hashes are uniform within the shard's range, so a search interpolates between the bounds that the parent supplies
+ * and reads only the cache lines near the result. Clustered hashes cost at most one linear scan of a node per level.
+ */
+final class PartitionIndex extends EntryTree {
+    private static final int ENTRY_BYTES = 16;
+
+    private final long[] newEntry = new long[ENTRY_BYTES / Long.BYTES];
+    private long root = NULL;
+    /** The node at height 0 in which a search last found an entry. */
+    private long lastSearchedNode = NULL;
+
+    PartitionIndex(BlockAllocator allocator) {
+        super(allocator, ENTRY_BYTES);
+    }
+
+    static long getHash(long entry) {
+        return getLong(entry + KEY_OFFSET);
+    }
+
+    /** Returns the address of the partition's entry, which starts with its root word, or NULL. */
+    long findEntry(long partitionHash) {
+        long entry = findFloor(partitionHash);
+        return entry != NULL && getHash(entry) == partitionHash ? entry : NULL;
+    }
+
+    /** Returns the first entry whose hash is at least partitionHash, or NULL. */
+    long findCeiling(long partitionHash) {
+        long entry = findEntry(partitionHash);
+        if (entry != NULL || root == NULL) {
+            return entry;
+        }
+        long successor = findSuccessor(root);
+        return successor == NULL ? NULL : findFloor(getHash(successor));
+    }
+
+    /** Returns the entry that follows entry, or NULL. The index must be unchanged since the search that found entry. */
+    long findNext(long entry) {
+        long partitionHash = getHash(entry);
+        if (entry >= getAddress(lastSearchedNode) && entry < getLastEntry(lastSearchedNode)) {
+            return entry + ENTRY_BYTES;
+        }
+        return partitionHash == Long.MAX_VALUE ? NULL : findCeiling(partitionHash + 1);
+    }
+
+    /** The last search must have been for partitionHash, and have found no entry. */
+    void insertAfterSearch(long partitionHash, long rootWord) {
+        newEntry[0] = rootWord;
+        newEntry[1] = partitionHash;
+        if (root == NULL) {
+            root = allocateNode(0, 1);
+            writeEntry(getAddress(root), newEntry);
+        } else {
+            root = insertAfterPath(root, newEntry);
+        }
+    }
+
+    /** The partition must be present. */
+    void removePartition(long partitionHash) {
+        findFloor(partitionHash);
+        root = removeAtPath(root);
+    }
+
+    private long findFloor(long partitionHash) {
+        long node = root;
+        if (node == NULL) {
+            return NULL;
+        }
+        long lowHash = getHash(getAddress(node));
+        if (partitionHash < lowHash) {
+            recordPathBeforeFirstEntry();
+            return NULL;
+        }
+        long highHash = getHash(getLastEntry(node));
+        while (true) {
+            long entry = searchNode(node, partitionHash, lowHash, highHash);
+            recordPath(node, entry);
+            if (getHeight(node) == 0) {
+                lastSearchedNode = node;
+                return entry;
+            }
+            long child = getLong(entry);
+            lowHash = getHash(entry);
+            highHash = getHash(entry == getLastEntry(node) ? getLastEntry(child) : entry + ENTRY_BYTES);
+            node = child;
+        }
+    }
+
+    /** lowHash is the node's first hash, and is at most partitionHash. highHash only guides the estimate. */
+    private static long searchNode(long node, long partitionHash, long lowHash, long highHash) {
+        long lastEntry = getLastEntry(node);
+        // The differences are unsigned, and the shifts make them fit a signed long.
+        float fraction = (float) ((partitionHash - lowHash) >>> 1) / (float) ((highHash - lowHash) >>> 1 | 1);
+        int estimate = Math.min((int) (fraction * getEntryCount(node)), getEntryCount(node) - 1);
+        long entry = getAddress(node) + (long) estimate * ENTRY_BYTES;
+        if (getHash(entry) > partitionHash) {
+            do {
+                entry -= ENTRY_BYTES;
+            } while (getHash(entry) > partitionHash);
+            return entry;
+        }
+        while (entry != lastEntry && getHash(entry + ENTRY_BYTES) <= partitionHash) {
+            entry += ENTRY_BYTES;
+        }
+        return entry;
+    }
+
+    private void recordPathBeforeFirstEntry() {
+        long node = root;
+        while (getHeight(node) > 0) {
+            recordPath(node, getAddress(node));
+            node = getLong(getAddress(node));
+        }
+        recordPath(node, getAddress(node) - ENTRY_BYTES);
+    }
+
+    private static long getLastEntry(long node) {
+        return getAddress(node) + (getEntryCount(node) - 1L) * ENTRY_BYTES;
+    }
+}

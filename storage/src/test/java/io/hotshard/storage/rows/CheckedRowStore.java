@@ -1,0 +1,138 @@
+package io.hotshard.storage.rows;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Applies each operation to an OffHeapRowStore and to a TreeMap, and asserts that the results are equal. */
+final class CheckedRowStore implements AutoCloseable {
+    record RowKey(long partitionHash, int tableId, long firstKey, long secondKey) {}
+
+    static final RowKey MIN_KEY = new RowKey(Long.MIN_VALUE, 0, Long.MIN_VALUE, Long.MIN_VALUE);
+    private static final byte OUTPUT_PREFIX = 42;
+
+    private final OffHeapRowStore store = new OffHeapRowStore();
+    private final NavigableMap<RowKey, byte[]> model = new TreeMap<>(Comparator.comparingLong(RowKey::partitionHash)
+            .thenComparingInt(RowKey::tableId)
+            .thenComparingLong(RowKey::firstKey)
+            .thenComparingLong(RowKey::secondKey));
+    private final SplittableRandom random;
+
+    CheckedRowStore(SplittableRandom random) {
+        this.random = random;
+    }
+
+    long getUsedBytes() {
+        return store.getUsedBytes();
+    }
+
+    /** Returns the first stored key from key on, or key if there is none. */
+    RowKey findStoredKey(RowKey key) {
+        RowKey storedKey = model.ceilingKey(key);
+        return storedKey == null ? key : storedKey;
+    }
+
+    void checkGet(RowKey key) {
+        ByteWriter output = createOutput();
+        int length = store.get(key.partitionHash, key.tableId, key.firstKey, key.secondKey, output);
+        checkResult(key, model.get(key), length, output);
+    }
+
+    void checkPut(RowKey key, int valueLength) {
+        int offset = random.nextInt(3);
+        byte[] source = new byte[offset + valueLength];
+        random.nextBytes(source);
+        ByteWriter output = random.nextBoolean() ? createOutput() : null;
+        int length = store.put(
+                key.partitionHash, key.tableId, key.firstKey, key.secondKey, source, offset, valueLength, output);
+        checkResult(key, model.put(key, Arrays.copyOfRange(source, offset, source.length)), length, output);
+    }
+
+    void checkDelete(RowKey key) {
+        ByteWriter output = random.nextBoolean() ? createOutput() : null;
+        int length = store.delete(key.partitionHash, key.tableId, key.firstKey, key.secondKey, output);
+        checkResult(key, model.remove(key), length, output);
+    }
+
+    void checkScanPartition(RowKey from, int rowLimit) {
+        RowKey to = new RowKey(from.partitionHash, from.tableId, Long.MAX_VALUE, Long.MAX_VALUE);
+        checkScan(
+                model.subMap(from, true, to, true),
+                rowLimit,
+                visitor ->
+                        store.scanPartition(from.partitionHash, from.tableId, from.firstKey, from.secondKey, visitor));
+    }
+
+    void checkScanAll(RowKey from, int rowLimit) {
+        checkScan(
+                model.tailMap(from, true),
+                rowLimit,
+                visitor -> store.scanAll(from.partitionHash, from.tableId, from.firstKey, from.secondKey, visitor));
+    }
+
+    /** Compares all rows, deletes them in ascending, descending or random order, and checks that no block leaks. */
+    void checkAndDeleteAll() {
+        checkScanAll(MIN_KEY, Integer.MAX_VALUE);
+        List<RowKey> keys = new ArrayList<>(model.keySet());
+        switch (random.nextInt(3)) {
+            case 0 -> Collections.reverse(keys);
+            case 1 -> Collections.shuffle(keys, random);
+            default -> {}
+        }
+        keys.forEach(this::checkDelete);
+        checkScanAll(MIN_KEY, Integer.MAX_VALUE);
+        assertEquals(0, store.getUsedBytes(), "used bytes of an empty store");
+    }
+
+    @Override
+    public void close() {
+        store.close();
+    }
+
+    private void checkScan(Map<RowKey, byte[]> expectedRows, int rowLimit, Consumer<RowStore.RowVisitor> scan) {
+        Iterator<Map.Entry<RowKey, byte[]>> iterator = expectedRows.entrySet().iterator();
+        int[] visitCount = {0};
+        scan.accept((partitionHash, tableId, firstKey, secondKey, value, length) -> {
+            assertTrue(iterator.hasNext() && visitCount[0] < rowLimit, "the scan continues past its end");
+            if (random.nextInt(50) == 0) {
+                // A visitor can read, which must change neither the scan's position nor value.
+                checkScanAll(findStoredKey(new RowKey(random.nextLong(), 0, 0, 0)), 1);
+            }
+            Map.Entry<RowKey, byte[]> expected = iterator.next();
+            assertEquals(expected.getKey(), new RowKey(partitionHash, tableId, firstKey, secondKey));
+            assertArrayEquals(expected.getValue(), Arrays.copyOf(value, length));
+            return ++visitCount[0] < rowLimit;
+        });
+        assertFalse(iterator.hasNext() && visitCount[0] < rowLimit, "the scan ends early");
+    }
+
+    private void checkResult(RowKey key, byte[] expectedValue, int length, ByteWriter output) {
+        assertEquals(expectedValue == null ? RowStore.ABSENT : expectedValue.length, length, key::toString);
+        assertEquals(model.size(), store.getRowCount());
+        if (output != null) {
+            ByteWriter expectedOutput = createOutput();
+            expectedOutput.writeBytes(expectedValue == null ? new byte[0] : expectedValue);
+            assertArrayEquals(expectedOutput.toByteArray(), output.toByteArray(), key::toString);
+        }
+    }
+
+    private static ByteWriter createOutput() {
+        ByteWriter output = new ByteWriter(8);
+        output.writeByte(OUTPUT_PREFIX);
+        return output;
+    }
+}

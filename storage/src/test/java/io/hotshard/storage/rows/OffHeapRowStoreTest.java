@@ -1,0 +1,193 @@
+package io.hotshard.storage.rows;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.storage.rows.CheckedRowStore.RowKey;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+final class OffHeapRowStoreTest {
+    private static final int SEED_COUNT = Integer.getInteger("rows.seedCount", 3);
+    private static final long[] EXTREMES = {
+        Long.MIN_VALUE, Long.MIN_VALUE + 1, -1, 0, 1, Long.MAX_VALUE - 1, Long.MAX_VALUE
+    };
+
+    enum KeyShape {
+        SINGLE_ROW_PARTITIONS,
+        SMALL_PARTITIONS,
+        MEDIUM_PARTITIONS,
+        CLUSTERED_HASHES,
+        ASCENDING_HASHES,
+        DESCENDING_HASHES,
+        RANDOM_KEYS,
+        ASCENDING_KEYS,
+        DESCENDING_KEYS,
+        INTERLEAVED_PREFIXES,
+        MAX_SECOND_KEY,
+        EXTREME_KEYS,
+        FEW_KEYS;
+
+        RowKey generateKey(SplittableRandom random, long step) {
+            return switch (this) {
+                case SINGLE_ROW_PARTITIONS -> new RowKey(random.nextLong(), random.nextInt(256), 0, 0);
+                case SMALL_PARTITIONS ->
+                    new RowKey(generateHash(random, 3000), random.nextInt(2), random.nextInt(2), random.nextInt(2));
+                case MEDIUM_PARTITIONS ->
+                    new RowKey(generateHash(random, 150), random.nextInt(3), random.nextInt(9), step);
+                case CLUSTERED_HASHES -> new RowKey(random.nextLong() >> random.nextInt(64), 1, 0, 0);
+                case ASCENDING_HASHES -> new RowKey(step, 1, 0, 0);
+                case DESCENDING_HASHES -> new RowKey(-step << 40, 1, 0, 0);
+                case RANDOM_KEYS -> new RowKey(7, random.nextInt(3), random.nextLong(), random.nextLong());
+                case ASCENDING_KEYS -> new RowKey(7, 1, 4 * step + random.nextInt(20), 0);
+                case DESCENDING_KEYS -> new RowKey(7, 1, step < 2000 ? step : 1_000_000_000 - step, 0);
+                case INTERLEAVED_PREFIXES -> new RowKey(7, random.nextInt(2), random.nextInt(5), step);
+                case MAX_SECOND_KEY -> new RowKey(7, 255, step, Long.MAX_VALUE);
+                case EXTREME_KEYS ->
+                    new RowKey(pickExtreme(random), 255 * random.nextInt(2), pickExtreme(random), pickExtreme(random));
+                case FEW_KEYS -> new RowKey(random.nextInt(2), random.nextInt(2), 0, random.nextInt(2));
+            };
+        }
+
+        private static long generateHash(SplittableRandom random, int partitionCount) {
+            return new SplittableRandom(random.nextInt(partitionCount)).nextLong();
+        }
+
+        private static long pickExtreme(SplittableRandom random) {
+            return EXTREMES[random.nextInt(EXTREMES.length)];
+        }
+    }
+
+    static Stream<Arguments> generateCases() {
+        return Stream.of(KeyShape.values())
+                .flatMap(shape -> IntStream.range(0, SEED_COUNT).mapToObj(seed -> Arguments.of(shape, seed)));
+    }
+
+    @ParameterizedTest(name = "{0} seed={1}")
+    @MethodSource("generateCases")
+    void matchesModelWhileGrowingAndShrinking(KeyShape shape, int seed) {
+        SplittableRandom random = new SplittableRandom(31L * seed + shape.ordinal());
+        int maxLength = new int[] {8, 40, 300}[seed % 3];
+        try (CheckedRowStore store = new CheckedRowStore(random)) {
+            for (int step = 0; step < 30_000; step++) {
+                RowKey newKey = shape.generateKey(random, step);
+                RowKey oldKey = shape.generateKey(random, random.nextInt(step + 1));
+                RowKey storedKey = store.findStoredKey(oldKey);
+                int length = random.nextInt(random.nextInt(300) == 0 ? 10_000 : maxLength);
+                boolean isGrowing = step / 10_000 != 1;
+                switch (random.nextInt(10)) {
+                    case 0 -> store.checkGet(random.nextBoolean() ? oldKey : storedKey);
+                    case 1 -> store.checkPut(storedKey, length);
+                    case 2 -> store.checkDelete(random.nextBoolean() ? oldKey : storedKey);
+                    case 3 -> store.checkScanPartition(oldKey, 1 + random.nextInt(40));
+                    case 4 -> store.checkScanAll(oldKey, 1 + random.nextInt(40));
+                    default -> {
+                        if (isGrowing) {
+                            store.checkPut(newKey, length);
+                        } else {
+                            store.checkDelete(storedKey);
+                        }
+                    }
+                }
+            }
+            store.checkAndDeleteAll();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"SINGLE_ROW_PARTITIONS", "DESCENDING_HASHES", "RANDOM_KEYS", "ASCENDING_KEYS"})
+    void matchesModelWithThreeTreeLevels(KeyShape shape) {
+        SplittableRandom random = new SplittableRandom(shape.ordinal());
+        try (CheckedRowStore store = new CheckedRowStore(random)) {
+            for (int step = 0; step < 70_000; step++) {
+                store.checkPut(shape.generateKey(random, step), 250);
+            }
+            store.checkAndDeleteAll();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"MEDIUM_PARTITIONS", "RANDOM_KEYS", "ASCENDING_KEYS", "DESCENDING_KEYS"})
+    void staysWithinMemoryTarget(KeyShape shape) {
+        SplittableRandom random = new SplittableRandom(1);
+        byte[] value = new byte[24];
+        try (RowStore store = new OffHeapRowStore()) {
+            for (int step = 0; step < 100_000; step++) {
+                RowKey key = shape.generateKey(random, step);
+                store.put(key.partitionHash(), key.tableId(), key.firstKey(), key.secondKey(), value, 0, 24, null);
+            }
+            int keyBytes = shape.generateKey(random, 1).secondKey() == 0 ? 16 : 24;
+            double ratio = (double) store.getUsedBytes() / (store.getRowCount() * (keyBytes + value.length));
+            assertTrue(ratio <= 1.3, "ratio of used to encoded bytes=" + ratio);
+        }
+    }
+
+    @Test
+    void keepsQueueMemoryBounded() {
+        int queueLength = 2000;
+        try (CheckedRowStore store = new CheckedRowStore(new SplittableRandom(1))) {
+            for (int id = 0; id < 100_000; id++) {
+                store.checkPut(new RowKey(7, 1, id % 5, id), 20);
+                store.checkDelete(new RowKey(7, 1, id % 5, id - queueLength));
+                assertTrue(store.getUsedBytes() < 64L * queueLength, () -> "usedBytes=" + store.getUsedBytes());
+            }
+            store.checkAndDeleteAll();
+        }
+    }
+
+    @Test
+    void replacesValuesAcrossAllRepresentations() {
+        int[] lengths = {0, 6, 7, 12, 254, 255, 4096, 4097, 65_536};
+        RowKey key = new RowKey(7, 1, 0, 0);
+        try (CheckedRowStore store = new CheckedRowStore(new SplittableRandom(1))) {
+            for (int oldLength : lengths) {
+                for (int newLength : lengths) {
+                    store.checkPut(key, oldLength);
+                    store.checkPut(key, newLength);
+                    store.checkGet(key);
+                    store.checkAndDeleteAll();
+                }
+            }
+            store.checkPut(key, RowStore.MAX_VALUE_BYTES);
+            store.checkGet(key);
+            store.checkAndDeleteAll();
+        }
+    }
+
+    @Test
+    void rejectsInvalidArgumentsWithoutChange() {
+        byte[] value = new byte[RowStore.MAX_VALUE_BYTES + 1];
+        try (RowStore store = new OffHeapRowStore()) {
+            assertThrows(IllegalArgumentException.class, () -> store.put(1, 256, 0, 0, value, 0, 1, null));
+            assertThrows(IllegalArgumentException.class, () -> store.put(1, -1, 0, 0, value, 0, 1, null));
+            assertThrows(IllegalArgumentException.class, () -> store.put(1, 0, 0, 0, value, 0, value.length, null));
+            assertThrows(IndexOutOfBoundsException.class, () -> store.put(1, 0, 0, 0, value, value.length, 1, null));
+            assertThrows(IndexOutOfBoundsException.class, () -> store.put(1, 0, 0, 0, value, 0, -1, null));
+            assertEquals(0, store.getRowCount());
+            assertEquals(0, store.getUsedBytes());
+        }
+    }
+
+    @Test
+    void supportsAnotherThreadAndRejectsAccessAfterClose() {
+        RowStore store = new OffHeapRowStore();
+        byte[] value = new byte[10_000];
+        store.put(1, 0, 0, 0, value, 0, value.length, null);
+        assertEquals(
+                value.length,
+                CompletableFuture.supplyAsync(() -> store.get(1, 0, 0, 0, new ByteWriter()))
+                        .join());
+        store.close();
+        store.close();
+        assertThrows(IllegalStateException.class, () -> store.get(1, 0, 0, 0, new ByteWriter()));
+    }
+}
