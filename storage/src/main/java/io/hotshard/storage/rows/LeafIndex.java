@@ -8,10 +8,11 @@ import static io.hotshard.storage.rows.NativeMemory.setLong;
  * the inclusive lower bound of its keys. The first entry's bound precedes every key.
  */
 final class LeafIndex extends EntryTree {
+    static final int ENTRY_BYTES = 32;
+
     private static final int TABLE_ID_OFFSET = KEY_OFFSET;
     private static final int FIRST_KEY_OFFSET = KEY_OFFSET + 8;
     private static final int SECOND_KEY_OFFSET = KEY_OFFSET + 16;
-    private static final int ENTRY_BYTES = 32;
     private static final int TABLE_ID_BEFORE_ALL = -1;
 
     private final long[] newEntry = new long[ENTRY_BYTES / Long.BYTES];

@@ -12,8 +12,8 @@ final class LeafResizer {
     private static final int HEADROOM_DIVISOR = 6;
     /** A leaf shrinks when its rows occupy at most this fraction of it. */
     private static final int SHRINK_DIVISOR = 3;
-    /** From this many leaves on, a partition's appended leaf starts at full size, which avoids copying it as it grows. */
-    private static final int PREALLOCATION_LEAF_COUNT = 8;
+    /** Once appended keys span this many leaves, the next leaf starts at full size, which avoids copies as it grows. */
+    private static final int PREALLOCATION_LEAF_COUNT = 4;
 
     private final BlockAllocator allocator;
     private final LeafIndex leafIndex;
@@ -86,17 +86,26 @@ final class LeafResizer {
 
     /** Adds an empty leaf for a key that follows all rows of leaf, and moves no row. */
     private void appendLeaf(long leaf, int rowBytes, int tableId, long firstKey, long secondKey) {
-        long rootWord = getLong(cursor.getRootAddress());
-        boolean isLargePartition =
-                EntryTree.getHeight(rootWord) > 0 || EntryTree.getEntryCount(rootWord) >= PREALLOCATION_LEAF_COUNT;
         // The bound directly follows the last row. Otherwise each key of a descending sequence would get its own leaf.
         long lastSlot = Leaf.getSlot(leaf, Leaf.getRowCount(leaf) - 1);
         if (Leaf.getSecondKey(lastSlot) == Long.MAX_VALUE) {
             insertLeaf(allocateLeaf(rowBytes), tableId, firstKey, secondKey);
         } else {
-            long newLeaf = allocateLeaf(isLargePartition ? Leaf.MAX_BYTES : rowBytes);
+            long newLeaf = allocateLeaf(isLongSequence(tableId, firstKey, secondKey) ? Leaf.MAX_BYTES : rowBytes);
             insertLeaf(newLeaf, Leaf.getTableId(lastSlot), Leaf.getFirstKey(lastSlot), Leaf.getSecondKey(lastSlot) + 1);
         }
+    }
+
+    /** Estimates whether the key's table, or its firstKey in a two-part key, starts several leaves earlier. */
+    private boolean isLongSequence(int tableId, long firstKey, long secondKey) {
+        long rootWord = getLong(cursor.getRootAddress());
+        if (!EntryTree.isNode(rootWord)) {
+            return false;
+        }
+        long startEntry =
+                leafIndex.findEntry(rootWord, tableId, secondKey == 0 ? Long.MIN_VALUE : firstKey, Long.MIN_VALUE);
+        // Entries in different nodes are almost always farther apart.
+        return Math.abs(cursor.getLeafReference() - startEntry) >= PREALLOCATION_LEAF_COUNT * LeafIndex.ENTRY_BYTES;
     }
 
     /** Splits at the end of the key's table or firstKey if the key is last there, so that later keys are appended. */

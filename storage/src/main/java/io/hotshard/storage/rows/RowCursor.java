@@ -121,6 +121,6 @@ final class RowCursor {
     }
 
     private static int getCacheIndex(long tag) {
-        return (int) (tag * HASH_MULTIPLIER >>> (Long.SIZE - CACHE_BITS));
+        return (int) ((tag * HASH_MULTIPLIER) >>> (Long.SIZE - CACHE_BITS));
     }
 }
