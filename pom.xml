@@ -19,6 +19,7 @@
     <module>testkit</module>
     <module>ticketing</module>
     <module>bench</module>
+    <module>distribution</module>
   </modules>
 
   <properties>
@@ -126,6 +127,11 @@
         <groupId>org.hdrhistogram</groupId>
         <artifactId>HdrHistogram</artifactId>
         <version>2.2.2</version>
+      </dependency>
+      <dependency>
+        <groupId>org.bouncycastle</groupId>
+        <artifactId>bcpkix-jdk18on</artifactId>
+        <version>1.87</version>
       </dependency>
       <dependency>
         <groupId>info.picocli</groupId>

@@ -1,0 +1,67 @@
+package io.hotshard.server.admin;
+
+import io.hotshard.engine.EngineStatistics.HotPartition;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of a cluster, combined from the reports of its nodes.
+ *
+ * @param healthy whether every shard has a leader and all its replicas are verified and caught up
+ * @param shards indexed by shard ID; empty if no node is reachable
+ * @param hotPartitions the busiest partitions of the cluster, in descending order
+ */
+public record ClusterStatus(
+        boolean healthy, List<NodeSummary> nodes, List<ShardSummary> shards, List<HotPartition> hotPartitions) {
+    /**
+     * One node.
+     *
+     * @param error why the node gave no report, or null
+     * @param restartSafe whether every shard of the node has a majority of verified replicas on other nodes
+     * @param dependentShardIds the shards that have no such majority
+     */
+    public record NodeSummary(
+            int nodeId,
+            String address,
+            boolean reachable,
+            @Nullable String error,
+            boolean restartSafe,
+            List<Integer> dependentShardIds) {}
+
+    /**
+     * One shard.
+     *
+     * @param leaderNodeId null while no replica serves
+     * @param neededNodeIds the nodes that must return before the shard can elect a leader
+     * @param problem what is wrong and what to do, or null
+     */
+    public record ShardSummary(
+            int shardId,
+            boolean healthy,
+            @Nullable Integer leaderNodeId,
+            long term,
+            long rowCount,
+            int queuedCallCount,
+            List<ReplicaSummary> replicas,
+            List<Integer> neededNodeIds,
+            @Nullable String problem) {}
+
+    /** One replica. caughtUp and lagEntries are the leader's view. */
+    public record ReplicaSummary(
+            int nodeId, ReplicaState state, boolean verified, boolean caughtUp, long lagEntries, long commitIndex) {
+        /** Returns whether the replica runs, whatever its role. */
+        public boolean hasOpenState() {
+            return state != ReplicaState.UNREACHABLE && state != ReplicaState.CLOSED;
+        }
+    }
+
+    /** A replica's role, or the reason that it has none. */
+    public enum ReplicaState {
+        UNREACHABLE,
+        CLOSED,
+        REJOINING,
+        FOLLOWER,
+        CANDIDATE,
+        LEADER
+    }
+}

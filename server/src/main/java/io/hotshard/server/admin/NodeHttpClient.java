@@ -1,0 +1,101 @@
+package io.hotshard.server.admin;
+
+import io.hotshard.client.ClusterFile;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.time.Duration;
+import java.util.Map;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
+import javax.net.ssl.TrustManagerFactory;
+import org.jspecify.annotations.Nullable;
+
+/** Sends blocking HTTP requests to nodes. HttpURLConnection starts faster than HttpClient, which suits a CLI. */
+public final class NodeHttpClient {
+    /** A response of any status. */
+    public record Response(int statusCode, byte[] body) {
+        public boolean isOk() {
+            return statusCode == HttpURLConnection.HTTP_OK;
+        }
+
+        public String getText() {
+            return new String(body, StandardCharsets.UTF_8);
+        }
+    }
+
+    private static final int CONNECT_TIMEOUT_MS = 2_000;
+
+    private final String token;
+    private final Duration readTimeout;
+    private final @Nullable SSLSocketFactory socketFactory;
+
+    public NodeHttpClient(ClusterFile cluster, String token, Duration readTimeout) {
+        this.token = token;
+        this.readTimeout = readTimeout;
+        this.socketFactory = cluster.caCertificate() == null ? null : createSocketFactory(cluster.caCertificate());
+    }
+
+    public Response sendGet(ClusterFile.Node node, String path) throws IOException {
+        return readResponse(openConnection(node, path));
+    }
+
+    public Response sendPost(ClusterFile.Node node, String path, Map<String, String> headers, String json)
+            throws IOException {
+        HttpURLConnection connection = openConnection(node, path);
+        connection.setRequestProperty("Content-Type", "application/json");
+        headers.forEach(connection::setRequestProperty);
+        connection.setDoOutput(true);
+        try (OutputStream output = connection.getOutputStream()) {
+            output.write(json.getBytes(StandardCharsets.UTF_8));
+        }
+        return readResponse(connection);
+    }
+
+    private HttpURLConnection openConnection(ClusterFile.Node node, String path) throws IOException {
+        HttpURLConnection connection =
+                (HttpURLConnection) URI.create(node.httpUrl() + path).toURL().openConnection(Proxy.NO_PROXY);
+        if (socketFactory != null && connection instanceof HttpsURLConnection tlsConnection) {
+            tlsConnection.setSSLSocketFactory(socketFactory);
+        }
+        connection.setInstanceFollowRedirects(false);
+        connection.setConnectTimeout(CONNECT_TIMEOUT_MS);
+        connection.setReadTimeout(Math.toIntExact(readTimeout.toMillis()));
+        connection.setRequestProperty("Authorization", "Bearer " + token);
+        return connection;
+    }
+
+    private static Response readResponse(HttpURLConnection connection) throws IOException {
+        int statusCode = connection.getResponseCode();
+        boolean failed = statusCode >= HttpURLConnection.HTTP_BAD_REQUEST;
+        try (InputStream input = failed ? connection.getErrorStream() : connection.getInputStream()) {
+            return new Response(statusCode, input == null ? new byte[0] : input.readAllBytes());
+        }
+    }
+
+    private static SSLSocketFactory createSocketFactory(String caCertificate) {
+        try {
+            InputStream pem = new ByteArrayInputStream(caCertificate.getBytes(StandardCharsets.US_ASCII));
+            KeyStore trustStore = KeyStore.getInstance(KeyStore.getDefaultType());
+            trustStore.load(null, null);
+            trustStore.setCertificateEntry(
+                    "ca", CertificateFactory.getInstance("X.509").generateCertificate(pem));
+            TrustManagerFactory trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            trust.init(trustStore);
+            SSLContext context = SSLContext.getInstance("TLSv1.3");
+            context.init(null, trust.getTrustManagers(), null);
+            return context.getSocketFactory();
+        } catch (GeneralSecurityException | IOException e) {
+            throw new IllegalArgumentException("caCertificate is not a valid PEM certificate", e);
+        }
+    }
+}

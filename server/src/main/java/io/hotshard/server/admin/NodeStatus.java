@@ -1,0 +1,26 @@
+package io.hotshard.server.admin;
+
+import io.hotshard.cluster.ShardStatus;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What one node reports about itself.
+ *
+ * @param partitionKinds the kinds that the application declares, such as event
+ * @param shards the open replicas
+ * @param closedShards the replicas that are loading, or waiting to reopen after a failure
+ */
+public record NodeStatus(
+        int nodeId,
+        int clientConnectionCount,
+        List<String> partitionKinds,
+        List<ShardStatus> shards,
+        List<ClosedShard> closedShards) {
+    /** A replica that is not open, and why. */
+    public record ClosedShard(int shardId, String reason) {}
+
+    public Optional<ShardStatus> findShard(int shardId) {
+        return shards.stream().filter(shard -> shard.shardId() == shardId).findFirst();
+    }
+}

@@ -1,0 +1,135 @@
+package io.hotshard.server.admin;
+
+import io.hotshard.cluster.ShardStatus;
+import io.hotshard.replication.ReplicaStatus;
+import io.hotshard.replication.ReplicaStatus.FollowerStatus;
+import io.hotshard.server.admin.ClusterStatus.ReplicaState;
+import io.hotshard.server.admin.ClusterStatus.ReplicaSummary;
+import io.hotshard.server.admin.ClusterStatus.ShardSummary;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Judges one shard by its replicas' reports. A shard needs a majority of verified replicas, or else all replicas. */
+final class ShardAssessment {
+    private final int shardId;
+    private final Map<Integer, NodeStatus> reportsByNodeId;
+    private final @Nullable ShardStatus leader;
+    private final List<ReplicaSummary> replicas;
+
+    ShardAssessment(int shardId, List<Integer> replicaNodeIds, Map<Integer, NodeStatus> reportsByNodeId) {
+        this.shardId = shardId;
+        this.reportsByNodeId = reportsByNodeId;
+        this.leader = replicaNodeIds.stream()
+                .flatMap(nodeId -> findReplicaReport(nodeId).stream())
+                .filter(ShardStatus::serving)
+                .max(Comparator.comparingLong(status -> status.replica().term()))
+                .orElse(null);
+        this.replicas = replicaNodeIds.stream().map(this::summarizeReplica).toList();
+    }
+
+    Optional<ShardStatus> findLeader() {
+        return Optional.ofNullable(leader);
+    }
+
+    /** Returns whether the shard keeps a quorum while nodeId restarts and is unverified. */
+    boolean survivesRestart(int nodeId) {
+        return isMajority(selectNodeIds(replica -> replica.verified() && replica.nodeId() != nodeId));
+    }
+
+    ShardSummary createSummary() {
+        if (leader == null) {
+            List<Integer> neededNodeIds = isMajority(selectNodeIds(ReplicaSummary::verified))
+                    ? List.of()
+                    : selectNodeIds(replica -> !replica.hasOpenState());
+            return new ShardSummary(
+                    shardId, false, null, 0, 0, 0, replicas, neededNodeIds, describeOutage(neededNodeIds));
+        }
+        String degradation = replicas.stream()
+                .filter(replica -> !replica.verified() || !replica.caughtUp())
+                .map(this::describeDegradedReplica)
+                .collect(Collectors.joining("; "));
+        String refusal = leader.writeRefusal() == null ? null : "refuses writes: " + leader.writeRefusal();
+        return new ShardSummary(
+                shardId,
+                degradation.isEmpty(),
+                leader.nodeId(),
+                leader.replica().term(),
+                leader.rowCount(),
+                leader.engine().queuedCallCount(),
+                replicas,
+                List.of(),
+                refusal != null || degradation.isEmpty() ? refusal : degradation);
+    }
+
+    private String describeOutage(List<Integer> neededNodeIds) {
+        if (!neededNodeIds.isEmpty()) {
+            return "unavailable until it has " + (neededNodeIds.size() == 1 ? "node " : "nodes ")
+                    + neededNodeIds.stream().map(String::valueOf).collect(Collectors.joining(" and "))
+                    + " back: it needs a majority of verified replicas, or else all replicas";
+        }
+        List<Integer> rejoiningNodeIds = selectNodeIds(replica -> replica.state() == ReplicaState.REJOINING);
+        if (!rejoiningNodeIds.isEmpty() && !isMajority(selectNodeIds(ReplicaSummary::verified))) {
+            return "unavailable: the replicas on nodes " + rejoiningNodeIds + " lost their data and cannot vote,"
+                    + " and the others are no verified majority; see 'hotshard recover'";
+        }
+        return "electing a leader";
+    }
+
+    private String describeDegradedReplica(ReplicaSummary replica) {
+        String condition = switch (replica.state()) {
+            case UNREACHABLE -> "unreachable";
+            case CLOSED -> findClosedReason(replica.nodeId());
+            case REJOINING -> "rejoining";
+            case FOLLOWER, CANDIDATE, LEADER -> replica.verified() ? "catching up" : "not yet verified";
+        };
+        return "node " + replica.nodeId() + ": " + condition;
+    }
+
+    private String findClosedReason(int nodeId) {
+        return Optional.ofNullable(reportsByNodeId.get(nodeId)).stream()
+                .flatMap(report -> report.closedShards().stream())
+                .filter(closed -> closed.shardId() == shardId)
+                .map(NodeStatus.ClosedShard::reason)
+                .findFirst()
+                .orElse("does not host the shard");
+    }
+
+    private ReplicaSummary summarizeReplica(int nodeId) {
+        Optional<FollowerStatus> leaderView = findLeader().stream()
+                .flatMap(status -> status.replica().followers().stream())
+                .filter(follower -> follower.nodeId() == nodeId)
+                .findFirst();
+        long lagEntries = leaderView.map(FollowerStatus::lagEntries).orElse(0L);
+        ReplicaStatus replica =
+                findReplicaReport(nodeId).map(ShardStatus::replica).orElse(null);
+        if (replica == null) {
+            ReplicaState state = reportsByNodeId.containsKey(nodeId) ? ReplicaState.CLOSED : ReplicaState.UNREACHABLE;
+            return new ReplicaSummary(nodeId, state, false, false, lagEntries, 0);
+        }
+        boolean caughtUp = (leader != null && leader.nodeId() == nodeId)
+                || leaderView
+                        .filter(view -> view.reachable() && view.caughtUp())
+                        .isPresent();
+        boolean verified =
+                replica.verified() && leaderView.map(FollowerStatus::verified).orElse(true);
+        ReplicaState state = ReplicaState.valueOf(replica.role().name());
+        return new ReplicaSummary(nodeId, state, verified, caughtUp, lagEntries, replica.commitIndex());
+    }
+
+    private Optional<ShardStatus> findReplicaReport(int nodeId) {
+        return Optional.ofNullable(reportsByNodeId.get(nodeId)).flatMap(report -> report.findShard(shardId));
+    }
+
+    private List<Integer> selectNodeIds(Predicate<ReplicaSummary> condition) {
+        return replicas.stream().filter(condition).map(ReplicaSummary::nodeId).toList();
+    }
+
+    private boolean isMajority(List<Integer> nodeIds) {
+        return nodeIds.size() > replicas.size() / 2;
+    }
+}

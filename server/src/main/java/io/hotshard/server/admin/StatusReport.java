@@ -1,0 +1,74 @@
+package io.hotshard.server.admin;
+
+import io.hotshard.engine.EngineStatistics.HotPartition;
+import io.hotshard.server.admin.ClusterStatus.NodeSummary;
+import io.hotshard.server.admin.ClusterStatus.ReplicaSummary;
+import io.hotshard.server.admin.ClusterStatus.ShardSummary;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+
+/** Formats a cluster's status for a terminal. */
+public final class StatusReport {
+    private static final String NODE_ROW = "%-5s %-24s %-12s %s";
+    private static final String SHARD_ROW = "%-6s %-7s %-6s %-12s %-7s %s";
+
+    private StatusReport() {}
+
+    public static String formatStatus(ClusterStatus status) {
+        List<String> lines = new ArrayList<>();
+        lines.add(status.healthy() ? "The cluster is healthy." : "The cluster is NOT healthy.");
+        for (ShardSummary shard : status.shards()) {
+            if (shard.problem() != null) {
+                lines.add("  shard " + shard.shardId() + ": " + shard.problem());
+            }
+        }
+        lines.add("");
+        lines.add(NODE_ROW.formatted("NODE", "ADDRESS", "STATE", "RESTART"));
+        status.nodes().forEach(node -> lines.add(formatNode(node)));
+        if (!status.shards().isEmpty()) {
+            lines.add("");
+            lines.add(SHARD_ROW.formatted("SHARD", "LEADER", "TERM", "ROWS", "QUEUED", "REPLICAS"));
+            status.shards().forEach(shard -> lines.add(formatShard(shard)));
+        }
+        if (!status.hotPartitions().isEmpty()) {
+            lines.add("");
+            lines.add("HOT PARTITIONS");
+            for (HotPartition hot : status.hotPartitions()) {
+                lines.add(String.format(Locale.ROOT, "%-30s %,d calls/s", hot.partition(), hot.callsPerSecond()));
+            }
+        }
+        return String.join("\n", lines);
+    }
+
+    private static String formatNode(NodeSummary node) {
+        if (!node.reachable()) {
+            return NODE_ROW.formatted(node.nodeId(), node.address(), "unreachable", "- (" + node.error() + ")");
+        }
+        String restart = node.restartSafe()
+                ? "safe"
+                : "NOT safe: shards " + node.dependentShardIds() + " have no verified majority without it";
+        return NODE_ROW.formatted(node.nodeId(), node.address(), "up", restart);
+    }
+
+    private static String formatShard(ShardSummary shard) {
+        String replicas =
+                shard.replicas().stream().map(StatusReport::formatReplica).collect(Collectors.joining(", "));
+        return shard.leaderNodeId() == null
+                ? SHARD_ROW.formatted(shard.shardId(), "none", "-", "-", "-", replicas)
+                : SHARD_ROW.formatted(
+                        shard.shardId(),
+                        shard.leaderNodeId(),
+                        shard.term(),
+                        shard.rowCount(),
+                        shard.queuedCallCount(),
+                        replicas);
+    }
+
+    private static String formatReplica(ReplicaSummary replica) {
+        return replica.nodeId() + " " + replica.state().name().toLowerCase(Locale.ROOT)
+                + (replica.hasOpenState() && !replica.verified() ? " unverified" : "")
+                + (replica.lagEntries() > 0 ? " lag=" + replica.lagEntries() : "");
+    }
+}

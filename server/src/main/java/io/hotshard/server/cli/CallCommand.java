@@ -1,0 +1,66 @@
+package io.hotshard.server.cli;
+
+import io.hotshard.api.RequestId;
+import io.hotshard.client.ClusterFile;
+import io.hotshard.server.admin.NodeHttpClient;
+import io.hotshard.server.admin.NodeHttpClient.Response;
+import java.io.IOException;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Calls through HTTP, so that the application's jar is not needed here. */
+@Command(name = "call", description = "Calls a function and prints its result. A rejection is a result too.")
+@SuppressWarnings("NullAway.Init") // picocli injects the fields.
+final class CallCommand extends ClusterCommand {
+    /** Longer than the time for which a node retries a forwarded call. */
+    private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(12);
+
+    private static final int MAX_ATTEMPTED_NODES = 5;
+
+    @Parameters(index = "0", paramLabel = "FUNCTION", description = "The function's name.")
+    private String functionName;
+
+    @Parameters(index = "1", paramLabel = "JSON", description = "The arguments, as a JSON object.")
+    private String argumentsJson;
+
+    @Option(names = "--request-id", paramLabel = "UUID", description = "The UUIDv7 of a retry. Default: a new one.")
+    private @Nullable String requestIdText;
+
+    @Override
+    public Integer call() throws IOException {
+        RequestId requestId = requestIdText == null ? RequestId.generate() : RequestId.parse(requestIdText);
+        Response response = sendToAnyNode(readClusterFile(), requestId);
+        if (response.isOk()) {
+            getOutput().println(response.getText());
+            return SUCCESS;
+        }
+        getErrorOutput().println(response.getText());
+        if (response.getText().contains("\"UNKNOWN\"")) {
+            getErrorOutput().println("The call may have taken effect; retry it with --request-id " + requestId);
+        }
+        return FAILURE;
+    }
+
+    private Response sendToAnyNode(ClusterFile cluster, RequestId requestId) throws IOException {
+        NodeHttpClient http = new NodeHttpClient(cluster, cluster.token(), RESPONSE_TIMEOUT);
+        String path = "/v1/functions/" + URLEncoder.encode(functionName, StandardCharsets.UTF_8);
+        List<String> errors = new ArrayList<>();
+        for (ClusterFile.Node node :
+                cluster.nodes().stream().limit(MAX_ATTEMPTED_NODES).toList()) {
+            try {
+                return http.sendPost(node, path, Map.of("Idempotency-Key", requestId.toString()), argumentsJson);
+            } catch (IOException e) {
+                errors.add(node.httpUrl() + ": " + e.getMessage());
+            }
+        }
+        throw new IOException("no node answered " + errors + "; retry with --request-id " + requestId);
+    }
+}

@@ -1,0 +1,81 @@
+package io.hotshard.server.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.hotshard.server.config.ClusterConfig;
+import io.hotshard.server.config.ClusterInitializer;
+import io.hotshard.server.config.NodeAddress;
+import io.hotshard.server.config.NodeDirectory;
+import io.hotshard.server.config.Transport;
+import io.hotshard.server.config.Zones;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "init", description = "Writes the configuration and the credentials of a new cluster.")
+@SuppressWarnings("NullAway.Init") // picocli injects the fields.
+final class InitCommand extends BaseCommand {
+    @Option(names = "--directory", paramLabel = "DIR", required = true, description = "A new or empty directory.")
+    private Path directory;
+
+    @Option(
+            names = "--hosts",
+            paramLabel = "HOST[:PORT][/ZONE]",
+            required = true,
+            split = ",",
+            description = "The nodes. PORT is 7400 by default, and HTTP uses the next port.")
+    private List<String> hosts;
+
+    @Option(names = "--replicas", paramLabel = "N", description = "Replicas per shard. Default: 3, or 1 below 3 nodes.")
+    private @Nullable Integer replicaCount;
+
+    @Option(
+            names = "--data-directory",
+            paramLabel = "PATH",
+            description = "Where each node keeps its replicas. Default: data, in the node's directory.")
+    private String dataDirectory = ClusterInitializer.DEFAULT_DATA_DIRECTORY;
+
+    @Option(
+            names = "--transport",
+            paramLabel = "MODE",
+            description = "${COMPLETION-CANDIDATES}. Default: TLS, or LOOPBACK if all hosts are loopback.")
+    private @Nullable Transport transport;
+
+    @Mixin
+    private CreationOptions creation = new CreationOptions();
+
+    @Override
+    public Integer call() throws IOException {
+        List<NodeAddress> nodes = Zones.interleaveZones(
+                hosts.stream().map(NodeAddress::parseAddress).toList());
+        ClusterConfig cluster = ClusterConfig.createCluster(
+                nodes,
+                requireNonNullElse(creation.shardCount, nodes.size()),
+                requireNonNullElse(replicaCount, ClusterConfig.getDefaultReplicaCount(nodes.size())),
+                requireNonNullElse(transport, Transport.selectDefault(nodes)));
+        new ClusterInitializer(cluster, creation.settings, dataDirectory, creation.applicationJar)
+                .writeCluster(directory);
+        printInstructions(cluster);
+        return SUCCESS;
+    }
+
+    private void printInstructions(ClusterConfig cluster) {
+        getOutput().println("Move each directory to its host, and run 'hotshard server --config DIRECTORY' there:");
+        for (int nodeId = 0; nodeId < cluster.nodes().size(); nodeId++) {
+            getOutput()
+                    .printf(
+                            "  %s  %s%n",
+                            NodeDirectory.locateInCluster(directory, nodeId).path(),
+                            cluster.nodes().get(nodeId).formatAddress());
+        }
+        getOutput().println("Operators use cluster.json. Applications use client.json, which has no admin token.");
+        List<Integer> exposedShardIds = Zones.findExposedShardIds(cluster);
+        if (!exposedShardIds.isEmpty()) {
+            getErrorOutput().println("Warning: the loss of one zone or host can stop shards " + exposedShardIds + ".");
+        }
+    }
+}

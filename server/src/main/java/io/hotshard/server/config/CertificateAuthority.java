@@ -1,0 +1,124 @@
+package io.hotshard.server.config;
+
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.io.StringWriter;
+import java.math.BigInteger;
+import java.security.GeneralSecurityException;
+import java.security.KeyPair;
+import java.security.KeyPairGenerator;
+import java.security.PublicKey;
+import java.security.SecureRandom;
+import java.security.spec.ECGenParameterSpec;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.BasicConstraints;
+import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
+import org.bouncycastle.asn1.x509.Extension;
+import org.bouncycastle.asn1.x509.GeneralName;
+import org.bouncycastle.asn1.x509.GeneralNames;
+import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
+import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
+import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
+import org.bouncycastle.operator.OperatorCreationException;
+import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
+
+/** A new cluster's certificate authority, which signs one server certificate for each node. */
+final class CertificateAuthority {
+    /** A certificate and its private key, in PEM form. */
+    record PemIdentity(String certificate, String privateKey) {}
+
+    private static final Duration VALIDITY = Duration.ofDays(3650);
+    private static final Duration MAX_CLOCK_SKEW = Duration.ofDays(1);
+
+    private final SecureRandom random = new SecureRandom();
+    private final X500Name name;
+    private final KeyPair keyPair;
+    private final PemIdentity identity;
+
+    CertificateAuthority(UUID clusterId) throws IOException, GeneralSecurityException {
+        name = new X500Name("CN=Hotshard " + clusterId);
+        keyPair = generateKeyPair();
+        X509v3CertificateBuilder certificate = startCertificate(name, keyPair.getPublic())
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
+        identity = signCertificate(certificate, keyPair);
+    }
+
+    PemIdentity getIdentity() {
+        return identity;
+    }
+
+    /** Issues a certificate for host and for loopback, on which a node warms up and local tools reach it. */
+    PemIdentity issueCertificate(int nodeId, String host) throws IOException, GeneralSecurityException {
+        GeneralName[] hosts = Stream.of(host, NodeAddress.LOOPBACK_HOST)
+                .distinct()
+                .map(CertificateAuthority::createHostName)
+                .toArray(GeneralName[]::new);
+        KeyPair nodeKeyPair = generateKeyPair();
+        X509v3CertificateBuilder certificate = startCertificate(
+                        new X500Name("CN=node-" + nodeId), nodeKeyPair.getPublic())
+                .addExtension(Extension.basicConstraints, true, new BasicConstraints(false))
+                .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.digitalSignature))
+                .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(KeyPurposeId.id_kp_serverAuth))
+                .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(hosts));
+        return signCertificate(certificate, nodeKeyPair);
+    }
+
+    private static GeneralName createHostName(String host) {
+        boolean ipAddress = NetUtil.isValidIpV4Address(host) || NetUtil.isValidIpV6Address(host);
+        return new GeneralName(ipAddress ? GeneralName.iPAddress : GeneralName.dNSName, host);
+    }
+
+    private X509v3CertificateBuilder startCertificate(X500Name subject, PublicKey publicKey)
+            throws IOException, GeneralSecurityException {
+        Instant now = Instant.now();
+        JcaX509ExtensionUtils extensions = new JcaX509ExtensionUtils();
+        return new JcaX509v3CertificateBuilder(
+                        name,
+                        new BigInteger(127, random),
+                        Date.from(now.minus(MAX_CLOCK_SKEW)),
+                        Date.from(now.plus(VALIDITY)),
+                        subject,
+                        publicKey)
+                .addExtension(Extension.subjectKeyIdentifier, false, extensions.createSubjectKeyIdentifier(publicKey))
+                .addExtension(
+                        Extension.authorityKeyIdentifier,
+                        false,
+                        extensions.createAuthorityKeyIdentifier(keyPair.getPublic()));
+    }
+
+    private PemIdentity signCertificate(X509v3CertificateBuilder certificate, KeyPair subjectKeyPair)
+            throws IOException, GeneralSecurityException {
+        try {
+            return new PemIdentity(
+                    formatPem(certificate.build(
+                            new JcaContentSignerBuilder("SHA256withECDSA").build(keyPair.getPrivate()))),
+                    formatPem(new JcaPKCS8Generator(subjectKeyPair.getPrivate(), null)));
+        } catch (OperatorCreationException e) {
+            throw new GeneralSecurityException(e);
+        }
+    }
+
+    private static KeyPair generateKeyPair() throws GeneralSecurityException {
+        KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+        generator.initialize(new ECGenParameterSpec("secp256r1"));
+        return generator.generateKeyPair();
+    }
+
+    private static String formatPem(Object value) throws IOException {
+        StringWriter text = new StringWriter();
+        try (JcaPEMWriter writer = new JcaPEMWriter(text)) {
+            writer.writeObject(value);
+        }
+        return text.toString();
+    }
+}

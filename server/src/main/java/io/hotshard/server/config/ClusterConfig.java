@@ -1,0 +1,81 @@
+package io.hotshard.server.config;
+
+import io.hotshard.client.ClusterFile;
+import io.hotshard.cluster.Placement;
+import io.hotshard.protocol.Directory;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The part of the configuration that is equal on all nodes. A node's ID is its index in nodes. */
+public record ClusterConfig(
+        UUID id, long creationTimeMs, int shardCount, int replicaCount, Transport transport, List<NodeAddress> nodes) {
+    private static final int MAX_SHARD_COUNT = 65_536;
+
+    public ClusterConfig {
+        if (id == null
+                || transport == null
+                || nodes == null
+                || nodes.isEmpty()
+                || nodes.stream().anyMatch(Objects::isNull)) {
+            throw new ConfigurationException("id, transport and a list of at least one node are required");
+        }
+        if (shardCount < 1 || shardCount > MAX_SHARD_COUNT) {
+            throw new ConfigurationException("shardCount=" + shardCount + " must be from 1 to " + MAX_SHARD_COUNT);
+        }
+        if (replicaCount < 1 || replicaCount > nodes.size()) {
+            throw new ConfigurationException(
+                    "replicaCount=" + replicaCount + " must be from 1 to the node count, " + nodes.size());
+        }
+        requireDistinctPorts(nodes);
+        nodes = List.copyOf(nodes);
+    }
+
+    /** Describes a new cluster, with a random ID and the current time. */
+    public static ClusterConfig createCluster(
+            List<NodeAddress> nodes, int shardCount, int replicaCount, Transport transport) {
+        return new ClusterConfig(
+                UUID.randomUUID(), System.currentTimeMillis(), shardCount, replicaCount, transport, nodes);
+    }
+
+    /** Returns 3, or 1 for a cluster that is too small to survive the loss of a node. */
+    public static int getDefaultReplicaCount(int nodeCount) {
+        return nodeCount >= 3 ? 3 : 1;
+    }
+
+    public boolean usesTls() {
+        return transport == Transport.TLS;
+    }
+
+    public Directory createDirectory() {
+        List<String> addresses = nodes.stream().map(NodeAddress::formatAddress).toList();
+        return Placement.createDirectory(addresses, shardCount, replicaCount);
+    }
+
+    public ClusterFile createClusterFile(Credentials credentials, @Nullable String caCertificate) {
+        List<ClusterFile.Node> fileNodes = IntStream.range(0, nodes.size())
+                .mapToObj(nodeId -> new ClusterFile.Node(
+                        nodeId,
+                        nodes.get(nodeId).formatAddress(),
+                        nodes.get(nodeId).formatHttpUrl(usesTls()),
+                        null,
+                        null))
+                .toList();
+        return new ClusterFile(credentials.applicationToken(), credentials.adminToken(), caCertificate, fileNodes);
+    }
+
+    private static void requireDistinctPorts(List<NodeAddress> nodes) {
+        Set<String> endpoints = new HashSet<>();
+        for (NodeAddress node : nodes) {
+            if (!endpoints.add(node.host() + " " + node.port())
+                    || !endpoints.add(node.host() + " " + node.httpPort())) {
+                throw new ConfigurationException("node " + node.formatAddress() + " with httpPort=" + node.httpPort()
+                        + " shares a port with another node; give each node on a host two ports of its own");
+            }
+        }
+    }
+}

@@ -1,0 +1,100 @@
+package io.hotshard.server.config;
+
+import io.hotshard.api.Catalog;
+import io.hotshard.client.ClusterFile;
+import io.hotshard.server.config.CertificateAuthority.PemIdentity;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.security.GeneralSecurityException;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the configuration and the credentials of a new cluster.
+ *
+ * @param dataDirectory where each node keeps its replicas; absolute, or relative to the node's directory
+ * @param applicationJar copied to every node, or null for the bundled application
+ */
+public record ClusterInitializer(
+        ClusterConfig cluster,
+        Map<String, Long> settings,
+        String dataDirectory,
+        @Nullable Path applicationJar) {
+    public static final String CLUSTER_FILE_NAME = "cluster.json";
+    public static final String DEFAULT_DATA_DIRECTORY = "data";
+    private static final String CLIENT_FILE_NAME = "client.json";
+    private static final String APPLICATION_JAR_NAME = "application.jar";
+
+    /** Fills directory, which must be empty or absent, and returns the content of its cluster.json. */
+    public ClusterFile writeCluster(Path directory) throws IOException {
+        Credentials credentials = Credentials.generateCredentials();
+        List<NodeConfig> configs = IntStream.range(0, cluster.nodes().size())
+                .mapToObj(nodeId -> createNodeConfig(nodeId, credentials))
+                .toList();
+        if (applicationJar != null) {
+            // Conflicting declarations fail here, and not on every node.
+            var _ = new Catalog(Applications.loadApplication(applicationJar));
+        }
+        createEmptyDirectory(directory);
+        for (NodeConfig config : configs) {
+            writeNodeDirectory(NodeDirectory.locateInCluster(directory, config.nodeId()), config);
+        }
+        String caCertificate = cluster.usesTls() ? writeCertificates(directory) : null;
+        ClusterFile clusterFile = cluster.createClusterFile(credentials, caCertificate);
+        new ClusterFile(clusterFile.token(), null, caCertificate, clusterFile.nodes())
+                .writeFile(directory.resolve(CLIENT_FILE_NAME));
+        clusterFile.writeFile(directory.resolve(CLUSTER_FILE_NAME));
+        return clusterFile;
+    }
+
+    private NodeConfig createNodeConfig(int nodeId, Credentials credentials) {
+        String jarName = applicationJar == null ? null : APPLICATION_JAR_NAME;
+        return new NodeConfig(NodeConfig.VERSION, nodeId, dataDirectory, jarName, null, settings, credentials, cluster);
+    }
+
+    private void writeNodeDirectory(NodeDirectory directory, NodeConfig config) throws IOException {
+        Files.createDirectory(
+                directory.path(), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        if (applicationJar != null) {
+            Files.copy(applicationJar, directory.path().resolve(APPLICATION_JAR_NAME));
+        }
+        Files.createFile(directory.getFirstStartMarker());
+        ConfigFiles.writeJson(directory.getConfigFile(), config);
+    }
+
+    private String writeCertificates(Path directory) throws IOException {
+        try {
+            CertificateAuthority authority = new CertificateAuthority(cluster.id());
+            String caCertificate = authority.getIdentity().certificate();
+            ConfigFiles.writeText(directory.resolve("ca.crt"), caCertificate);
+            ConfigFiles.writeText(
+                    directory.resolve("ca.key"), authority.getIdentity().privateKey());
+            for (int nodeId = 0; nodeId < cluster.nodes().size(); nodeId++) {
+                NodeDirectory nodeDirectory = NodeDirectory.locateInCluster(directory, nodeId);
+                PemIdentity identity = authority.issueCertificate(
+                        nodeId, cluster.nodes().get(nodeId).host());
+                ConfigFiles.writeText(nodeDirectory.getCaCertificateFile(), caCertificate);
+                ConfigFiles.writeText(nodeDirectory.getCertificateFile(), identity.certificate());
+                ConfigFiles.writeText(nodeDirectory.getPrivateKeyFile(), identity.privateKey());
+            }
+            return caCertificate;
+        } catch (GeneralSecurityException e) {
+            throw new IOException("cannot create certificates: " + e.getMessage(), e);
+        }
+    }
+
+    private static void createEmptyDirectory(Path directory) throws IOException {
+        Files.createDirectories(directory);
+        try (Stream<Path> entries = Files.list(directory)) {
+            if (entries.findAny().isPresent()) {
+                throw new ConfigurationException(
+                        "directory " + directory + " is not empty; give a new or empty directory for a new cluster");
+            }
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package io.hotshard.server.config;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonMappingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.stream.Collectors;
+
+/** Reads and writes configuration files. They hold secrets, so only their owner can read them. */
+public final class ConfigFiles {
+    private static final ObjectMapper MAPPER = JsonMapper.builder()
+            .enable(SerializationFeature.INDENT_OUTPUT)
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
+            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
+            .visibility(PropertyAccessor.FIELD, Visibility.ANY)
+            .visibility(PropertyAccessor.GETTER, Visibility.NONE)
+            .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
+            .defaultPropertyInclusion(JsonInclude.Value.construct(JsonInclude.Include.NON_NULL, null))
+            .build();
+
+    private ConfigFiles() {}
+
+    /** Reads a record. A ConfigurationException names the file and the key. */
+    public static <T extends Record> T readJson(Path file, Class<T> type) throws IOException {
+        try {
+            return MAPPER.readValue(Files.readAllBytes(file), type);
+        } catch (JacksonException e) {
+            throw new ConfigurationException(file + ": " + describeLocation(e) + describeProblem(e), e);
+        }
+    }
+
+    public static void writeJson(Path file, Record value) throws IOException {
+        writeText(file, MAPPER.writeValueAsString(value) + "\n");
+    }
+
+    /** Replaces file atomically and durably. */
+    public static void writeText(Path file, String text) throws IOException {
+        Path directory = file.toAbsolutePath().resolveSibling(".");
+        Path temporaryFile = Files.createTempFile(directory, "config", ".tmp");
+        Files.writeString(temporaryFile, text);
+        syncPath(temporaryFile);
+        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        syncPath(directory);
+    }
+
+    /** Makes the content of a file, or the entries of a directory, durable. */
+    public static void syncPath(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
+            channel.force(true);
+        }
+    }
+
+    private static String describeLocation(JacksonException error) {
+        if (error instanceof JsonMappingException mapping && !mapping.getPath().isEmpty()) {
+            return mapping.getPath().stream()
+                    .map(step -> step.getFieldName() != null ? step.getFieldName() : String.valueOf(step.getIndex()))
+                    .collect(Collectors.joining(".", "key ", ": "));
+        }
+        boolean located = error.getLocation() != null && !(error.getCause() instanceof ConfigurationException);
+        return located ? "line " + error.getLocation().getLineNr() + ": " : "";
+    }
+
+    private static String describeProblem(JacksonException error) {
+        if (error.getCause() instanceof ConfigurationException cause) {
+            return String.valueOf(cause.getMessage());
+        }
+        if (error instanceof UnrecognizedPropertyException unknown) {
+            return "unknown key; use one of " + unknown.getKnownPropertyIds();
+        }
+        return error.getOriginalMessage();
+    }
+}

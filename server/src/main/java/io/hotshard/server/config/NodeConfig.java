@@ -1,0 +1,85 @@
+package io.hotshard.server.config;
+
+import io.hotshard.cluster.ShardOptions;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The content of node.json. Relative paths start at the directory of that file.
+ *
+ * @param applicationJar null for the application on the class path
+ * @param listenHost the interface to bind; null for loopback if the node's host is loopback, else for all interfaces
+ * @param settings values by {@link Setting} key
+ */
+public record NodeConfig(
+        int version,
+        int nodeId,
+        String dataDirectory,
+        @Nullable String applicationJar,
+        @Nullable String listenHost,
+        Map<String, Long> settings,
+        Credentials credentials,
+        ClusterConfig cluster) {
+    public static final int VERSION = 1;
+
+    public NodeConfig {
+        if (version != VERSION) {
+            throw new ConfigurationException(
+                    "version=" + version + " is not the supported version=" + VERSION + "; run a matching release");
+        }
+        if (dataDirectory == null || credentials == null || cluster == null) {
+            throw new ConfigurationException("dataDirectory, credentials and cluster are required; restore them");
+        }
+        if (nodeId < 0 || nodeId >= cluster.nodes().size()) {
+            throw new ConfigurationException("nodeId=" + nodeId + " must be an index of cluster.nodes, from 0 to "
+                    + (cluster.nodes().size() - 1));
+        }
+        String host =
+                listenHost != null ? listenHost : cluster.nodes().get(nodeId).host();
+        if (cluster.transport() == Transport.LOOPBACK && !NodeAddress.isLoopbackHost(host)) {
+            throw new ConfigurationException("cluster.transport=LOOPBACK cannot listen on host " + host
+                    + "; create the cluster with TLS, or set PLAINTEXT on all nodes if the network is trusted");
+        }
+        settings = settings == null ? Map.of() : new TreeMap<>(settings);
+        Setting.validateSettings(settings);
+    }
+
+    public NodeAddress getAddress() {
+        return cluster.nodes().get(nodeId);
+    }
+
+    /** Returns the host to bind, or null for all interfaces. */
+    public @Nullable String findBindHost() {
+        String host = getAddress().host();
+        return listenHost == null && NodeAddress.isLoopbackHost(host) ? host : listenHost;
+    }
+
+    public long getSetting(Setting setting) {
+        return setting.getValue(settings);
+    }
+
+    public int getIntSetting(Setting setting) {
+        return Math.toIntExact(getSetting(setting));
+    }
+
+    public NodeConfig withSettings(Map<String, Long> overrides) {
+        Map<String, Long> merged = new TreeMap<>(settings);
+        merged.putAll(overrides);
+        return new NodeConfig(version, nodeId, dataDirectory, applicationJar, listenHost, merged, credentials, cluster);
+    }
+
+    /** Returns the options of each of this node's hostedReplicaCount replicas, which share its row memory equally. */
+    public ShardOptions createShardOptions(int hostedReplicaCount) {
+        return new ShardOptions(
+                cluster.creationTimeMs(),
+                getSetting(Setting.RESULT_RETENTION_MS),
+                getSetting(Setting.ROW_MEMORY_BYTES) / Math.max(1, hostedReplicaCount),
+                getSetting(Setting.RESULT_MEMORY_BYTES),
+                getSetting(Setting.MAX_QUEUED_BYTES),
+                getSetting(Setting.MIN_USABLE_DISK_BYTES),
+                getIntSetting(Setting.LOG_SEGMENT_BYTES),
+                getSetting(Setting.MIN_CHECKPOINT_INTERVAL_BYTES),
+                getIntSetting(Setting.ELECTION_TIMEOUT_MS));
+    }
+}

@@ -1,0 +1,50 @@
+package io.hotshard.server.config;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** The files of one node's configuration directory. */
+public record NodeDirectory(Path path) {
+    public NodeDirectory {
+        path = path.toAbsolutePath().normalize();
+    }
+
+    public static NodeDirectory locateInCluster(Path clusterDirectory, int nodeId) {
+        return new NodeDirectory(clusterDirectory.resolve("node-" + nodeId));
+    }
+
+    public Path getConfigFile() {
+        return path.resolve("node.json");
+    }
+
+    /** Returns the marker that lets the node create its replicas. The first start deletes it. */
+    public Path getFirstStartMarker() {
+        return path.resolve("first-start");
+    }
+
+    public Path getCaCertificateFile() {
+        return path.resolve("ca.crt");
+    }
+
+    public Path getCertificateFile() {
+        return path.resolve("node.crt");
+    }
+
+    public Path getPrivateKeyFile() {
+        return path.resolve("node.key");
+    }
+
+    public NodeConfig readConfig() throws IOException {
+        if (!Files.isRegularFile(getConfigFile())) {
+            throw new ConfigurationException(
+                    getConfigFile() + " does not exist; give a node directory that 'hotshard init' created");
+        }
+        return ConfigFiles.readJson(getConfigFile(), NodeConfig.class);
+    }
+
+    /** Returns an error about one key of the configuration file. */
+    public ConfigurationException createKeyError(String key, String problemAndFix) {
+        return new ConfigurationException(getConfigFile() + ": key " + key + ": " + problemAndFix);
+    }
+}

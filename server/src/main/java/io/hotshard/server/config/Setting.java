@@ -1,0 +1,81 @@
+package io.hotshard.server.config;
+
+import com.sun.management.OperatingSystemMXBean;
+import io.hotshard.cluster.ShardOptions;
+import java.lang.management.ManagementFactory;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
+
+/** The keys of a node's {@code settings} object, with their ranges and defaults. */
+public enum Setting {
+    EVENT_LOOP_COUNT("eventLoopCount", 1, 64, Setting::computeEventLoopCount),
+    WARM_UP_MS("warmUpMs", 0, 600_000, () -> 3_000),
+    MAX_CLIENT_CONNECTIONS("maxClientConnections", 1, 1_000_000, () -> 10_000),
+    HELLO_TIMEOUT_MS("helloTimeoutMs", 10, 600_000, () -> 5_000),
+    DRAIN_TIMEOUT_MS("drainTimeoutMs", 0, 600_000, () -> 1_000),
+    ROW_MEMORY_BYTES("rowMemoryBytes", 1 << 20, Long.MAX_VALUE, Setting::computeRowMemoryBytes),
+    RESULT_RETENTION_MS("resultRetentionMs", 1_000, 1L << 40, fromShard(ShardOptions::resultRetentionMs)),
+    RESULT_MEMORY_BYTES("resultMemoryBytes", 1 << 20, Long.MAX_VALUE, fromShard(ShardOptions::resultMemoryBytes)),
+    MAX_QUEUED_BYTES("maxQueuedBytes", 1 << 20, 1 << 28, fromShard(ShardOptions::maxQueuedBytes)),
+    MIN_USABLE_DISK_BYTES("minUsableDiskBytes", 0, Long.MAX_VALUE, fromShard(ShardOptions::minUsableDiskBytes)),
+    LOG_SEGMENT_BYTES("logSegmentBytes", 1 << 16, 1 << 30, fromShard(ShardOptions::logSegmentBytes)),
+    MIN_CHECKPOINT_INTERVAL_BYTES(
+            "minCheckpointIntervalBytes", 1 << 16, Long.MAX_VALUE, fromShard(ShardOptions::minCheckpointIntervalBytes)),
+    ELECTION_TIMEOUT_MS("electionTimeoutMs", 20, 60_000, fromShard(ShardOptions::electionTimeoutMs));
+
+    private final String key;
+    private final long minValue;
+    private final long maxValue;
+
+    @SuppressWarnings("ImmutableEnumChecker") // The suppliers are stateless.
+    private final LongSupplier defaultValue;
+
+    Setting(String key, long minValue, long maxValue, LongSupplier defaultValue) {
+        this.key = key;
+        this.minValue = minValue;
+        this.maxValue = maxValue;
+        this.defaultValue = defaultValue;
+    }
+
+    public String getKey() {
+        return key;
+    }
+
+    long getValue(Map<String, Long> settings) {
+        Long value = settings.get(key);
+        return value != null ? value : defaultValue.getAsLong();
+    }
+
+    /** Throws ConfigurationException unless every key is known and every value is in its range. */
+    static void validateSettings(Map<String, Long> settings) {
+        List<String> keys = Arrays.stream(values()).map(Setting::getKey).toList();
+        settings.forEach((key, value) -> {
+            if (!keys.contains(key)) {
+                throw new ConfigurationException("settings." + key + " is unknown; use one of " + keys);
+            }
+            Setting setting = values()[keys.indexOf(key)];
+            if (value == null || value < setting.minValue || value > setting.maxValue) {
+                throw new ConfigurationException("settings." + key + "=" + value + " is out of range; use a value from "
+                        + setting.minValue + " to " + setting.maxValue);
+            }
+        });
+    }
+
+    private static LongSupplier fromShard(ToLongFunction<ShardOptions> option) {
+        return () -> option.applyAsLong(ShardOptions.createDefault(0, Long.MAX_VALUE));
+    }
+
+    /** Leaves one core to the disk threads, the collector and the kernel. See journal/threading.md. */
+    private static long computeEventLoopCount() {
+        return Math.clamp(Runtime.getRuntime().availableProcessors() - 1L, 1, 8);
+    }
+
+    private static long computeRowMemoryBytes() {
+        long memoryBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return memoryBytes / 10 * 7;
+    }
+}
