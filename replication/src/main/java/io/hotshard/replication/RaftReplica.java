@@ -1,15 +1,58 @@
 package io.hotshard.replication;
 
+import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.PeerNetwork;
+import io.hotshard.replication.Message.Append;
+import io.hotshard.replication.Message.AppendResponse;
+import io.hotshard.replication.Message.CheckpointChunk;
+import io.hotshard.replication.Message.TermNotice;
+import io.hotshard.replication.Message.TimeoutNow;
+import io.hotshard.replication.Message.VoteRequest;
+import io.hotshard.replication.Message.VoteResponse;
 import io.hotshard.storage.checkpoint.CheckpointTransfer;
 import io.hotshard.storage.log.Log;
 import io.hotshard.storage.log.LogPosition;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
-/** Raft for replicas whose directories can be lost or rolled back. */
+/**
+ * Raft for replicas whose directories can be lost or rolled back while they are stopped. A replica starts unverified,
+ * and counts toward a majority only once an entry appended after its start has committed (see {@link Quorum}).
+ * journal/replication.md gives the safety argument.
+ *
+ * <p>This class dispatches messages and makes all role transitions:
+ *
+ * <ul>
+ *   <li>{@link Follower} to {@link Candidate}: the leader is silent, disconnects or hands over.
+ *   <li>Candidate to {@link Leader}: a quorum has voted.
+ *   <li>Candidate to Follower: the term has a leader, or this replica may no longer stand.
+ *   <li>Leader to Follower: no quorum responds.
+ *   <li>Any role to a new Follower: a message has a higher term.
+ * </ul>
+ */
 public final class RaftReplica implements Replica {
+    /** Puts a forced recovery beyond any term that the lost replicas used, so that no position has two contents. */
+    private static final long FORCED_TERM_INCREMENT = 1_000_000;
+
+    private final ReplicaContext context;
+    private final Log log;
+    private final Applier applier;
+    private final Voter voter;
+
+    private Role role;
+    private boolean started;
+    private long confirmedRoundOfEarlierTerms;
+    private long releasedIndex;
+    private long compactionDeadlineNs;
+
+    /**
+     * Submits no disk task. The state machine must reflect the latest checkpoint; batches follow from its position.
+     *
+     * @param checkpointEndPosition returns the position through which the latest checkpoint needs the log replayed
+     * @param random must differ between starts of a replica
+     */
     public RaftReplica(
             ReplicaOptions options,
             Log log,
@@ -18,90 +61,256 @@ public final class RaftReplica implements Replica {
             StateMachine stateMachine,
             PeerNetwork network,
             Clock clock,
-            RandomGenerator random) {}
+            RandomGenerator random) {
+        this.log = log;
+        context = new ReplicaContext(
+                options, log, checkpoints, checkpointEndPosition, stateMachine, network, clock, random);
+        applier = context.applier;
+        voter = new Voter(context);
+        Follower follower = new Follower(context);
+        if (context.getOwnRank() == 0) {
+            follower.expireElectionTimer();
+        }
+        role = follower;
+    }
 
     /** Returns the hard state that marks an empty log as that of a founding replica of a new shard. */
     public static byte[] createFoundingHardState() {
-        throw new UnsupportedOperationException();
+        return HardState.FOUNDING.encodeBytes();
     }
 
     @Override
     public void receiveFrame(int senderNodeId, byte[] frame) {
-        throw new UnsupportedOperationException();
+        if (senderNodeId == context.options.nodeId() || context.getRank(senderNodeId) < 0) {
+            throw new MalformedDataException(
+                    "senderNodeId=" + senderNodeId + " is not a peer in shardId=" + context.options.shardId());
+        }
+        Message message = MessageCodec.decodeFrame(frame);
+        prepareForInput();
+        long term = message.header().term();
+        if (term > context.getTerm()) {
+            transitionToFollower(term);
+        }
+        if (message instanceof VoteRequest request) {
+            voter.handleRequest(senderNodeId, request, role);
+        } else if (term == context.getTerm()) {
+            dispatchMessage(senderNodeId, message);
+        } else if (message instanceof Append) {
+            context.sendMessage(senderNodeId, new TermNotice(context.createHeader()));
+        }
+    }
+
+    private void dispatchMessage(int senderNodeId, Message message) {
+        switch (message) {
+            case Append append -> followLeader(senderNodeId).handleAppend(senderNodeId, append);
+            case CheckpointChunk chunk -> followLeader(senderNodeId).handleCheckpointChunk(senderNodeId, chunk);
+            case AppendResponse response when role instanceof Leader leader ->
+                leader.handleResponse(senderNodeId, response);
+            case VoteResponse response when role instanceof Candidate candidate ->
+                candidate.handleResponse(senderNodeId, response);
+            case TimeoutNow _ when role instanceof Follower && context.canStandForElection() ->
+                transitionTo(new Candidate(context)).startElection();
+            default -> {}
+        }
+    }
+
+    private Follower followLeader(int leaderNodeId) {
+        return switch (role) {
+            case Follower follower -> follower;
+            case Candidate _ -> transitionToFollower(context.getTerm());
+            case Leader _ ->
+                throw new IllegalStateException(
+                        "nodeId=" + leaderNodeId + " is a second leader of term=" + context.getTerm());
+        };
     }
 
     @Override
     public void handleDisconnect(int nodeId) {
-        throw new UnsupportedOperationException();
+        prepareForInput();
+        role.handleDisconnect(nodeId);
     }
 
     @Override
     public long poll() {
-        throw new UnsupportedOperationException();
+        prepareForInput();
+        makeDueTransition();
+        if (log.getDurableIndex() < log.getLastIndex()) {
+            log.flush();
+        }
+        long deadlineNs = role.poll();
+        if (applier.applySlice()) {
+            deadlineNs = context.getNowNs();
+        }
+        if (role instanceof Leader leader) {
+            leader.startLeadingIfReady();
+        }
+        releaseCache();
+        if (context.getNowNs() >= compactionDeadlineNs) {
+            // This interval also bounds how much of a pause the protocol clock can miss.
+            compactionDeadlineNs = context.getNowNs() + context.electionTimeoutNs / 2;
+            compactLog();
+        }
+        return context.clock.schedulePoll(Math.min(deadlineNs, compactionDeadlineNs));
+    }
+
+    private void prepareForInput() {
+        context.clock.updateTime();
+        if (!started) {
+            started = true;
+            context.repairStorage();
+        }
+    }
+
+    private void makeDueTransition() {
+        if (role instanceof Follower follower && follower.isElectionDue()) {
+            if (context.canStandForElection()) {
+                transitionTo(new Candidate(context));
+            } else {
+                follower.abandonLeader();
+            }
+        } else if (role instanceof Candidate candidate) {
+            if (candidate.hasWon()) {
+                transitionTo(new Leader(context, candidate));
+            } else if (!context.canStandForElection()) {
+                transitionToFollower(context.getTerm());
+            }
+        }
+        if (role instanceof Leader leader && leader.hasLostQuorum()) {
+            transitionToFollower(context.getTerm());
+        }
+    }
+
+    private Follower transitionToFollower(long term) {
+        confirmedRoundOfEarlierTerms = getConfirmedRound();
+        context.advanceTerm(term);
+        Follower follower = transitionTo(new Follower(context));
+        applier.stopLeading();
+        return follower;
+    }
+
+    private <R extends Role> R transitionTo(R nextRole) {
+        role.close();
+        role = nextRole;
+        return nextRole;
+    }
+
+    private void releaseCache() {
+        if (releasedIndex == applier.getCommitIndex()) {
+            return;
+        }
+        long index = applier.getReleasableIndex();
+        if (role instanceof Leader leader) {
+            index = leader.limitReleasableIndex(index);
+        }
+        if (index > releasedIndex) {
+            releasedIndex = index;
+            log.releaseCache(index);
+        }
+    }
+
+    private void compactLog() {
+        long startIndex = log.getStartPosition().index();
+        long index = Math.min(context.checkpoints.getCheckpointPosition().index(), log.getDurableIndex());
+        if (index <= startIndex || context.isInstallingCheckpoint()) {
+            return;
+        }
+        log.compactPrefix(role instanceof Leader leader ? leader.limitCompactionIndex(index) : index);
     }
 
     @Override
     public long getTerm() {
-        throw new UnsupportedOperationException();
+        return context.getTerm();
     }
 
     @Override
     public int getLeaderNodeId() {
-        throw new UnsupportedOperationException();
+        return role.getLeaderNodeId();
     }
 
     @Override
     public long getCommitIndex() {
-        throw new UnsupportedOperationException();
+        return applier.getCommitIndex();
     }
 
     @Override
     public LogPosition getAppliedPosition() {
-        throw new UnsupportedOperationException();
+        return applier.getAppliedPosition();
     }
 
     @Override
     public long appendBatch(byte[] batch) {
-        throw new UnsupportedOperationException();
+        if (!applier.isLeading()) {
+            throw new IllegalStateException("appendBatch was called outside startLeading in term=" + getTerm());
+        }
+        return requireLeader().appendEntry(RaftLog.BATCH, batch);
     }
 
     @Override
     public long requestConfirmation() {
-        throw new UnsupportedOperationException();
+        return requireLeader().getReadConfirmer().requestRound();
     }
 
     @Override
     public long getConfirmedRound() {
-        throw new UnsupportedOperationException();
+        return role instanceof Leader leader
+                ? Math.max(confirmedRoundOfEarlierTerms, leader.getReadConfirmer().getConfirmedRound())
+                : confirmedRoundOfEarlierTerms;
     }
 
     @Override
     public long getQuorumTimeMs() {
-        throw new UnsupportedOperationException();
+        return requireLeader().getQuorumTimeMs();
+    }
+
+    private Leader requireLeader() {
+        if (role instanceof Leader leader) {
+            return leader;
+        }
+        throw new IllegalStateException("nodeId=" + context.options.nodeId() + " does not lead term=" + getTerm());
     }
 
     @Override
     public boolean transferLeadership(int nodeId) {
-        throw new UnsupportedOperationException();
+        prepareForInput();
+        return role instanceof Leader leader && leader.getTransfer().startTransfer(nodeId);
     }
 
     @Override
     public boolean isTransferringLeadership() {
-        throw new UnsupportedOperationException();
+        return role instanceof Leader leader && leader.getTransfer().isInProgress();
     }
 
     @Override
     public void setElectable(boolean electable) {
-        throw new UnsupportedOperationException();
+        context.setElectable(electable);
     }
 
     @Override
     public void forceVerification() {
-        throw new UnsupportedOperationException();
+        prepareForInput();
+        if (!context.isVerified()) {
+            transitionToFollower(context.getTerm() + FORCED_TERM_INCREMENT);
+            context.alignLogWithCheckpoint();
+            context.markVerified();
+        }
     }
 
     @Override
     public ReplicaStatus getStatus() {
-        throw new UnsupportedOperationException();
+        ReplicaStatus.Role statusRole =
+                switch (role) {
+                    case Follower _ -> context.isRejoining() ? ReplicaStatus.Role.REJOINING : ReplicaStatus.Role.FOLLOWER;
+                    case Candidate _ -> ReplicaStatus.Role.CANDIDATE;
+                    case Leader _ -> ReplicaStatus.Role.LEADER;
+                };
+        return new ReplicaStatus(
+                statusRole,
+                getTerm(),
+                getLeaderNodeId(),
+                context.isVerified(),
+                log.getLastIndex(),
+                getCommitIndex(),
+                getAppliedPosition().index(),
+                role instanceof Leader leader ? leader.getFollowerStatuses() : List.of());
     }
 }

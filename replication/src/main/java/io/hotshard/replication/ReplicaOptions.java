@@ -8,7 +8,7 @@ import java.util.Set;
  *
  * @param voterNodeIds the same list on all replicas, with the preferred leader first
  * @param electionTimeoutMs the least silence from the leader after which a follower stands for election
- * @param maxRetainedLogBytes the log size up to which checkpointed entries are retained for a lagging follower
+ * @param maxRetainedLogBytes how many bytes of checkpointed entries a leader retains for a lagging follower
  * @param storeDamaged whether opening the store discarded a damaged checkpoint
  */
 public record ReplicaOptions(

@@ -1,0 +1,145 @@
+package io.hotshard.replication;
+
+import io.hotshard.protocol.Frames;
+import io.hotshard.replication.Message.Header;
+import io.hotshard.replication.Message.VoteRequest;
+import io.hotshard.replication.Message.VoteResponse;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Polls the voters with pre-votes, and stands in the next term once a quorum is willing. Votes of the current term
+ * still count during the next pre-vote, so an election succeeds even if an fsync outlasts the election timeout.
+ */
+final class Candidate implements Role {
+    private final ReplicaContext context;
+    /** The granted responses, by rank. */
+    private final @Nullable VoteResponse[] preVotes;
+
+    private final @Nullable VoteResponse[] votes;
+
+    private boolean preVoteOpen;
+    private boolean yieldedToPreferredCandidate;
+    private long retryDeadlineNs;
+    private long retryDelayNs;
+
+    Candidate(ReplicaContext context) {
+        this.context = context;
+        int voterCount = context.options.voterNodeIds().size();
+        preVotes = new VoteResponse[voterCount];
+        votes = new VoteResponse[voterCount];
+        retryDeadlineNs = context.getNowNs();
+        // The first retries are quick, because another follower may notice the leader's failure a moment later.
+        retryDelayNs = context.electionTimeoutNs / 40;
+    }
+
+    @Override
+    public long poll() {
+        if (context.getNowNs() >= retryDeadlineNs) {
+            retryDeadlineNs = context.getNowNs() + context.drawDelayNs(retryDelayNs);
+            retryDelayNs = Math.min(2 * retryDelayNs, context.electionTimeoutNs / 2);
+            if (!context.isSavingVote()) {
+                startPreVote();
+            }
+        }
+        return retryDeadlineNs;
+    }
+
+    private void startPreVote() {
+        preVoteOpen = true;
+        Arrays.fill(preVotes, null);
+        requestVotes(true);
+        handleResponse(context.options.nodeId(), createOwnVote(true));
+    }
+
+    /** Stands in the next term. The requests overlap the fsync of this replica's own vote. */
+    void startElection() {
+        suspendPreVote(context.electionTimeoutNs / 2);
+        context.advanceTerm(context.getTerm() + 1);
+        Arrays.fill(votes, null);
+        VoteResponse ownVote = createOwnVote(false);
+        context.saveVote(context.incarnation, () -> handleResponse(context.options.nodeId(), ownVote));
+        requestVotes(false);
+    }
+
+    /** Ignores pre-votes for at least delayNs, so that another candidate can win without a split vote. */
+    void suspendPreVote(long delayNs) {
+        preVoteOpen = false;
+        retryDeadlineNs = Math.max(retryDeadlineNs, context.getNowNs() + context.drawDelayNs(delayNs));
+    }
+
+    void handleResponse(int senderNodeId, VoteResponse response) {
+        if (!response.granted()
+                || response.header().term() != context.getTerm()
+                || response.candidateIncarnation() != context.incarnation) {
+            return;
+        }
+        if (!response.preVote()) {
+            votes[context.getRank(senderNodeId)] = response;
+        } else if (preVoteOpen) {
+            preVotes[context.getRank(senderNodeId)] = response;
+            if (isQuorum(preVotes) && !hasWon()) {
+                finishPreVote();
+            }
+        }
+    }
+
+    private void finishPreVote() {
+        // Yielding only once keeps a preferred candidate that cannot win from blocking the election.
+        if (!yieldedToPreferredCandidate
+                && Arrays.stream(preVotes).anyMatch(vote -> vote != null && vote.preferredCandidate())) {
+            yieldedToPreferredCandidate = true;
+            suspendPreVote(2 * context.electionTimeoutNs);
+        } else {
+            startElection();
+        }
+    }
+
+    boolean hasWon() {
+        return votes[context.getOwnRank()] != null && isQuorum(votes);
+    }
+
+    @Nullable Header findVoterHeader(int nodeId) {
+        VoteResponse vote = votes[context.getRank(nodeId)];
+        return vote == null ? null : vote.header();
+    }
+
+    private boolean isQuorum(@Nullable VoteResponse[] responses) {
+        for (VoteResponse response : responses) {
+            context.quorum.addValue(
+                    response == null ? 0 : 1,
+                    response != null && response.header().verified());
+        }
+        return context.quorum.takeResult() == 1;
+    }
+
+    private VoteResponse createOwnVote(boolean preVote) {
+        return new VoteResponse(context.createHeader(), context.incarnation, preVote, true, false);
+    }
+
+    private void requestVotes(boolean preVote) {
+        byte[] frame = context.encodeFrame(
+                new VoteRequest(context.createHeader(), preVote, RaftLog.getLastPosition(context.log)));
+        for (int nodeId : context.options.voterNodeIds()) {
+            if (nodeId != context.options.nodeId()) {
+                context.sendFrame(nodeId, frame);
+            }
+        }
+    }
+
+    @Override
+    public int getLeaderNodeId() {
+        return Frames.NO_NODE;
+    }
+
+    @Override
+    public boolean hasLiveLeader() {
+        return false;
+    }
+
+    @Override
+    public void handleDisconnect(int nodeId) {}
+
+    @Override
+    public void close() {}
+}

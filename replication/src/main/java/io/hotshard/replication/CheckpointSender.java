@@ -1,0 +1,97 @@
+package io.hotshard.replication;
+
+import io.hotshard.replication.Message.AppendResponse;
+import io.hotshard.replication.Message.CheckpointChunk;
+import io.hotshard.replication.Message.TransferProgress;
+import io.hotshard.storage.checkpoint.CheckpointTransfer;
+import io.hotshard.storage.log.LogPosition;
+import java.util.ArrayDeque;
+
+/**
+ * Streams the latest checkpoint to one follower, with go-back-N retransmission. It has no timer: a chunk counts as
+ * lost when the follower has seen a later frame, such as a heartbeat, without it. A slow link therefore causes no
+ * retransmission.
+ */
+final class CheckpointSender {
+    private static final int WINDOW_CHUNKS = 4;
+
+    private record SentChunk(long chunkIndex, long sequence, byte[] bytes) {}
+
+    private final ReplicaContext context;
+    private final int nodeId;
+    private final long transferId;
+    private final CheckpointTransfer.Source source;
+    private final LogPosition position;
+    private final ArrayDeque<SentChunk> unreceivedChunks = new ArrayDeque<>();
+
+    private long requestedCount;
+    private long readCount;
+    private long receivedCount;
+    private long writtenCount;
+    /** A response with a higher sequence was created after the one that reported receivedCount. */
+    private long progressSequence;
+
+    private boolean endRead;
+    private boolean closed;
+
+    CheckpointSender(ReplicaContext context, int nodeId) {
+        this.context = context;
+        this.nodeId = nodeId;
+        transferId = context.allocateSequence();
+        source = context.checkpoints.openSource();
+        position = source.getPosition();
+        readChunks();
+    }
+
+    LogPosition getPosition() {
+        return position;
+    }
+
+    /** Returns false if the follower has discarded what it had received. */
+    boolean handleResponse(AppendResponse response) {
+        TransferProgress progress = response.transferProgress().transferId() == transferId
+                ? response.transferProgress()
+                : TransferProgress.NONE;
+        if (progress.receivedCount() < receivedCount) {
+            return response.sequence() <= progressSequence;
+        }
+        if (progress.receivedCount() > receivedCount) {
+            receivedCount = progress.receivedCount();
+            progressSequence = context.getLastSequence();
+            unreceivedChunks.removeIf(chunk -> chunk.chunkIndex() < receivedCount);
+        }
+        writtenCount = Math.max(writtenCount, progress.writtenCount());
+        if (!unreceivedChunks.isEmpty() && unreceivedChunks.element().sequence() <= response.sequence()) {
+            for (int remaining = unreceivedChunks.size(); remaining > 0; remaining--) {
+                SentChunk chunk = unreceivedChunks.remove();
+                sendChunk(chunk.chunkIndex(), chunk.bytes());
+            }
+        }
+        readChunks();
+        return true;
+    }
+
+    private void readChunks() {
+        while (!endRead && requestedCount < writtenCount + WINDOW_CHUNKS) {
+            requestedCount++;
+            source.readChunk(bytes -> {
+                if (!closed && !endRead) {
+                    endRead = bytes.length == 0;
+                    sendChunk(readCount++, bytes);
+                }
+            });
+        }
+    }
+
+    private void sendChunk(long chunkIndex, byte[] bytes) {
+        long sequence = context.allocateSequence();
+        unreceivedChunks.add(new SentChunk(chunkIndex, sequence, bytes));
+        context.sendMessage(
+                nodeId, new CheckpointChunk(context.createHeader(), sequence, transferId, position, chunkIndex, bytes));
+    }
+
+    void close() {
+        closed = true;
+        source.close();
+    }
+}

@@ -1,0 +1,219 @@
+package io.hotshard.replication;
+
+import io.hotshard.protocol.Frames;
+import io.hotshard.replication.Message.Append;
+import io.hotshard.replication.Message.AppendResponse;
+import io.hotshard.replication.Message.CheckpointChunk;
+import io.hotshard.replication.Message.Header;
+import io.hotshard.replication.Message.IncarnationEntry;
+import io.hotshard.replication.Message.TransferProgress;
+import io.hotshard.storage.log.Log;
+import io.hotshard.storage.log.LogEntry;
+import io.hotshard.storage.log.LogPosition;
+import org.jspecify.annotations.Nullable;
+
+/** Copies the log of one term's leader, and decides when that leader has failed. */
+final class Follower implements Role {
+    private final ReplicaContext context;
+    private final Log log;
+
+    private int leaderNodeId = Frames.NO_NODE;
+    private long leaderIncarnation = ReplicaContext.NO_INCARNATION;
+    private long leaderLiveUntilNs;
+    private long electionDeadlineNs;
+
+    private long lastSequence;
+    private long matchedIndex;
+    private long acknowledgedIndex;
+    private boolean responseDue;
+    private @Nullable LogPosition rejectionHint;
+    private @Nullable CheckpointReceiver checkpointReceiver;
+
+    Follower(ReplicaContext context) {
+        this.context = context;
+        log = context.log;
+        resetElectionTimer();
+    }
+
+    @Override
+    public int getLeaderNodeId() {
+        return leaderNodeId;
+    }
+
+    @Override
+    public boolean hasLiveLeader() {
+        return context.getNowNs() < leaderLiveUntilNs;
+    }
+
+    boolean isElectionDue() {
+        return context.getNowNs() >= electionDeadlineNs;
+    }
+
+    /** Followers stand in the order of their ranks, which avoids most split votes. */
+    void resetElectionTimer() {
+        electionDeadlineNs = context.getNowNs() + context.electionTimeoutNs + getStaggerNs(10);
+    }
+
+    void expireElectionTimer() {
+        electionDeadlineNs = context.getNowNs();
+    }
+
+    void postponeElection(long delayNs) {
+        electionDeadlineNs = Math.max(electionDeadlineNs, context.getNowNs() + delayNs);
+    }
+
+    /** Forgets a leader that has fallen silent, when this replica cannot stand for election. */
+    void abandonLeader() {
+        leaderNodeId = Frames.NO_NODE;
+        resetElectionTimer();
+    }
+
+    @Override
+    public void handleDisconnect(int nodeId) {
+        if (nodeId == leaderNodeId) {
+            leaderLiveUntilNs = 0;
+            electionDeadlineNs = context.getNowNs() + getStaggerNs(40);
+            leaderNodeId = Frames.NO_NODE;
+        }
+    }
+
+    /** Returns electionTimeoutNs / divisor for each voter that precedes this one, not counting the leader. */
+    private long getStaggerNs(int divisor) {
+        int ownRank = context.getOwnRank();
+        int leaderRank = context.getRank(leaderNodeId);
+        int precedingCount = leaderRank >= 0 && leaderRank < ownRank ? ownRank - 1 : ownRank;
+        return precedingCount * context.electionTimeoutNs / divisor;
+    }
+
+    void handleAppend(int senderNodeId, Append append) {
+        boolean newest = append.sequence() > lastSequence;
+        acceptLeader(senderNodeId, append.header(), append.sequence());
+        if (context.isInstallingCheckpoint()) {
+            responseDue = true;
+        } else if (matchesLog(append.previous())) {
+            if (newest) {
+                rejectionHint = null;
+            }
+            acceptEntries(append);
+        } else {
+            long hintIndex = RaftLog.findLastPossibleMatch(log, append.previous());
+            rejectionHint = RaftLog.getPosition(
+                    log, Math.max(hintIndex, log.getStartPosition().index()));
+            responseDue = true;
+        }
+    }
+
+    private void acceptLeader(int senderNodeId, Header header, long sequence) {
+        if (leaderIncarnation == ReplicaContext.NO_INCARNATION) {
+            leaderIncarnation = header.incarnation();
+            context.saveHardState();
+            context.alignLogWithCheckpoint();
+        } else if (leaderIncarnation != header.incarnation()) {
+            throw new IllegalStateException("nodeId=" + senderNodeId + " is a second leader of term=" + header.term());
+        }
+        leaderNodeId = senderNodeId;
+        lastSequence = Math.max(lastSequence, sequence);
+        // The followers' last frames can be one heartbeat apart; the first to time out must find the others willing.
+        leaderLiveUntilNs = context.getNowNs() + context.electionTimeoutNs * 3 / 4;
+        resetElectionTimer();
+    }
+
+    private boolean matchesLog(LogPosition position) {
+        if (RaftLog.containsPosition(log, position)) {
+            return true;
+        }
+        long commitIndex = context.applier.getCommitIndex();
+        if (position.index() <= commitIndex) {
+            throw RaftLog.createDivergenceError(position, RaftLog.getPosition(log, commitIndex));
+        }
+        return false;
+    }
+
+    private void acceptEntries(Append append) {
+        for (LogEntry entry : append.entries()) {
+            if (entry.index() <= log.getLastIndex()) {
+                if (matchesLog(new LogPosition(entry.term(), entry.index()))) {
+                    continue;
+                }
+                log.truncateSuffix(entry.index());
+            }
+            log.append(entry);
+        }
+        matchedIndex = Math.max(
+                matchedIndex, append.previous().index() + append.entries().size());
+        long commitIndex = Math.min(append.commitIndex(), matchedIndex);
+        context.applier.advanceCommitIndex(commitIndex);
+
+        IncarnationEntry incarnationEntry = append.incarnationEntry();
+        if (incarnationEntry.incarnation() == context.incarnation && incarnationEntry.index() <= commitIndex) {
+            context.markVerified();
+        }
+        if (checkpointReceiver != null && matchedIndex >= checkpointReceiver.getPosition().index()) {
+            closeCheckpointReceiver();
+        }
+        // New entries are acknowledged by the response that follows their fsync.
+        responseDue |= append.entries().isEmpty() || matchedIndex <= log.getDurableIndex();
+    }
+
+    void handleCheckpointChunk(int senderNodeId, CheckpointChunk chunk) {
+        acceptLeader(senderNodeId, chunk.header(), chunk.sequence());
+        if (context.isInstallingCheckpoint()) {
+            return;
+        }
+        if (matchesLog(chunk.position())) {
+            // An installation would discard the entries after position, which may have been acknowledged.
+            handleCheckpointCovered(chunk.position());
+            return;
+        }
+        CheckpointReceiver receiver = checkpointReceiver;
+        if (receiver == null || receiver.isSupersededBy(chunk.transferId())) {
+            closeCheckpointReceiver();
+            receiver = new CheckpointReceiver(context, chunk, () -> responseDue = true, this::handleCheckpointCovered);
+            checkpointReceiver = receiver;
+        }
+        receiver.handleChunk(chunk);
+    }
+
+    private void handleCheckpointCovered(LogPosition position) {
+        matchedIndex = Math.max(matchedIndex, position.index());
+        rejectionHint = null;
+        responseDue = true;
+    }
+
+    @Override
+    public long poll() {
+        long durableIndex = Math.min(matchedIndex, log.getDurableIndex());
+        if (leaderNodeId != Frames.NO_NODE && (responseDue || durableIndex > acknowledgedIndex)) {
+            context.sendMessage(leaderNodeId, createResponse(durableIndex));
+            acknowledgedIndex = durableIndex;
+            responseDue = false;
+            rejectionHint = null;
+        }
+        return electionDeadlineNs;
+    }
+
+    private AppendResponse createResponse(long durableIndex) {
+        return new AppendResponse(
+                context.createHeader(),
+                leaderIncarnation,
+                lastSequence,
+                matchedIndex,
+                durableIndex,
+                rejectionHint,
+                checkpointReceiver == null ? TransferProgress.NONE : checkpointReceiver.getProgress(),
+                context.clock.getWallTimeMs(),
+                context.canStandForElection());
+    }
+
+    @Override
+    public void close() {
+        closeCheckpointReceiver();
+    }
+
+    private void closeCheckpointReceiver() {
+        if (checkpointReceiver != null) {
+            checkpointReceiver.close();
+            checkpointReceiver = null;
+        }
+    }
+}

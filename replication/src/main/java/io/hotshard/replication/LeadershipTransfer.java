@@ -1,0 +1,78 @@
+package io.hotshard.replication;
+
+import io.hotshard.protocol.Frames;
+import io.hotshard.replication.Message.TimeoutNow;
+import java.util.Arrays;
+import java.util.Comparator;
+import org.jspecify.annotations.Nullable;
+
+/** Hands leadership to a follower, on request or because the leader's disk is far behind those of its followers. */
+final class LeadershipTransfer {
+    /** The leader's disk is too slow if an entry is not durable on it this many election timeouts after its commit. */
+    private static final int DISK_LAG_FACTOR = 2;
+
+    private final ReplicaContext context;
+    private final Replicator[] replicators;
+
+    private @Nullable Replicator target;
+    private long abortDeadlineNs;
+    private long resendDeadlineNs;
+    private long watchedIndex;
+    private long diskDeadlineNs;
+
+    LeadershipTransfer(ReplicaContext context, Replicator[] replicators) {
+        this.context = context;
+        this.replicators = replicators;
+    }
+
+    boolean isInProgress() {
+        return target != null;
+    }
+
+    /** Starts a transfer to nodeId, or to the best follower for Frames.NO_NODE. Returns whether one is running. */
+    boolean startTransfer(int nodeId) {
+        if (target != null) {
+            return nodeId == Frames.NO_NODE || nodeId == target.getNodeId();
+        }
+        target = Arrays.stream(replicators)
+                .filter(replicator -> nodeId == Frames.NO_NODE || nodeId == replicator.getNodeId())
+                .filter(Replicator::canTakeOver)
+                .max(Comparator.comparingLong(Replicator::getDurableIndex))
+                .orElse(null);
+        abortDeadlineNs = context.getNowNs() + context.electionTimeoutNs;
+        resendDeadlineNs = 0;
+        return target != null;
+    }
+
+    /** Returns the time by which to call it again. */
+    long poll() {
+        watchDisk();
+        if (target == null) {
+            return Long.MAX_VALUE;
+        }
+        if (context.getNowNs() >= abortDeadlineNs) {
+            target = null;
+            return context.getNowNs();
+        }
+        // Waiting for the commit lets the state machine answer every batch that it has executed.
+        long lastIndex = context.log.getLastIndex();
+        if (target.getDurableIndex() == lastIndex
+                && context.applier.getCommitIndex() == lastIndex
+                && context.getNowNs() >= resendDeadlineNs) {
+            context.sendMessage(target.getNodeId(), new TimeoutNow(context.createHeader()));
+            resendDeadlineNs = context.getNowNs() + context.heartbeatIntervalNs;
+        }
+        return abortDeadlineNs;
+    }
+
+    private void watchDisk() {
+        if (context.log.getDurableIndex() < watchedIndex) {
+            if (context.getNowNs() < diskDeadlineNs) {
+                return;
+            }
+            startTransfer(Frames.NO_NODE);
+        }
+        watchedIndex = context.applier.getCommitIndex();
+        diskDeadlineNs = context.getNowNs() + DISK_LAG_FACTOR * context.electionTimeoutNs;
+    }
+}

@@ -1,0 +1,82 @@
+package io.hotshard.replication;
+
+import io.hotshard.storage.log.LogEntry;
+import io.hotshard.storage.log.LogPosition;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The body of a REPLICATION frame. Any message can be lost, delayed, duplicated or reordered. */
+sealed interface Message {
+    Header header();
+
+    /** The sender's state when it created the message. */
+    record Header(long term, long incarnation, boolean verified) {}
+
+    /** Asks for a vote in the sender's term or, as a pre-vote, whether it would get one in the next term. */
+    record VoteRequest(Header header, boolean preVote, LogPosition lastPosition) implements Message {}
+
+    /**
+     * Answers a {@link VoteRequest}.
+     *
+     * @param preferredCandidate whether the voter has just started, could win too, and precedes the candidate in the
+     *     voter list
+     */
+    record VoteResponse(
+            Header header, long candidateIncarnation, boolean preVote, boolean granted, boolean preferredCandidate)
+            implements Message {}
+
+    /**
+     * Carries the entries after previous. Without entries it is a heartbeat, which the follower answers at once.
+     *
+     * @param sequence increases with each frame that the leader creates, and doubles as the read round
+     */
+    record Append(
+            Header header,
+            long sequence,
+            LogPosition previous,
+            long commitIndex,
+            IncarnationEntry incarnationEntry,
+            List<LogEntry> entries)
+            implements Message {}
+
+    /** Names an entry that the leader appended after it learned of incarnation, which its commit therefore verifies. */
+    record IncarnationEntry(long incarnation, long index) {
+        static final IncarnationEntry NONE = new IncarnationEntry(ReplicaContext.NO_INCARNATION, 0);
+    }
+
+    /** One chunk of the checkpoint at position. An empty chunk is the last. */
+    record CheckpointChunk(
+            Header header, long sequence, long transferId, LogPosition position, long chunkIndex, byte[] chunk)
+            implements Message {}
+
+    /**
+     * A follower's whole state. It supersedes earlier responses, so none is ever retransmitted.
+     *
+     * @param sequence the highest that the follower has received from this leader
+     * @param matchedIndex the follower's log equals the leader's through this index
+     * @param durableIndex the fsynced part of matchedIndex
+     * @param rejectionHint if an append did not match, the follower's last entry that still could
+     */
+    record AppendResponse(
+            Header header,
+            long leaderIncarnation,
+            long sequence,
+            long matchedIndex,
+            long durableIndex,
+            @Nullable LogPosition rejectionHint,
+            TransferProgress transferProgress,
+            long wallTimeMs,
+            boolean electable)
+            implements Message {}
+
+    /** How many chunks of a checkpoint a follower has received in order, and how many of those it has written. */
+    record TransferProgress(long transferId, long receivedCount, long writtenCount) {
+        static final TransferProgress NONE = new TransferProgress(0, 0, 0);
+    }
+
+    /** Tells a follower to stand for election without a pre-vote. */
+    record TimeoutNow(Header header) implements Message {}
+
+    /** Tells a deposed leader of the sender's term. */
+    record TermNotice(Header header) implements Message {}
+}

@@ -1,0 +1,225 @@
+package io.hotshard.replication;
+
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.protocol.FrameType;
+import io.hotshard.protocol.Frames;
+import io.hotshard.replication.Message.Append;
+import io.hotshard.replication.Message.AppendResponse;
+import io.hotshard.replication.Message.CheckpointChunk;
+import io.hotshard.replication.Message.Header;
+import io.hotshard.replication.Message.IncarnationEntry;
+import io.hotshard.replication.Message.TermNotice;
+import io.hotshard.replication.Message.TimeoutNow;
+import io.hotshard.replication.Message.TransferProgress;
+import io.hotshard.replication.Message.VoteRequest;
+import io.hotshard.replication.Message.VoteResponse;
+import io.hotshard.storage.log.LogEntry;
+import io.hotshard.storage.log.LogPosition;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Encodes a message as {@code frameHeader term:8 incarnation:8 verified:1 kind:1} and then its record's fields in
+ * order. Fields have fixed widths, so that a frame with a payload is allocated once, at its exact size.
+ */
+final class MessageCodec {
+    static final int ENTRY_HEADER_BYTES = Long.BYTES + 1 + Integer.BYTES;
+
+    private static final int HEADER_BYTES = Frames.HEADER_BYTES + 2 * Long.BYTES + 2;
+    private static final int PAYLOAD_PREFIX_BYTES = HEADER_BYTES + Integer.BYTES;
+    private static final int SMALL_FRAME_BYTES = 128;
+    private static final Kind[] KINDS = Kind.values();
+
+    private enum Kind {
+        VOTE_REQUEST,
+        VOTE_RESPONSE,
+        APPEND,
+        CHECKPOINT_CHUNK,
+        APPEND_RESPONSE,
+        TIMEOUT_NOW,
+        TERM_NOTICE
+    }
+
+    private MessageCodec() {}
+
+    static byte[] encodeFrame(int shardId, Message message) {
+        ByteWriter writer = new ByteWriter(computeCapacity(message));
+        Frames.writeHeader(writer, FrameType.REPLICATION, shardId);
+        writer.writeLong(message.header().term());
+        writer.writeLong(message.header().incarnation());
+        writer.writeBoolean(message.header().verified());
+        switch (message) {
+            case VoteRequest request -> writeVoteRequest(writer, request);
+            case VoteResponse response -> writeVoteResponse(writer, response);
+            case Append append -> writeAppend(writer, append);
+            case CheckpointChunk chunk -> writeChunk(writer, chunk);
+            case AppendResponse response -> writeAppendResponse(writer, response);
+            case TimeoutNow _ -> writer.writeByte(Kind.TIMEOUT_NOW.ordinal());
+            case TermNotice _ -> writer.writeByte(Kind.TERM_NOTICE.ordinal());
+        }
+        return writer.getLength() == writer.getArray().length ? writer.getArray() : writer.toByteArray();
+    }
+
+    static Message decodeFrame(byte[] frame) {
+        ByteReader reader = Frames.readBody(frame);
+        Header header = new Header(readCounter(reader), reader.readLong(), reader.readBoolean());
+        Message message =
+                switch (reader.readEnum(KINDS)) {
+                    case VOTE_REQUEST -> new VoteRequest(header, reader.readBoolean(), readPosition(reader));
+                    case VOTE_RESPONSE -> readVoteResponse(reader, header);
+                    case APPEND -> readAppend(reader, header);
+                    case CHECKPOINT_CHUNK -> readChunk(reader, header);
+                    case APPEND_RESPONSE -> readAppendResponse(reader, header);
+                    case TIMEOUT_NOW -> new TimeoutNow(header);
+                    case TERM_NOTICE -> new TermNotice(header);
+                };
+        if (reader.hasRemaining()) {
+            throw new MalformedDataException(reader.getRemainingBytes() + " bytes follow a replication message");
+        }
+        return message;
+    }
+
+    private static int computeCapacity(Message message) {
+        if (message instanceof Append append) {
+            int byteCount = PAYLOAD_PREFIX_BYTES + 6 * Long.BYTES;
+            for (LogEntry entry : append.entries()) {
+                byteCount += ENTRY_HEADER_BYTES + entry.payload().length;
+            }
+            return byteCount;
+        }
+        return message instanceof CheckpointChunk chunk
+                ? PAYLOAD_PREFIX_BYTES + 5 * Long.BYTES + chunk.chunk().length
+                : SMALL_FRAME_BYTES;
+    }
+
+    private static void writeVoteRequest(ByteWriter writer, VoteRequest request) {
+        writer.writeByte(Kind.VOTE_REQUEST.ordinal());
+        writer.writeBoolean(request.preVote());
+        writePosition(writer, request.lastPosition());
+    }
+
+    private static void writeVoteResponse(ByteWriter writer, VoteResponse response) {
+        writer.writeByte(Kind.VOTE_RESPONSE.ordinal());
+        writer.writeLong(response.candidateIncarnation());
+        writer.writeBoolean(response.preVote());
+        writer.writeBoolean(response.granted());
+        writer.writeBoolean(response.preferredCandidate());
+    }
+
+    private static VoteResponse readVoteResponse(ByteReader reader, Header header) {
+        return new VoteResponse(
+                header, reader.readLong(), reader.readBoolean(), reader.readBoolean(), reader.readBoolean());
+    }
+
+    private static void writeAppend(ByteWriter writer, Append append) {
+        writer.writeByte(Kind.APPEND.ordinal());
+        writer.writeLong(append.sequence());
+        writePosition(writer, append.previous());
+        writer.writeLong(append.commitIndex());
+        writer.writeLong(append.incarnationEntry().incarnation());
+        writer.writeLong(append.incarnationEntry().index());
+        writer.writeInt(append.entries().size());
+        for (LogEntry entry : append.entries()) {
+            writer.writeLong(entry.term());
+            writer.writeByte(entry.type());
+            writePayload(writer, entry.payload());
+        }
+    }
+
+    private static Append readAppend(ByteReader reader, Header header) {
+        long sequence = readCounter(reader);
+        LogPosition previous = readPosition(reader);
+        long commitIndex = readCounter(reader);
+        IncarnationEntry incarnationEntry = new IncarnationEntry(reader.readLong(), readCounter(reader));
+        int entryCount = reader.readInt();
+        List<LogEntry> entries = new ArrayList<>();
+        long minTerm = previous.term();
+        for (int offset = 1; offset <= entryCount; offset++) {
+            long term = readCounter(reader);
+            int type = reader.readByte();
+            if (term < minTerm || term > header.term() || type > RaftLog.NO_OP) {
+                throw new MalformedDataException("entry has term=" + term + " and type=" + type
+                        + "; expected a known type and a term from " + minTerm + " to " + header.term());
+            }
+            entries.add(new LogEntry(term, previous.index() + offset, type, readPayload(reader)));
+            minTerm = term;
+        }
+        return new Append(header, sequence, previous, commitIndex, incarnationEntry, entries);
+    }
+
+    private static void writeChunk(ByteWriter writer, CheckpointChunk chunk) {
+        writer.writeByte(Kind.CHECKPOINT_CHUNK.ordinal());
+        writer.writeLong(chunk.sequence());
+        writer.writeLong(chunk.transferId());
+        writePosition(writer, chunk.position());
+        writer.writeLong(chunk.chunkIndex());
+        writePayload(writer, chunk.chunk());
+    }
+
+    private static CheckpointChunk readChunk(ByteReader reader, Header header) {
+        long sequence = readCounter(reader);
+        long transferId = readCounter(reader);
+        return new CheckpointChunk(
+                header, sequence, transferId, readPosition(reader), readCounter(reader), readPayload(reader));
+    }
+
+    private static void writeAppendResponse(ByteWriter writer, AppendResponse response) {
+        writer.writeByte(Kind.APPEND_RESPONSE.ordinal());
+        writer.writeLong(response.leaderIncarnation());
+        writer.writeLong(response.sequence());
+        writer.writeLong(response.matchedIndex());
+        writer.writeLong(response.durableIndex());
+        LogPosition rejectionHint = response.rejectionHint();
+        writer.writeBoolean(rejectionHint != null);
+        if (rejectionHint != null) {
+            writePosition(writer, rejectionHint);
+        }
+        writer.writeLong(response.transferProgress().transferId());
+        writer.writeLong(response.transferProgress().receivedCount());
+        writer.writeLong(response.transferProgress().writtenCount());
+        writer.writeLong(response.wallTimeMs());
+        writer.writeBoolean(response.electable());
+    }
+
+    private static AppendResponse readAppendResponse(ByteReader reader, Header header) {
+        return new AppendResponse(
+                header,
+                reader.readLong(),
+                readCounter(reader),
+                readCounter(reader),
+                readCounter(reader),
+                reader.readBoolean() ? readPosition(reader) : null,
+                new TransferProgress(readCounter(reader), readCounter(reader), readCounter(reader)),
+                reader.readLong(),
+                reader.readBoolean());
+    }
+
+    private static void writePosition(ByteWriter writer, LogPosition position) {
+        writer.writeLong(position.term());
+        writer.writeLong(position.index());
+    }
+
+    private static LogPosition readPosition(ByteReader reader) {
+        return new LogPosition(readCounter(reader), readCounter(reader));
+    }
+
+    private static void writePayload(ByteWriter writer, byte[] payload) {
+        writer.writeInt(payload.length);
+        writer.writeBytes(payload);
+    }
+
+    private static byte[] readPayload(ByteReader reader) {
+        return reader.readBytes(reader.readInt());
+    }
+
+    /** Reads a term, index, sequence or count. The upper limit keeps arithmetic on it from overflowing. */
+    private static long readCounter(ByteReader reader) {
+        long value = reader.readLong();
+        if (value < 0 || value > Long.MAX_VALUE / 2) {
+            throw new MalformedDataException("value=" + value + " is out of range for a term, index or count");
+        }
+        return value;
+    }
+}

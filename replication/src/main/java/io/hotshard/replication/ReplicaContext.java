@@ -1,0 +1,224 @@
+package io.hotshard.replication;
+
+import io.hotshard.protocol.Clock;
+import io.hotshard.protocol.PeerNetwork;
+import io.hotshard.replication.Message.Header;
+import io.hotshard.storage.checkpoint.CheckpointTransfer;
+import io.hotshard.storage.log.Log;
+import io.hotshard.storage.log.LogPosition;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/** The state and services that outlive a role. */
+final class ReplicaContext {
+    static final long NO_INCARNATION = 0;
+
+    final ReplicaOptions options;
+    final Log log;
+    final CheckpointTransfer checkpoints;
+    final ProtocolClock clock;
+    final Applier applier;
+    final Quorum quorum;
+    final long electionTimeoutNs;
+    final long heartbeatIntervalNs;
+    /** Distinguishes this start of the replica from all others. */
+    final long incarnation;
+
+    private final Supplier<LogPosition> checkpointEndPosition;
+    private final PeerNetwork network;
+    private final RandomGenerator random;
+
+    private HardState hardState;
+    private HardState savedHardState;
+    private int pendingVoteCount;
+    private boolean verified;
+    private boolean electable = true;
+    private boolean installingCheckpoint;
+    private long lastSequence;
+
+    ReplicaContext(
+            ReplicaOptions options,
+            Log log,
+            CheckpointTransfer checkpoints,
+            Supplier<LogPosition> checkpointEndPosition,
+            StateMachine stateMachine,
+            PeerNetwork network,
+            Clock clock,
+            RandomGenerator random) {
+        this.options = options;
+        this.log = log;
+        this.checkpoints = checkpoints;
+        this.checkpointEndPosition = checkpointEndPosition;
+        this.network = network;
+        this.random = random;
+        electionTimeoutNs = TimeUnit.MILLISECONDS.toNanos(options.electionTimeoutMs());
+        heartbeatIntervalNs = electionTimeoutNs / 5;
+        this.clock = new ProtocolClock(clock, electionTimeoutNs / 10);
+        quorum = new Quorum(options.voterNodeIds().size());
+        incarnation = random.nextLong() | 1;
+        applier = new Applier(
+                log, stateMachine, clock, checkpoints.getCheckpointPosition(), checkpointEndPosition.get());
+
+        byte[] bytes = log.getHardState();
+        savedHardState = bytes == null ? HardState.MISSING : HardState.decodeBytes(bytes);
+        boolean damaged = options.storeDamaged() || log.wasDamaged() || hasLogGap();
+        hardState = new HardState(
+                savedHardState.term(), savedHardState.votedIncarnation(), savedHardState.rejoining() || damaged);
+        // The checkpoint and the log can be newer than the hard state.
+        advanceTerm(Math.max(
+                RaftLog.getLastPosition(log).term(),
+                applier.getCheckpointEndPosition().term()));
+    }
+
+    /** Makes the disk writes that the constructor must not. */
+    void repairStorage() {
+        saveHardState();
+        // A log that lacks its prefix is kept until a leader or an operator supersedes it: it may be the only copy.
+        if (!hasLogGap()) {
+            alignLogWithCheckpoint();
+        }
+    }
+
+    /** Discards a log that does not continue the applied state. */
+    void alignLogWithCheckpoint() {
+        if (hasLogGap() || !RaftLog.containsPosition(log, applier.getAppliedPosition())) {
+            log.reset(applier.getAppliedPosition());
+        }
+    }
+
+    private boolean hasLogGap() {
+        return log.getStartPosition().index() > applier.getAppliedPosition().index();
+    }
+
+    long getTerm() {
+        return hardState.term();
+    }
+
+    long getNowNs() {
+        return clock.getNowNs();
+    }
+
+    /** Adopts term if it is higher. It needs saving only before a vote or an entry of that term. */
+    void advanceTerm(long term) {
+        if (term > hardState.term()) {
+            hardState = new HardState(term, NO_INCARNATION, hardState.rejoining());
+        }
+    }
+
+    /** Saves the hard state if it has changed. Entries appended later become durable after it. */
+    void saveHardState() {
+        if (!hardState.equals(savedHardState)) {
+            savedHardState = hardState;
+            log.saveHardState(hardState.encodeBytes(), () -> {});
+        }
+    }
+
+    boolean canVoteFor(long candidateIncarnation) {
+        return hardState.votedIncarnation() == NO_INCARNATION || hardState.votedIncarnation() == candidateIncarnation;
+    }
+
+    void saveVote(long candidateIncarnation, Runnable onDurable) {
+        hardState = new HardState(hardState.term(), candidateIncarnation, hardState.rejoining());
+        savedHardState = hardState;
+        pendingVoteCount++;
+        log.saveHardState(hardState.encodeBytes(), () -> {
+            pendingVoteCount--;
+            onDurable.run();
+        });
+    }
+
+    boolean isSavingVote() {
+        return pendingVoteCount > 0;
+    }
+
+    boolean isRejoining() {
+        return hardState.rejoining();
+    }
+
+    boolean isVerified() {
+        return verified;
+    }
+
+    void markVerified() {
+        verified = true;
+        hardState = new HardState(hardState.term(), hardState.votedIncarnation(), false);
+        saveHardState();
+    }
+
+    void setElectable(boolean electable) {
+        this.electable = electable;
+    }
+
+    /** A replica whose log lacks its checkpoint's end could never make its rows consistent as leader. */
+    boolean canStandForElection() {
+        return electable
+                && !hardState.rejoining()
+                && !installingCheckpoint
+                && RaftLog.containsPosition(log, applier.getCheckpointEndPosition());
+    }
+
+    /** While this is true the log must not change, because the installation ends by resetting it. */
+    boolean isInstallingCheckpoint() {
+        return installingCheckpoint;
+    }
+
+    /** Replaces the state and the log. A crash between the two leaves a log that the next start discards. */
+    void installCheckpoint(CheckpointTransfer.Sink sink, LogPosition position, Consumer<Boolean> onFinished) {
+        installingCheckpoint = true;
+        sink.finish(installed -> {
+            installingCheckpoint = false;
+            if (installed) {
+                log.reset(position);
+                applier.restoreCheckpoint(position, checkpointEndPosition.get());
+            }
+            onFinished.accept(installed);
+        });
+    }
+
+    /** Returns the index of nodeId in the voter list, or -1. A lower rank is preferred as leader. */
+    int getRank(int nodeId) {
+        List<Integer> voterNodeIds = options.voterNodeIds();
+        for (int rank = 0; rank < voterNodeIds.size(); rank++) {
+            if (voterNodeIds.get(rank) == nodeId) {
+                return rank;
+            }
+        }
+        return -1;
+    }
+
+    int getOwnRank() {
+        return getRank(options.nodeId());
+    }
+
+    /** Returns a random duration from minNs to twice that. */
+    long drawDelayNs(long minNs) {
+        return minNs + random.nextLong(minNs);
+    }
+
+    long getLastSequence() {
+        return lastSequence;
+    }
+
+    long allocateSequence() {
+        return ++lastSequence;
+    }
+
+    Header createHeader() {
+        return new Header(hardState.term(), incarnation, verified);
+    }
+
+    byte[] encodeFrame(Message message) {
+        return MessageCodec.encodeFrame(options.shardId(), message);
+    }
+
+    void sendFrame(int nodeId, byte[] frame) {
+        network.sendFrame(nodeId, frame);
+    }
+
+    void sendMessage(int nodeId, Message message) {
+        sendFrame(nodeId, encodeFrame(message));
+    }
+}

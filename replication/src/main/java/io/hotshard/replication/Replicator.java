@@ -1,0 +1,327 @@
+package io.hotshard.replication;
+
+import io.hotshard.replication.Message.Append;
+import io.hotshard.replication.Message.AppendResponse;
+import io.hotshard.replication.Message.Header;
+import io.hotshard.replication.Message.IncarnationEntry;
+import io.hotshard.replication.ReplicaStatus.FollowerStatus;
+import io.hotshard.storage.log.Log;
+import io.hotshard.storage.log.LogEntry;
+import io.hotshard.storage.log.LogPosition;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's link to one follower. It streams entries while the logs are believed to match. After a rejection or a
+ * disconnect it probes with heartbeats, and it sends a checkpoint if the follower needs compacted entries.
+ */
+final class Replicator {
+    /** A follower that lags by at most this many entries can take over without a noticeable wait. */
+    private static final int MAX_CAUGHT_UP_LAG_ENTRIES = 256;
+    /** After this many election timeouts of silence, a checkpoint transfer releases its files. */
+    private static final int TRANSFER_TIMEOUT_FACTOR = 25;
+
+    /** An encoded append. All verified followers that need firstIndex next can share it. */
+    record AppendFrame(long firstIndex, long lastIndex, long sequence, byte[] bytes) {}
+
+    private final ReplicaContext context;
+    private final Log log;
+    private final int nodeId;
+    private final SendWindow window = new SendWindow();
+
+    // What one incarnation of the follower has reported.
+    private long incarnation = ReplicaContext.NO_INCARNATION;
+    private boolean verified;
+    private boolean electable;
+    private long durableIndex;
+    private long answeredSequence;
+    private long wallTimeMs;
+    private IncarnationEntry incarnationEntry = IncarnationEntry.NONE;
+
+    private long nextIndex;
+    private boolean probing;
+    private boolean reading;
+    private boolean connected;
+    private boolean heartbeatDue;
+    private @Nullable CheckpointSender checkpointSender;
+    /** Rejections of frames through this sequence have been acted on. */
+    private long rewindSequence;
+
+    private long sentSequence;
+    private long sentCommitIndex;
+    private long lastSendNs;
+    private long lastHeartbeatNs;
+    private long lastResponseNs;
+
+    /** voteHeader comes from the follower's vote, if any, which preceded the entry at termStartIndex. */
+    Replicator(ReplicaContext context, int nodeId, long termStartIndex, @Nullable Header voteHeader) {
+        this.context = context;
+        this.nodeId = nodeId;
+        log = context.log;
+        nextIndex = termStartIndex;
+        lastSendNs = context.getNowNs();
+        lastResponseNs = context.getNowNs();
+        if (voteHeader != null) {
+            incarnation = voteHeader.incarnation();
+            verified = voteHeader.verified();
+            connected = true;
+            incarnationEntry = verified ? IncarnationEntry.NONE : new IncarnationEntry(incarnation, termStartIndex);
+        }
+    }
+
+    int getNodeId() {
+        return nodeId;
+    }
+
+    boolean isVerified() {
+        return verified;
+    }
+
+    long getDurableIndex() {
+        return durableIndex;
+    }
+
+    long getAnsweredSequence() {
+        return answeredSequence;
+    }
+
+    /** Returns the sequence of the last append or heartbeat, each of which the follower will answer. */
+    long getSentSequence() {
+        return sentSequence;
+    }
+
+    long getWallTimeMs() {
+        return wallTimeMs;
+    }
+
+    long getLastResponseNs() {
+        return lastResponseNs;
+    }
+
+    boolean isReachable() {
+        return connected && context.getNowNs() - lastResponseNs < context.electionTimeoutNs;
+    }
+
+    boolean canTakeOver() {
+        return verified && electable && isCaughtUp();
+    }
+
+    private boolean isCaughtUp() {
+        return isReachable() && !probing && log.getLastIndex() - durableIndex <= MAX_CAUGHT_UP_LAG_ENTRIES;
+    }
+
+    FollowerStatus getStatus() {
+        return new FollowerStatus(nodeId, isReachable(), verified, isCaughtUp(), log.getLastIndex() - durableIndex);
+    }
+
+    /** Returns the index after which the follower will need the log. */
+    long getRetentionIndex() {
+        if (checkpointSender != null) {
+            return checkpointSender.getPosition().index();
+        }
+        return probing || durableIndex < log.getStartPosition().index() ? nextIndex - 1 : durableIndex;
+    }
+
+    /** Lowers index so that the cache keeps the unsent entries of a follower that is only slightly behind. */
+    long limitReleasableIndex(long index) {
+        long sentIndex = nextIndex - 1;
+        boolean needsCache = sentIndex < index
+                && sentIndex >= log.getStartPosition().index()
+                && isReachable()
+                && log.getBytesAfter(sentIndex) <= RaftLog.MAX_CACHED_BYTES;
+        return needsCache ? sentIndex : index;
+    }
+
+    boolean needsIncarnationEntry() {
+        return !verified && incarnationEntry == IncarnationEntry.NONE;
+    }
+
+    void setIncarnationEntry(long index) {
+        incarnationEntry = new IncarnationEntry(incarnation, index);
+    }
+
+    void handleResponse(AppendResponse response) {
+        if (response.header().incarnation() != incarnation) {
+            adoptIncarnation(response.header().incarnation());
+        }
+        connected = true;
+        lastResponseNs = context.getNowNs();
+        if (response.header().verified()) {
+            verified = true;
+            incarnationEntry = IncarnationEntry.NONE;
+        }
+        if (response.sequence() >= answeredSequence) {
+            answeredSequence = response.sequence();
+            wallTimeMs = response.wallTimeMs();
+            electable = response.electable();
+        }
+        durableIndex = Math.max(durableIndex, response.durableIndex());
+        window.removeThrough(durableIndex);
+        updateNextIndex(response);
+    }
+
+    /**
+     * A restarted follower may have lost what it acknowledged. Incarnations are unordered, so a delayed response can
+     * bring back an old one. That is safe, and the follower's next response corrects it.
+     */
+    private void adoptIncarnation(long newIncarnation) {
+        incarnation = newIncarnation;
+        verified = false;
+        durableIndex = 0;
+        answeredSequence = 0;
+        rewindSequence = 0;
+        incarnationEntry = IncarnationEntry.NONE;
+        closeCheckpointSender();
+    }
+
+    private void updateNextIndex(AppendResponse response) {
+        LogPosition rejectionHint = response.rejectionHint();
+        if (checkpointSender != null) {
+            if (response.matchedIndex() >= checkpointSender.getPosition().index()) {
+                closeCheckpointSender();
+                startStreaming(response.matchedIndex());
+            } else if (!checkpointSender.handleResponse(response)) {
+                closeCheckpointSender();
+            }
+        } else if (response.sequence() > rewindSequence) {
+            if (rejectionHint != null) {
+                rewindTo(Math.max(RaftLog.findLastPossibleMatch(log, rejectionHint), response.matchedIndex()));
+            } else if (response.matchedIndex() >= nextIndex - 1) {
+                startStreaming(response.matchedIndex());
+            }
+        }
+    }
+
+    private void rewindTo(long index) {
+        startProbing(index);
+        if (index < log.getStartPosition().index()) {
+            checkpointSender = new CheckpointSender(context, nodeId);
+        }
+    }
+
+    private void startProbing(long previousIndex) {
+        probing = true;
+        heartbeatDue = true;
+        nextIndex = previousIndex + 1;
+        rewindSequence = context.getLastSequence();
+        window.removeThrough(Long.MAX_VALUE);
+    }
+
+    private void startStreaming(long matchedIndex) {
+        probing = false;
+        nextIndex = matchedIndex + 1;
+    }
+
+    void handleDisconnect() {
+        connected = false;
+        if (!probing) {
+            startProbing(nextIndex - 1);
+        }
+    }
+
+    /**
+     * Sends one frame of pending entries if the window allows, and returns it. It reuses sharedFrame, which another
+     * follower was just sent, if that fits.
+     */
+    @Nullable AppendFrame sendEntries(@Nullable AppendFrame sharedFrame) {
+        if (probing || nextIndex > log.getLastIndex() || window.isFull()) {
+            return null;
+        }
+        if (nextIndex <= log.getStartPosition().index()) {
+            startProbing(nextIndex - 1);
+            return null;
+        }
+        if (sharedFrame != null && sharedFrame.firstIndex() == nextIndex && verified) {
+            return sendFrame(sharedFrame);
+        }
+        List<LogEntry> entries = RaftLog.collectCachedEntries(log, nextIndex);
+        if (entries.isEmpty()) {
+            readEntries();
+            return null;
+        }
+        return sendFrame(createFrame(entries));
+    }
+
+    private void readEntries() {
+        if (reading) {
+            return;
+        }
+        reading = true;
+        log.readEntries(nextIndex, RaftLog.CHUNK_BYTES, entries -> {
+            reading = false;
+            if (!probing
+                    && !window.isFull()
+                    && !entries.isEmpty()
+                    && entries.getFirst().index() == nextIndex
+                    && nextIndex > log.getStartPosition().index()) {
+                sendFrame(createFrame(entries));
+            }
+        });
+    }
+
+    private AppendFrame createFrame(List<LogEntry> entries) {
+        Append append = createAppend(RaftLog.getPosition(log, nextIndex - 1), entries);
+        return new AppendFrame(nextIndex, entries.getLast().index(), append.sequence(), context.encodeFrame(append));
+    }
+
+    private Append createAppend(LogPosition previous, List<LogEntry> entries) {
+        sentCommitIndex = context.applier.getCommitIndex();
+        return new Append(
+                context.createHeader(), context.allocateSequence(), previous, sentCommitIndex, incarnationEntry, entries);
+    }
+
+    private AppendFrame sendFrame(AppendFrame frame) {
+        context.sendFrame(nodeId, frame.bytes());
+        window.addFrame(frame.lastIndex(), frame.bytes().length);
+        nextIndex = frame.lastIndex() + 1;
+        sentSequence = frame.sequence();
+        lastSendNs = context.getNowNs();
+        return frame;
+    }
+
+    /** Sends a heartbeat if one is due, and returns the time of the next. */
+    long pollHeartbeat() {
+        // Until a follower learns that it is verified, the shard cannot survive the leader, so that is sent at once.
+        long entryIndex = incarnationEntry.index();
+        boolean verificationDue = sentCommitIndex < entryIndex && entryIndex <= context.applier.getCommitIndex();
+        if (heartbeatDue || verificationDue || context.getNowNs() >= getHeartbeatDeadlineNs()) {
+            if (context.getNowNs() - lastResponseNs > TRANSFER_TIMEOUT_FACTOR * context.electionTimeoutNs) {
+                closeCheckpointSender();
+            }
+            sendHeartbeat();
+        }
+        return getHeartbeatDeadlineNs();
+    }
+
+    /** A heartbeat is due when either direction is silent, so that a follower with a slow fsync still responds. */
+    private long getHeartbeatDeadlineNs() {
+        return Math.min(lastSendNs, Math.max(lastResponseNs, lastHeartbeatNs)) + context.heartbeatIntervalNs;
+    }
+
+    /** The heartbeat follows the last entry sent, so the follower rejects it if a frame was lost. */
+    void sendHeartbeat() {
+        LogPosition previous = checkpointSender != null
+                ? checkpointSender.getPosition()
+                : RaftLog.getPosition(
+                        log, Math.max(nextIndex - 1, log.getStartPosition().index()));
+        Append heartbeat = createAppend(previous, List.of());
+        context.sendMessage(nodeId, heartbeat);
+        heartbeatDue = false;
+        sentSequence = heartbeat.sequence();
+        lastSendNs = context.getNowNs();
+        lastHeartbeatNs = lastSendNs;
+    }
+
+    void close() {
+        // Keeps a read that is in progress from sending its entries.
+        probing = true;
+        closeCheckpointSender();
+    }
+
+    private void closeCheckpointSender() {
+        if (checkpointSender != null) {
+            checkpointSender.close();
+            checkpointSender = null;
+        }
+    }
+}

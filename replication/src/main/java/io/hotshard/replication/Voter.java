@@ -1,0 +1,62 @@
+package io.hotshard.replication;
+
+import io.hotshard.replication.Message.VoteRequest;
+import io.hotshard.replication.Message.VoteResponse;
+
+/** Answers vote requests, and steers concurrent candidates so that the best one stands alone. */
+final class Voter {
+    private final ReplicaContext context;
+
+    Voter(ReplicaContext context) {
+        this.context = context;
+    }
+
+    /** Answers a request whose term is at most the current one. */
+    void handleRequest(int senderNodeId, VoteRequest request, Role role) {
+        int logComparison = RaftLog.RECENCY.compare(request.lastPosition(), RaftLog.getLastPosition(context.log));
+        if (request.header().term() < context.getTerm() || context.isRejoining() || role.hasLiveLeader()) {
+            context.sendMessage(senderNodeId, createResponse(request, false, false));
+        } else if (logComparison < 0) {
+            context.sendMessage(senderNodeId, createResponse(request, false, false));
+            if (role instanceof Follower follower && !context.isSavingVote()) {
+                follower.expireElectionTimer();
+            }
+        } else if (request.preVote()) {
+            boolean outranksSender = logComparison == 0 && context.getOwnRank() < context.getRank(senderNodeId);
+            answerPreVote(senderNodeId, request, role, outranksSender);
+        } else {
+            answerVote(senderNodeId, request, role);
+        }
+    }
+
+    private void answerPreVote(int senderNodeId, VoteRequest request, Role role, boolean outranksSender) {
+        // A vote that is being saved may still decide the current term.
+        boolean granted = !context.isSavingVote();
+        boolean preferredCandidate = outranksSender && !context.isVerified() && context.canStandForElection();
+        context.sendMessage(senderNodeId, createResponse(request, granted, preferredCandidate));
+        long delayNs = context.electionTimeoutNs / 10;
+        if (role instanceof Follower follower) {
+            follower.postponeElection(delayNs);
+        } else if (role instanceof Candidate candidate && !outranksSender) {
+            candidate.suspendPreVote(delayNs);
+        }
+    }
+
+    private void answerVote(int senderNodeId, VoteRequest request, Role role) {
+        long candidateIncarnation = request.header().incarnation();
+        if (role instanceof Follower follower && context.canVoteFor(candidateIncarnation)) {
+            // Created now, because its verified flag must describe the log that was compared.
+            VoteResponse response = createResponse(request, true, false);
+            follower.resetElectionTimer();
+            context.saveVote(candidateIncarnation, () -> {
+                follower.postponeElection(context.electionTimeoutNs);
+                context.sendMessage(senderNodeId, response);
+            });
+        }
+    }
+
+    private VoteResponse createResponse(VoteRequest request, boolean granted, boolean preferredCandidate) {
+        return new VoteResponse(
+                context.createHeader(), request.header().incarnation(), request.preVote(), granted, preferredCandidate);
+    }
+}
