@@ -99,7 +99,8 @@ final class Candidate implements Role {
         return votes[context.getOwnRank()] != null && isQuorum(votes);
     }
 
-    @Nullable Header findVoterHeader(int nodeId) {
+    @Nullable
+    Header findVoterHeader(int nodeId) {
         VoteResponse vote = votes[context.getRank(nodeId)];
         return vote == null ? null : vote.header();
     }

@@ -148,7 +148,8 @@ final class Follower implements Role {
         if (incarnationEntry.incarnation() == context.incarnation && incarnationEntry.index() <= commitIndex) {
             context.markVerified();
         }
-        if (checkpointReceiver != null && matchedIndex >= checkpointReceiver.getPosition().index()) {
+        if (checkpointReceiver != null
+                && matchedIndex >= checkpointReceiver.getPosition().index()) {
             closeCheckpointReceiver();
         }
         // New entries are acknowledged by the response that follows their fsync.

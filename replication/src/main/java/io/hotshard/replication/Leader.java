@@ -64,8 +64,8 @@ final class Leader implements Role {
         if (response.durableIndex() > response.matchedIndex()
                 || response.matchedIndex() > log.getLastIndex()
                 || response.sequence() > context.getLastSequence()) {
-            throw new MalformedDataException(response + " exceeds lastIndex=" + log.getLastIndex()
-                    + " or lastSequence=" + context.getLastSequence());
+            throw new MalformedDataException(response + " exceeds lastIndex=" + log.getLastIndex() + " or lastSequence="
+                    + context.getLastSequence());
         }
         for (Replicator replicator : replicators) {
             if (replicator.getNodeId() == senderNodeId) {

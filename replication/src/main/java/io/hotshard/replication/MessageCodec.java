@@ -65,16 +65,15 @@ final class MessageCodec {
     static Message decodeFrame(byte[] frame) {
         ByteReader reader = Frames.readBody(frame);
         Header header = new Header(readCounter(reader), reader.readLong(), reader.readBoolean());
-        Message message =
-                switch (reader.readEnum(KINDS)) {
-                    case VOTE_REQUEST -> new VoteRequest(header, reader.readBoolean(), readPosition(reader));
-                    case VOTE_RESPONSE -> readVoteResponse(reader, header);
-                    case APPEND -> readAppend(reader, header);
-                    case CHECKPOINT_CHUNK -> readChunk(reader, header);
-                    case APPEND_RESPONSE -> readAppendResponse(reader, header);
-                    case TIMEOUT_NOW -> new TimeoutNow(header);
-                    case TERM_NOTICE -> new TermNotice(header);
-                };
+        Message message = switch (reader.readEnum(KINDS)) {
+            case VOTE_REQUEST -> new VoteRequest(header, reader.readBoolean(), readPosition(reader));
+            case VOTE_RESPONSE -> readVoteResponse(reader, header);
+            case APPEND -> readAppend(reader, header);
+            case CHECKPOINT_CHUNK -> readChunk(reader, header);
+            case APPEND_RESPONSE -> readAppendResponse(reader, header);
+            case TIMEOUT_NOW -> new TimeoutNow(header);
+            case TERM_NOTICE -> new TermNotice(header);
+        };
         if (reader.hasRemaining()) {
             throw new MalformedDataException(reader.getRemainingBytes() + " bytes follow a replication message");
         }

@@ -104,11 +104,12 @@ public final class RaftReplica implements Replica {
         switch (message) {
             case Append append -> followLeader(senderNodeId).handleAppend(senderNodeId, append);
             case CheckpointChunk chunk -> followLeader(senderNodeId).handleCheckpointChunk(senderNodeId, chunk);
-            case AppendResponse response when role instanceof Leader leader ->
-                leader.handleResponse(senderNodeId, response);
-            case VoteResponse response when role instanceof Candidate candidate ->
-                candidate.handleResponse(senderNodeId, response);
-            case TimeoutNow _ when role instanceof Follower && context.canStandForElection() ->
+            case AppendResponse response
+            when role instanceof Leader leader -> leader.handleResponse(senderNodeId, response);
+            case VoteResponse response
+            when role instanceof Candidate candidate -> candidate.handleResponse(senderNodeId, response);
+            case TimeoutNow _
+            when role instanceof Follower && context.canStandForElection() ->
                 transitionTo(new Candidate(context)).startElection();
             default -> {}
         }
@@ -253,7 +254,8 @@ public final class RaftReplica implements Replica {
     @Override
     public long getConfirmedRound() {
         return role instanceof Leader leader
-                ? Math.max(confirmedRoundOfEarlierTerms, leader.getReadConfirmer().getConfirmedRound())
+                ? Math.max(
+                        confirmedRoundOfEarlierTerms, leader.getReadConfirmer().getConfirmedRound())
                 : confirmedRoundOfEarlierTerms;
     }
 
@@ -297,12 +299,11 @@ public final class RaftReplica implements Replica {
 
     @Override
     public ReplicaStatus getStatus() {
-        ReplicaStatus.Role statusRole =
-                switch (role) {
-                    case Follower _ -> context.isRejoining() ? ReplicaStatus.Role.REJOINING : ReplicaStatus.Role.FOLLOWER;
-                    case Candidate _ -> ReplicaStatus.Role.CANDIDATE;
-                    case Leader _ -> ReplicaStatus.Role.LEADER;
-                };
+        ReplicaStatus.Role statusRole = switch (role) {
+            case Follower _ -> context.isRejoining() ? ReplicaStatus.Role.REJOINING : ReplicaStatus.Role.FOLLOWER;
+            case Candidate _ -> ReplicaStatus.Role.CANDIDATE;
+            case Leader _ -> ReplicaStatus.Role.LEADER;
+        };
         return new ReplicaStatus(
                 statusRole,
                 getTerm(),

@@ -59,8 +59,8 @@ final class ReplicaContext {
         this.clock = new ProtocolClock(clock, electionTimeoutNs / 10);
         quorum = new Quorum(options.voterNodeIds().size());
         incarnation = random.nextLong() | 1;
-        applier = new Applier(
-                log, stateMachine, clock, checkpoints.getCheckpointPosition(), checkpointEndPosition.get());
+        applier =
+                new Applier(log, stateMachine, clock, checkpoints.getCheckpointPosition(), checkpointEndPosition.get());
 
         byte[] bytes = log.getHardState();
         savedHardState = bytes == null ? HardState.MISSING : HardState.decodeBytes(bytes);

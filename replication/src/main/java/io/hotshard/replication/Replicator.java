@@ -223,7 +223,8 @@ final class Replicator {
      * Sends one frame of pending entries if the window allows, and returns it. It reuses sharedFrame, which another
      * follower was just sent, if that fits.
      */
-    @Nullable AppendFrame sendEntries(@Nullable AppendFrame sharedFrame) {
+    @Nullable
+    AppendFrame sendEntries(@Nullable AppendFrame sharedFrame) {
         if (probing || nextIndex > log.getLastIndex() || window.isFull()) {
             return null;
         }
@@ -267,7 +268,12 @@ final class Replicator {
     private Append createAppend(LogPosition previous, List<LogEntry> entries) {
         sentCommitIndex = context.applier.getCommitIndex();
         return new Append(
-                context.createHeader(), context.allocateSequence(), previous, sentCommitIndex, incarnationEntry, entries);
+                context.createHeader(),
+                context.allocateSequence(),
+                previous,
+                sentCommitIndex,
+                incarnationEntry,
+                entries);
     }
 
     private AppendFrame sendFrame(AppendFrame frame) {
