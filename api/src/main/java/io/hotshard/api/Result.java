@@ -43,6 +43,15 @@ public final class Result<V extends Record> {
         return rejection;
     }
 
+    /** Returns this rejection as the result of a caller with another value type. */
+    @SuppressWarnings("unchecked")
+    public <W extends Record> Result<W> propagateRejection() {
+        if (rejection == null) {
+            throw new IllegalStateException("result with status=OK has no rejection");
+        }
+        return (Result<W>) this;
+    }
+
     /** Returns "OK" or the name of the rejection. */
     public String getStatus() {
         return rejection == null ? "OK" : rejection.name();

@@ -1,0 +1,4 @@
+package io.hotshard.ticketing;
+
+/** The arguments of addSection. */
+public record AddSectionRequest(long eventId, SectionSpec section) {}

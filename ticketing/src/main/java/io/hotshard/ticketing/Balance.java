@@ -1,0 +1,4 @@
+package io.hotshard.ticketing;
+
+/** The result of depositFunds and getWallet. */
+public record Balance(long balanceCents) {}

@@ -1,0 +1,4 @@
+package io.hotshard.ticketing;
+
+/** The result of refundOrder. */
+public record Refund(long refundedCents) {}

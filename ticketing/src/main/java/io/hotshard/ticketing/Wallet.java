@@ -1,0 +1,30 @@
+package io.hotshard.ticketing;
+
+import io.hotshard.api.InvalidArgumentException;
+import io.hotshard.api.PartitionId;
+
+/**
+ * A fan's money. refundableCents is the total of the unrefunded orders that the fan paid for. The sum of both amounts
+ * always fits in a long, so that no refund can overflow the balance.
+ */
+public record Wallet(@PartitionId long fanId, long balanceCents, long refundableCents) {
+    Wallet depositCents(long amountCents) {
+        if (amountCents > Long.MAX_VALUE - balanceCents - refundableCents) {
+            throw new InvalidArgumentException(
+                    "amountCents=" + amountCents + " would overflow the wallet of fanId=" + fanId);
+        }
+        return new Wallet(fanId, balanceCents + amountCents, refundableCents);
+    }
+
+    Wallet withdrawCents(long amountCents) {
+        return new Wallet(fanId, balanceCents - amountCents, refundableCents);
+    }
+
+    Wallet payCents(long amountCents) {
+        return new Wallet(fanId, balanceCents - amountCents, refundableCents + amountCents);
+    }
+
+    Wallet refundCents(long amountCents) {
+        return new Wallet(fanId, balanceCents + amountCents, refundableCents - amountCents);
+    }
+}

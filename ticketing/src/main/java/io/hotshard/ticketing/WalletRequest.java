@@ -1,0 +1,4 @@
+package io.hotshard.ticketing;
+
+/** The arguments of getWallet. */
+public record WalletRequest(long fanId) {}
