@@ -1,0 +1,202 @@
+package io.hotshard.storage.checkpoint;
+
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.storage.disk.Disk;
+import io.hotshard.storage.disk.FileSystem;
+import io.hotshard.storage.files.DamagedFileException;
+import io.hotshard.storage.files.FileAllocator;
+import io.hotshard.storage.files.FileAppender;
+import io.hotshard.storage.files.FileKind;
+import io.hotshard.storage.files.SharedFile;
+import io.hotshard.storage.rows.RowStore;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stores the stream of a {@link CheckpointSource} under new file names. An invalid stream makes {@link #finish} report
+ * false and changes nothing. No callback runs after {@link #abort}.
+ */
+final class CheckpointSink implements CheckpointTransfer.Sink {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointSink.class);
+
+    /** The store that the sink was opened on. */
+    interface Owner {
+        /** Takes over rows and the references of checkpoint, which is durable. */
+        void installCheckpoint(Checkpoint checkpoint, RowStore rows);
+
+        void onSinkClosed();
+    }
+
+    private enum State {
+        RECEIVING,
+        /** The stream is invalid, and later chunks are ignored. */
+        REJECTED,
+        FINISHING,
+        ABORTED
+    }
+
+    private static final class IncomingFile {
+        final SharedFile file;
+        final FileAppender appender;
+        long remainingBytes;
+
+        IncomingFile(SharedFile file, long sizeBytes) {
+            this.file = file;
+            this.appender = new FileAppender(file.getName());
+            this.remainingBytes = sizeBytes;
+        }
+    }
+
+    private final Disk disk;
+    private final FileAllocator allocator;
+    private final Owner owner;
+    private final ByteWriter header = new ByteWriter();
+    private final ArrayDeque<IncomingFile> incompleteFiles = new ArrayDeque<>();
+    private State state = State.RECEIVING;
+    /** Null until the manifest has arrived. */
+    private @Nullable Checkpoint checkpoint;
+    /** Set by the loading task; the owner frees it if the replica stops before the task's callback. */
+    private volatile @Nullable RowStore loadedRows;
+
+    CheckpointSink(Disk disk, FileAllocator allocator, Owner owner) {
+        this.disk = disk;
+        this.allocator = allocator;
+        this.owner = owner;
+    }
+
+    @Override
+    public void writeChunk(byte[] chunk, Runnable onWritten) {
+        checkOpen();
+        Consumer<Boolean> onCompleted = ignored -> {
+            if (state != State.ABORTED) {
+                onWritten.run();
+            }
+        };
+        IncomingFile target = incompleteFiles.peekFirst();
+        if (state == State.RECEIVING && target != null && chunk.length <= target.remainingBytes) {
+            appendChunk(target, chunk, onCompleted);
+            return;
+        }
+        if (state == State.RECEIVING && checkpoint == null) {
+            receiveHeader(chunk);
+        } else if (state == State.RECEIVING && chunk.length > 0) {
+            reject("a chunk of length=" + chunk.length + " exceeds its file");
+        }
+        disk.submit(Disk.Queue.BACKGROUND, files -> true, onCompleted);
+    }
+
+    @Override
+    public void finish(Consumer<Boolean> onFinished) {
+        checkOpen();
+        Checkpoint received = state == State.RECEIVING && incompleteFiles.isEmpty() ? checkpoint : null;
+        state = State.FINISHING;
+        disk.submit(
+                Disk.Queue.BACKGROUND, files -> received != null && loadAndPublish(files, received), isPublished -> {
+                    RowStore rows = loadedRows;
+                    loadedRows = null;
+                    if (received != null && rows != null) {
+                        owner.installCheckpoint(received, rows);
+                    } else {
+                        discardFiles();
+                    }
+                    owner.onSinkClosed();
+                    onFinished.accept(isPublished);
+                });
+    }
+
+    @Override
+    public void abort() {
+        if (state != State.ABORTED) {
+            checkOpen();
+            state = State.ABORTED;
+            discardFiles();
+            owner.onSinkClosed();
+        }
+    }
+
+    void freeLoadedRows() {
+        RowStore rows = loadedRows;
+        loadedRows = null;
+        if (rows != null) {
+            rows.close();
+        }
+    }
+
+    private void appendChunk(IncomingFile target, byte[] chunk, Consumer<Boolean> onCompleted) {
+        target.remainingBytes -= chunk.length;
+        if (target.remainingBytes == 0) {
+            incompleteFiles.removeFirst();
+        }
+        target.file.submitWrite(
+                files -> {
+                    target.appender.append(files, chunk, chunk.length);
+                    return true;
+                },
+                onCompleted);
+    }
+
+    private void receiveHeader(byte[] chunk) {
+        header.writeBytes(chunk);
+        if (header.getLength() < Integer.BYTES) {
+            return;
+        }
+        ByteReader input = new ByteReader(header.getArray(), 0, header.getLength());
+        int manifestLength = input.readInt();
+        if (manifestLength < input.getRemainingBytes() || manifestLength > Manifest.MAX_BYTES) {
+            reject("manifestLength=" + manifestLength + " with " + input.getRemainingBytes() + " bytes received");
+        } else if (manifestLength == input.getRemainingBytes()) {
+            try {
+                allocateFiles(Manifest.decode(input.readBytes(manifestLength)));
+            } catch (IOException | MalformedDataException failure) {
+                reject(failure.toString());
+            }
+        }
+    }
+
+    private void allocateFiles(Manifest manifest) {
+        List<SharedFile> files = new ArrayList<>();
+        for (Manifest.FileEntry entry : manifest.listFiles()) {
+            SharedFile file = allocator.allocateFile(files.isEmpty() ? FileKind.ROWS : FileKind.RESULTS);
+            files.add(file);
+            incompleteFiles.add(new IncomingFile(file, entry.digest().sizeBytes()));
+        }
+        checkpoint = Checkpoint.create(manifest, files);
+    }
+
+    private boolean loadAndPublish(FileSystem files, Checkpoint received) throws IOException {
+        Manifest manifest = received.createManifest();
+        try {
+            loadedRows = CheckpointLoader.loadRows(files, manifest);
+        } catch (DamagedFileException damage) {
+            LOGGER.warn("Discarding a received checkpoint: {}", damage.getMessage());
+            return false;
+        }
+        manifest.publish(files);
+        return true;
+    }
+
+    private void reject(String reason) {
+        LOGGER.warn("Rejecting a checkpoint stream: {}", reason);
+        state = State.REJECTED;
+    }
+
+    private void discardFiles() {
+        if (checkpoint != null) {
+            checkpoint.releaseFiles();
+        }
+    }
+
+    private void checkOpen() {
+        if (state != State.RECEIVING && state != State.REJECTED) {
+            throw new IllegalStateException("the sink is used in state=" + state);
+        }
+    }
+}

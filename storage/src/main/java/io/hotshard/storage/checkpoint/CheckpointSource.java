@@ -1,0 +1,97 @@
+package io.hotshard.storage.checkpoint;
+
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.storage.disk.Disk;
+import io.hotshard.storage.disk.FileSystem;
+import io.hotshard.storage.files.VerifyingReader;
+import io.hotshard.storage.log.LogPosition;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+
+/**
+ * Streams a checkpoint. No chunk spans two of the stream's parts:
+ *
+ * <pre>
+ * stream: (int manifestLength, manifest), rows file, result file*
+ * </pre>
+ *
+ * A file that does not match its digest fails the disk task, which stops this replica; reopening it then finds the
+ * damage. No callback runs after {@link #close}.
+ */
+final class CheckpointSource implements CheckpointTransfer.Source {
+    private final Disk disk;
+    private final Checkpoint checkpoint;
+    private final int chunkBytes;
+    private boolean isClosed;
+
+    // Used only by BACKGROUND tasks.
+    private final ArrayDeque<VerifyingReader> unreadFiles = new ArrayDeque<>();
+    private ByteBuffer unreadHeader = ByteBuffer.allocate(0);
+    private boolean isStarted;
+
+    CheckpointSource(Disk disk, Checkpoint checkpoint, int chunkBytes) {
+        this.disk = disk;
+        this.checkpoint = checkpoint;
+        this.chunkBytes = chunkBytes;
+        checkpoint.retainFiles();
+    }
+
+    @Override
+    public LogPosition getPosition() {
+        return checkpoint.startPosition();
+    }
+
+    @Override
+    public void readChunk(Consumer<byte[]> onRead) {
+        if (isClosed) {
+            throw new IllegalStateException("the source at position=" + getPosition() + " is closed");
+        }
+        disk.submit(Disk.Queue.BACKGROUND, this::readNextChunk, chunk -> {
+            if (!isClosed) {
+                onRead.accept(chunk);
+            }
+        });
+    }
+
+    @Override
+    public void close() {
+        if (!isClosed) {
+            isClosed = true;
+            checkpoint.releaseFiles();
+        }
+    }
+
+    private byte[] readNextChunk(FileSystem files) throws IOException {
+        if (!isStarted) {
+            startStream();
+        }
+        if (unreadHeader.hasRemaining()) {
+            byte[] chunk = new byte[Math.min(chunkBytes, unreadHeader.remaining())];
+            unreadHeader.get(chunk);
+            return chunk;
+        }
+        VerifyingReader reader = unreadFiles.peekFirst();
+        if (reader == null) {
+            return new byte[0];
+        }
+        byte[] chunk = new byte[(int) Math.min(chunkBytes, reader.getRemainingBytes())];
+        reader.read(files, chunk, chunk.length);
+        if (reader.getRemainingBytes() == 0) {
+            unreadFiles.removeFirst();
+        }
+        return chunk;
+    }
+
+    private void startStream() {
+        Manifest manifest = checkpoint.createManifest();
+        byte[] manifestBytes = manifest.encode();
+        ByteWriter header = new ByteWriter();
+        header.writeInt(manifestBytes.length);
+        header.writeBytes(manifestBytes);
+        unreadHeader = ByteBuffer.wrap(header.toByteArray());
+        manifest.listFiles().forEach(entry -> unreadFiles.add(new VerifyingReader(entry.fileName(), entry.digest())));
+        isStarted = true;
+    }
+}

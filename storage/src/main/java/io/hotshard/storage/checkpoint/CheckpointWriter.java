@@ -1,0 +1,63 @@
+package io.hotshard.storage.checkpoint;
+
+import io.hotshard.storage.files.FileDigest;
+import io.hotshard.storage.files.SharedFile;
+import io.hotshard.storage.log.LogPosition;
+import io.hotshard.storage.results.ResultFile;
+import io.hotshard.storage.rows.RowStore;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Produces the files of one local checkpoint, and owns one reference to each. Shard thread only. */
+final class CheckpointWriter {
+    private final LogPosition startPosition;
+    private final SharedFile rowsFile;
+    private final RowCopier rowCopier;
+    private final List<ResultFile> resultFiles;
+    /** The last entry whose effects the copied rows can include. */
+    private LogPosition endPosition;
+
+    private boolean isEndCommitted;
+
+    CheckpointWriter(
+            LogPosition startPosition,
+            RowStore rows,
+            SharedFile rowsFile,
+            List<ResultFile> resultFiles,
+            CopySizes sizes) {
+        this.startPosition = startPosition;
+        this.endPosition = startPosition;
+        this.rowsFile = rowsFile;
+        this.rowCopier = new RowCopier(rows, rowsFile, sizes);
+        this.resultFiles = resultFiles;
+    }
+
+    /** Copies some rows. Returns whether another call could make progress at once. */
+    boolean advance(LogPosition appliedPosition, long commitIndex) {
+        if (rowCopier.canCopy()) {
+            rowCopier.copyNextRows();
+            endPosition = appliedPosition;
+        }
+        isEndCommitted |= rowCopier.isScanComplete() && commitIndex >= endPosition.index();
+        return rowCopier.canCopy();
+    }
+
+    boolean isEndCommitted() {
+        return isEndCommitted;
+    }
+
+    /** Returns the checkpoint, which takes over the references, or null if it cannot be published yet. */
+    @Nullable
+    Checkpoint pollCheckpoint() {
+        FileDigest rowsDigest = rowCopier.getDigest();
+        if (!isEndCommitted || rowsDigest == null || !resultFiles.stream().allMatch(ResultFile::isWritten)) {
+            return null;
+        }
+        return new Checkpoint(startPosition, endPosition, rowsFile, rowsDigest, resultFiles);
+    }
+
+    void discardFiles() {
+        rowsFile.release();
+        resultFiles.forEach(file -> file.getFile().release());
+    }
+}

@@ -1,0 +1,212 @@
+package io.hotshard.storage.checkpoint;
+
+import io.hotshard.storage.disk.Disk;
+import io.hotshard.storage.files.FileAllocator;
+import io.hotshard.storage.files.FileKind;
+import io.hotshard.storage.files.SharedFile;
+import io.hotshard.storage.log.LogPosition;
+import io.hotshard.storage.results.ResultStore;
+import io.hotshard.storage.results.SpillingResultStore;
+import io.hotshard.storage.rows.RowStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link ShardStore} whose checkpoint is a {@link Manifest}, a file of {@link RowBlock}s, and result files that
+ * successive checkpoints share.
+ *
+ * <p>All files are written, published and deleted on the BACKGROUND queue, so manifests become durable in the order of
+ * their submission. The latest durable checkpoint holds a reference to its files until its successor is durable.
+ */
+public final class CheckpointedShardStore implements ShardStore {
+    public static final long DEFAULT_RESULT_MEMORY_BYTES = 128L << 20;
+
+    private final Disk disk;
+    private final FileAllocator allocator;
+    private final CopySizes sizes;
+    private final SpillingResultStore results;
+    private final boolean wasDamaged;
+    /** The files of a damaged checkpoint, which are kept until a new one is durable. */
+    private final List<SharedFile> damagedFiles;
+
+    private RowStore rows;
+    private @Nullable Checkpoint durableCheckpoint;
+    private @Nullable CheckpointWriter writer;
+    private boolean isPublishing;
+    private @Nullable CheckpointSink sink;
+
+    private CheckpointedShardStore(Disk disk, Recovery recovery, long resultMemoryBytes, long hashSeed) {
+        this.disk = disk;
+        this.allocator = new FileAllocator(disk, recovery.nextFileNumber());
+        this.sizes = CopySizes.fromMemoryBudget(resultMemoryBytes);
+        this.results = new SpillingResultStore(disk, allocator, resultMemoryBytes, hashSeed);
+        this.wasDamaged = !recovery.damagedFileNames().isEmpty();
+        this.damagedFiles = new ArrayList<>(adoptFiles(disk, recovery.damagedFileNames()));
+        this.rows = recovery.rows();
+        Manifest manifest = recovery.manifest();
+        if (manifest != null) {
+            List<String> names = manifest.listFiles().stream()
+                    .map(Manifest.FileEntry::fileName)
+                    .toList();
+            durableCheckpoint = Checkpoint.create(manifest, adoptFiles(disk, names));
+            results.restoreSnapshot(durableCheckpoint.resultFiles());
+        }
+    }
+
+    /**
+     * Verifies and loads the latest checkpoint. It blocks, and submits no task.
+     *
+     * @param resultMemoryBytes the budget for results in memory, at least {@link SpillingResultStore#MIN_MEMORY_BYTES}
+     * @param hashSeed a number that clients cannot predict; it may differ between replicas and between opens
+     * @throws IOException if the file system fails, or the checkpoint has an unsupported version
+     */
+    public static CheckpointedShardStore open(Disk disk, long resultMemoryBytes, long hashSeed) throws IOException {
+        Recovery recovery = Recovery.recover(disk.getFileSystem());
+        try {
+            return new CheckpointedShardStore(disk, recovery, resultMemoryBytes, hashSeed);
+        } catch (RuntimeException failure) {
+            recovery.rows().close();
+            throw failure;
+        }
+    }
+
+    @Override
+    public RowStore getRows() {
+        return rows;
+    }
+
+    @Override
+    public ResultStore getResults() {
+        return results;
+    }
+
+    @Override
+    public LogPosition getCheckpointPosition() {
+        return durableCheckpoint == null ? LogPosition.ORIGIN : durableCheckpoint.startPosition();
+    }
+
+    @Override
+    public LogPosition getCheckpointEndPosition() {
+        return durableCheckpoint == null ? LogPosition.ORIGIN : durableCheckpoint.endPosition();
+    }
+
+    @Override
+    public boolean wasDamaged() {
+        return wasDamaged;
+    }
+
+    @Override
+    public boolean isCheckpointInProgress() {
+        return writer != null || isPublishing || sink != null;
+    }
+
+    @Override
+    public void startCheckpoint(LogPosition appliedPosition) {
+        if (isCheckpointInProgress()) {
+            throw new IllegalStateException("a checkpoint is in progress at appliedPosition=" + appliedPosition);
+        }
+        if (appliedPosition.index() < getCheckpointEndPosition().index()) {
+            throw new IllegalStateException("the rows are inconsistent at appliedPosition=" + appliedPosition
+                    + ", before checkpointEndPosition=" + getCheckpointEndPosition());
+        }
+        SharedFile rowsFile = allocator.allocateFile(FileKind.ROWS);
+        writer = new CheckpointWriter(appliedPosition, rows, rowsFile, results.captureSnapshot(), sizes);
+    }
+
+    @Override
+    public boolean continueCheckpoint(LogPosition appliedPosition, long commitIndex) {
+        if (writer == null) {
+            return false;
+        }
+        boolean canProgress = writer.advance(appliedPosition, commitIndex);
+        Checkpoint checkpoint = writer.pollCheckpoint();
+        if (checkpoint != null) {
+            writer = null;
+            publishCheckpoint(checkpoint);
+        }
+        return canProgress;
+    }
+
+    @Override
+    public void cancelCheckpoint() {
+        if (writer != null && !writer.isEndCommitted()) {
+            discardWriter();
+        }
+    }
+
+    @Override
+    public Source openSource() {
+        if (durableCheckpoint == null) {
+            throw new IllegalStateException("there is no durable checkpoint to send");
+        }
+        return new CheckpointSource(disk, durableCheckpoint, sizes.chunkBytes());
+    }
+
+    @Override
+    public Sink openSink() {
+        if (sink != null) {
+            throw new IllegalStateException("another sink is open");
+        }
+        discardWriter();
+        sink = new CheckpointSink(disk, allocator, new Installer());
+        return sink;
+    }
+
+    @Override
+    public void close() {
+        if (sink != null) {
+            sink.freeLoadedRows();
+        }
+        rows.close();
+        results.close();
+    }
+
+    private void publishCheckpoint(Checkpoint checkpoint) {
+        isPublishing = true;
+        Disk.Task<Checkpoint> publication = files -> {
+            checkpoint.createManifest().publish(files);
+            return checkpoint;
+        };
+        disk.submit(Disk.Queue.BACKGROUND, publication, published -> {
+            isPublishing = false;
+            replaceDurableCheckpoint(published);
+        });
+    }
+
+    private void replaceDurableCheckpoint(Checkpoint checkpoint) {
+        if (durableCheckpoint != null) {
+            durableCheckpoint.releaseFiles();
+        }
+        durableCheckpoint = checkpoint;
+        damagedFiles.forEach(SharedFile::release);
+        damagedFiles.clear();
+    }
+
+    private void discardWriter() {
+        if (writer != null) {
+            writer.discardFiles();
+            writer = null;
+        }
+    }
+
+    private static List<SharedFile> adoptFiles(Disk disk, List<String> names) {
+        return names.stream().map(name -> SharedFile.adoptFile(disk, name)).toList();
+    }
+
+    private final class Installer implements CheckpointSink.Owner {
+        @Override
+        public void installCheckpoint(Checkpoint checkpoint, RowStore receivedRows) {
+            rows.close();
+            rows = receivedRows;
+            results.restoreSnapshot(checkpoint.resultFiles());
+            replaceDurableCheckpoint(checkpoint);
+        }
+
+        @Override
+        public void onSinkClosed() {
+            sink = null;
+        }
+    }
+}

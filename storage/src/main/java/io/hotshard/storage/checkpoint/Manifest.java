@@ -1,0 +1,153 @@
+package io.hotshard.storage.checkpoint;
+
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.storage.disk.FileSystem;
+import io.hotshard.storage.files.BlockChecksum;
+import io.hotshard.storage.files.DamagedFileException;
+import io.hotshard.storage.files.FileAppender;
+import io.hotshard.storage.files.FileDigest;
+import io.hotshard.storage.log.LogPosition;
+import io.hotshard.storage.results.ResultFileDescriptor;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Names the files of a checkpoint. Integers and strings are encoded as by {@link ByteWriter}.
+ *
+ * <pre>
+ * manifest:   int CRC32C of all later bytes, int magic, int version, position start, position end,
+ *             string rowsFileName, digest, varint resultFileCount, resultFile[resultFileCount]
+ * position:   varint term, varint index
+ * digest:     varint sizeBytes, int CRC32C
+ * resultFile: string name, digest, varint minTimestampMs, varint maxTimestampMs, long hashSeed, varint blockCount
+ * </pre>
+ *
+ * The version also covers the formats of the named files.
+ */
+record Manifest(
+        LogPosition startPosition,
+        LogPosition endPosition,
+        String rowsFileName,
+        FileDigest rowsDigest,
+        List<ResultEntry> resultEntries) {
+    static final String FILE_NAME = "checkpoint";
+    static final String TEMPORARY_FILE_NAME = "checkpoint.tmp";
+    static final int MAX_BYTES = 256 << 20;
+    private static final int MAGIC = 0x50435348; // "HSCP"
+    private static final int VERSION = 1;
+    private static final int HEADER_BYTES = 3 * Integer.BYTES;
+
+    record ResultEntry(String fileName, ResultFileDescriptor descriptor) {}
+
+    record FileEntry(String fileName, FileDigest digest) {}
+
+    static Manifest read(FileSystem files) throws IOException {
+        try (FileSystem.OpenFile file = files.openFile(FILE_NAME)) {
+            if (file.getSize() > MAX_BYTES) {
+                throw new DamagedFileException(FILE_NAME, "sizeBytes=" + file.getSize() + " exceeds " + MAX_BYTES);
+            }
+            byte[] bytes = new byte[(int) file.getSize()];
+            file.read(0, ByteBuffer.wrap(bytes));
+            return decode(bytes);
+        }
+    }
+
+    /** An intact manifest of another version is not damage; it throws a plain IOException. */
+    static Manifest decode(byte[] bytes) throws IOException {
+        ByteReader input = new ByteReader(bytes);
+        if (bytes.length < HEADER_BYTES
+                || input.readInt() != computeChecksum(bytes, bytes.length)
+                || input.readInt() != MAGIC) {
+            throw new DamagedFileException(FILE_NAME, "checksum or magic mismatch with sizeBytes=" + bytes.length);
+        }
+        int version = input.readInt();
+        if (version != VERSION) {
+            throw new IOException("checkpoint has version=" + version + ", but only " + VERSION + " is supported");
+        }
+        return new Manifest(
+                readPosition(input),
+                readPosition(input),
+                input.readString(),
+                readDigest(input),
+                readResultEntries(input));
+    }
+
+    byte[] encode() {
+        ByteWriter output = new ByteWriter();
+        int checksumOffset = output.reserveBytes(Integer.BYTES);
+        output.writeInt(MAGIC);
+        output.writeInt(VERSION);
+        writePosition(startPosition, output);
+        writePosition(endPosition, output);
+        output.writeString(rowsFileName);
+        writeDigest(rowsDigest, output);
+        output.writeVarLong(resultEntries.size());
+        resultEntries.forEach(entry -> writeResultEntry(entry, output));
+        output.setInt(checksumOffset, computeChecksum(output.getArray(), output.getLength()));
+        return output.toByteArray();
+    }
+
+    /** Durably and atomically replaces the previous manifest. The content of the named files must be synced. */
+    void publish(FileSystem files) throws IOException {
+        byte[] bytes = encode();
+        new FileAppender(TEMPORARY_FILE_NAME).append(files, bytes, bytes.length);
+        files.syncDirectory();
+        files.renameFile(TEMPORARY_FILE_NAME, FILE_NAME);
+        files.syncDirectory();
+    }
+
+    /** Returns the rows file and then the result files. */
+    List<FileEntry> listFiles() {
+        List<FileEntry> entries = new ArrayList<>();
+        entries.add(new FileEntry(rowsFileName, rowsDigest));
+        resultEntries.forEach(entry ->
+                entries.add(new FileEntry(entry.fileName(), entry.descriptor().digest())));
+        return entries;
+    }
+
+    private static int computeChecksum(byte[] bytes, int length) {
+        return BlockChecksum.compute(0, bytes, Integer.BYTES, length - Integer.BYTES);
+    }
+
+    private static void writeResultEntry(ResultEntry entry, ByteWriter output) {
+        ResultFileDescriptor descriptor = entry.descriptor();
+        output.writeString(entry.fileName());
+        writeDigest(descriptor.digest(), output);
+        output.writeVarLong(descriptor.minTimestampMs());
+        output.writeVarLong(descriptor.maxTimestampMs());
+        output.writeLong(descriptor.hashSeed());
+        output.writeVarLong(descriptor.blockCount());
+    }
+
+    private static List<ResultEntry> readResultEntries(ByteReader input) {
+        List<ResultEntry> entries = new ArrayList<>();
+        for (int remainingCount = input.readLength(); remainingCount > 0; remainingCount--) {
+            String fileName = input.readString();
+            ResultFileDescriptor descriptor = new ResultFileDescriptor(
+                    readDigest(input), input.readVarLong(), input.readVarLong(), input.readLong(), input.readVarInt());
+            entries.add(new ResultEntry(fileName, descriptor));
+        }
+        return entries;
+    }
+
+    private static void writePosition(LogPosition position, ByteWriter output) {
+        output.writeVarLong(position.term());
+        output.writeVarLong(position.index());
+    }
+
+    private static LogPosition readPosition(ByteReader input) {
+        return new LogPosition(input.readVarLong(), input.readVarLong());
+    }
+
+    private static void writeDigest(FileDigest digest, ByteWriter output) {
+        output.writeVarLong(digest.sizeBytes());
+        output.writeInt(digest.checksum());
+    }
+
+    private static FileDigest readDigest(ByteReader input) {
+        return new FileDigest(input.readVarLong(), input.readInt());
+    }
+}

@@ -1,0 +1,156 @@
+package io.hotshard.storage.checkpoint;
+
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.storage.disk.FileSystem;
+import io.hotshard.storage.files.BlockChecksum;
+import io.hotshard.storage.files.DamagedFileException;
+import io.hotshard.storage.files.FileAppender;
+import io.hotshard.storage.files.FileDigest;
+import io.hotshard.storage.files.VerifyingReader;
+import io.hotshard.storage.rows.RowStore;
+import java.io.IOException;
+
+/**
+ * A reusable buffer for one block of a rows file. The file is one or more blocks, with rows in ascending key order.
+ * Integers are encoded as by {@link ByteWriter}.
+ *
+ * <pre>
+ * block: int magic, int version, int length of the rows, int checksum of the rows salted with blockIndex, row*
+ * row:   varint valueLength * 4 + hasPartition * 2 + hasTable
+ *        long   partitionHash, only if hasPartition
+ *        byte   tableId, only if hasTable
+ *        zigzag varint firstKey - previous firstKey
+ *        zigzag varint secondKey - previous secondKey
+ *        value
+ * </pre>
+ *
+ * An omitted field repeats that of the previous row. Each block starts from a previous key of zeros.
+ */
+final class RowBlock {
+    private static final int MAGIC = 0x57525348; // "HSRW"
+    private static final int VERSION = 1;
+    private static final int LENGTH_OFFSET = 8;
+    private static final int CHECKSUM_OFFSET = 12;
+    private static final int HEADER_BYTES = 16;
+    private static final int MAX_LENGTH = 2 * RowStore.MAX_VALUE_BYTES;
+    private static final int HAS_TABLE = 1;
+    private static final int HAS_PARTITION = 2;
+    private static final int FLAG_BITS = 2;
+
+    private final ByteWriter bytes = new ByteWriter();
+    private long partitionHash;
+    private int tableId;
+    private long firstKey;
+    private long secondKey;
+
+    RowBlock() {
+        clear();
+    }
+
+    /** Verifies a rows file and puts its rows into rows. */
+    static void loadFile(FileSystem files, String name, FileDigest digest, RowStore rows) throws IOException {
+        VerifyingReader reader = new VerifyingReader(name, digest);
+        RowBlock block = new RowBlock();
+        for (long blockIndex = 0; reader.getRemainingBytes() > 0; blockIndex++) {
+            block.decodeRows(block.readBlock(files, name, reader, blockIndex), rows);
+        }
+    }
+
+    void clear() {
+        bytes.clear();
+        bytes.writeInt(MAGIC);
+        bytes.writeInt(VERSION);
+        bytes.reserveBytes(HEADER_BYTES - LENGTH_OFFSET);
+        setPreviousKey(0, 0, 0, 0);
+    }
+
+    int getSizeBytes() {
+        return bytes.getLength();
+    }
+
+    void addRow(long rowPartitionHash, int rowTableId, long rowFirstKey, long rowSecondKey, byte[] value, int length) {
+        boolean hasPartition = rowPartitionHash != partitionHash;
+        boolean hasTable = rowTableId != tableId;
+        bytes.writeVarLong(length << FLAG_BITS | (hasPartition ? HAS_PARTITION : 0) | (hasTable ? HAS_TABLE : 0));
+        if (hasPartition) {
+            bytes.writeLong(rowPartitionHash);
+        }
+        if (hasTable) {
+            bytes.writeByte(rowTableId);
+        }
+        bytes.writeSignedVarLong(rowFirstKey - firstKey);
+        bytes.writeSignedVarLong(rowSecondKey - secondKey);
+        bytes.writeBytes(value, 0, length);
+        setPreviousKey(rowPartitionHash, rowTableId, rowFirstKey, rowSecondKey);
+    }
+
+    /** Completes the header and appends this block. It runs in a disk task, to keep the checksum off the shard thread. */
+    void appendTo(FileSystem files, FileAppender appender, long blockIndex) throws IOException {
+        int length = bytes.getLength() - HEADER_BYTES;
+        bytes.setInt(LENGTH_OFFSET, length);
+        bytes.setInt(CHECKSUM_OFFSET, BlockChecksum.compute(blockIndex, bytes.getArray(), HEADER_BYTES, length));
+        appender.append(files, bytes.getArray(), bytes.getLength());
+    }
+
+    private ByteReader readBlock(FileSystem files, String name, VerifyingReader reader, long blockIndex)
+            throws IOException {
+        ByteReader header = readBytes(files, reader, HEADER_BYTES);
+        int magic = header.readInt();
+        int version = header.readInt();
+        int length = header.readInt();
+        int expectedChecksum = header.readInt();
+        if (magic != MAGIC
+                || version != VERSION
+                || length < 0
+                || length > Math.min(MAX_LENGTH, reader.getRemainingBytes())) {
+            throw new DamagedFileException(
+                    name,
+                    "blockIndex=" + blockIndex + " has magic=" + magic + ", version=" + version + ", length=" + length);
+        }
+        ByteReader encodedRows = readBytes(files, reader, length);
+        if (BlockChecksum.compute(blockIndex, encodedRows.getArray(), 0, length) != expectedChecksum) {
+            throw new DamagedFileException(name, "checksum mismatch in blockIndex=" + blockIndex);
+        }
+        return encodedRows;
+    }
+
+    private ByteReader readBytes(FileSystem files, VerifyingReader reader, int length) throws IOException {
+        bytes.clear();
+        bytes.reserveBytes(length);
+        reader.read(files, bytes.getArray(), length);
+        return new ByteReader(bytes.getArray(), 0, length);
+    }
+
+    private void decodeRows(ByteReader input, RowStore rows) {
+        setPreviousKey(0, 0, 0, 0);
+        while (input.hasRemaining()) {
+            int header = input.readVarInt();
+            if ((header & HAS_PARTITION) != 0) {
+                partitionHash = input.readLong();
+            }
+            if ((header & HAS_TABLE) != 0) {
+                tableId = input.readByte();
+            }
+            firstKey += input.readSignedVarLong();
+            secondKey += input.readSignedVarLong();
+            int length = header >>> FLAG_BITS;
+            rows.put(
+                    partitionHash,
+                    tableId,
+                    firstKey,
+                    secondKey,
+                    input.getArray(),
+                    input.skipBytes(length),
+                    length,
+                    null);
+        }
+    }
+
+    private void setPreviousKey(long newPartitionHash, int newTableId, long newFirstKey, long newSecondKey) {
+        partitionHash = newPartitionHash;
+        tableId = newTableId;
+        firstKey = newFirstKey;
+        secondKey = newSecondKey;
+    }
+}

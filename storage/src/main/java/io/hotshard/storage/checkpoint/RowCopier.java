@@ -1,0 +1,96 @@
+package io.hotshard.storage.checkpoint;
+
+import io.hotshard.storage.files.FileAppender;
+import io.hotshard.storage.files.FileDigest;
+import io.hotshard.storage.files.SharedFile;
+import io.hotshard.storage.rows.RowStore;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies rows to a file in short steps, between which the rows may change. Shard thread only.
+ *
+ * <p>One block is filled while the other is written and synced, so the disk's own speed paces the copy.
+ */
+final class RowCopier {
+    /** The cost of visiting a row, in the unit of the cost of copying one byte. */
+    private static final int ROW_OVERHEAD_BYTES = 24;
+
+    private final RowStore rows;
+    private final SharedFile file;
+    private final FileAppender appender;
+    private final CopySizes sizes;
+    /** The blocks that no disk task uses. The first is being filled. */
+    private final ArrayDeque<RowBlock> idleBlocks = new ArrayDeque<>(List.of(new RowBlock(), new RowBlock()));
+
+    private long nextPartitionHash = Long.MIN_VALUE;
+    private int nextTableId;
+    private long nextFirstKey = Long.MIN_VALUE;
+    private long nextSecondKey = Long.MIN_VALUE;
+    private int remainingStepBytes;
+    private boolean isScanComplete;
+    private long nextBlockIndex;
+    private @Nullable FileDigest digest;
+
+    RowCopier(RowStore rows, SharedFile file, CopySizes sizes) {
+        this.rows = rows;
+        this.file = file;
+        this.appender = new FileAppender(file.getName());
+        this.sizes = sizes;
+    }
+
+    boolean canCopy() {
+        return !isScanComplete && !idleBlocks.isEmpty();
+    }
+
+    /** Requires {@link #canCopy}. */
+    void copyNextRows() {
+        remainingStepBytes = sizes.stepBytes();
+        // visitRow clears the flag if it stops before the last row.
+        isScanComplete = true;
+        rows.scanAll(nextPartitionHash, nextTableId, nextFirstKey, nextSecondKey, this::visitRow);
+        if (isScanComplete || idleBlocks.getFirst().getSizeBytes() >= sizes.blockBytes() - sizes.stepBytes()) {
+            submitBlock(idleBlocks.removeFirst(), nextBlockIndex++, isScanComplete);
+        }
+    }
+
+    boolean isScanComplete() {
+        return isScanComplete;
+    }
+
+    /** Returns the digest of the file, or null until all of it is synced. */
+    @Nullable
+    FileDigest getDigest() {
+        return digest;
+    }
+
+    private boolean visitRow(long partitionHash, int tableId, long firstKey, long secondKey, byte[] value, int length) {
+        if (remainingStepBytes <= 0) {
+            nextPartitionHash = partitionHash;
+            nextTableId = tableId;
+            nextFirstKey = firstKey;
+            nextSecondKey = secondKey;
+            isScanComplete = false;
+            return false;
+        }
+        idleBlocks.getFirst().addRow(partitionHash, tableId, firstKey, secondKey, value, length);
+        remainingStepBytes -= ROW_OVERHEAD_BYTES + length;
+        return true;
+    }
+
+    private void submitBlock(RowBlock block, long blockIndex, boolean isLast) {
+        file.submitWrite(
+                files -> {
+                    block.appendTo(files, appender, blockIndex);
+                    return appender.getDigest();
+                },
+                writtenDigest -> {
+                    block.clear();
+                    idleBlocks.addLast(block);
+                    if (isLast) {
+                        digest = writtenDigest;
+                    }
+                });
+    }
+}

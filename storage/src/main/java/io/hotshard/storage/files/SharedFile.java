@@ -1,0 +1,82 @@
+package io.hotshard.storage.files;
+
+import io.hotshard.storage.disk.Disk;
+import io.hotshard.storage.disk.FileSystem;
+import java.io.IOException;
+import java.util.function.Consumer;
+
+/**
+ * A write-once file that is deleted when its last reference is released. Shard thread only.
+ *
+ * <p>Deletion runs on the BACKGROUND queue, so tasks that were submitted to that queue earlier need no reference.
+ */
+public final class SharedFile {
+    /** Freeing extents holds the file system's journal, on which the log's fsyncs wait; this bounds each hold. */
+    private static final long TRUNCATION_STEP_BYTES = 32L << 20;
+
+    private final Disk disk;
+    private final String name;
+    private boolean isCreated;
+    private int referenceCount = 1;
+
+    SharedFile(Disk disk, String name, boolean isCreated) {
+        this.disk = disk;
+        this.name = name;
+        this.isCreated = isCreated;
+    }
+
+    /** Returns the only reference to a file that exists. */
+    public static SharedFile adoptFile(Disk disk, String name) {
+        return new SharedFile(disk, name, true);
+    }
+
+    public String getName() {
+        return name;
+    }
+
+    /** Submits a BACKGROUND task that creates or extends this file. */
+    public <T> void submitWrite(Disk.Task<T> task, Consumer<T> onCompleted) {
+        checkReferenced();
+        isCreated = true;
+        disk.submit(Disk.Queue.BACKGROUND, task, onCompleted);
+    }
+
+    public void retain() {
+        checkReferenced();
+        referenceCount++;
+    }
+
+    public void release() {
+        checkReferenced();
+        if (--referenceCount == 0 && isCreated) {
+            submitDeletionStep();
+        }
+    }
+
+    private void submitDeletionStep() {
+        disk.submit(Disk.Queue.BACKGROUND, this::truncateOrDelete, isDeleted -> {
+            if (!isDeleted) {
+                submitDeletionStep();
+            }
+        });
+    }
+
+    private boolean truncateOrDelete(FileSystem files) throws IOException {
+        try (FileSystem.OpenFile file = files.openFile(name)) {
+            long sizeBytes = file.getSize();
+            if (sizeBytes > TRUNCATION_STEP_BYTES) {
+                file.truncate(sizeBytes - TRUNCATION_STEP_BYTES);
+                file.sync();
+                return false;
+            }
+        }
+        files.deleteFile(name);
+        return true;
+    }
+
+    private void checkReferenced() {
+        if (referenceCount <= 0) {
+            throw new IllegalStateException("file=" + name + " is used with referenceCount=" + referenceCount);
+        }
+    }
+}

@@ -1,0 +1,92 @@
+package io.hotshard.storage.results;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** Sizes generations from the memory budget, and accounts for and frees them. Shard thread only. */
+final class GenerationAllocator {
+    private static final int MIN_GENERATION_COUNT = 16;
+    /** Its index of 1 MiB fits in a level 2 cache, and is cleared within the pause limit. */
+    private static final int MAX_GENERATION_BYTES = 8 << 20;
+    /** One slot of 4 bytes for every 32 bytes: index and arena fill together at about 17 bytes per result. */
+    private static final int GENERATION_BYTES_PER_SLOT = 32;
+
+    private final long budgetBytes;
+    private final int generationBytes;
+    private final int slotCount;
+    private final int arenaBytes;
+    private final List<Generation> generations = new ArrayList<>();
+    /** Generations that are freed as soon as no disk task reads them. */
+    private final List<Generation> discardedGenerations = new ArrayList<>();
+
+    private long allocatedBytes;
+
+    GenerationAllocator(long budgetBytes) {
+        this.budgetBytes = budgetBytes;
+        this.generationBytes =
+                (int) Long.highestOneBit(Math.min(budgetBytes / MIN_GENERATION_COUNT, MAX_GENERATION_BYTES));
+        this.slotCount = generationBytes / GENERATION_BYTES_PER_SLOT;
+        this.arenaBytes = generationBytes - slotCount * Integer.BYTES;
+    }
+
+    /** Returns whether a result needs a generation that is larger than the standard size. */
+    boolean isOversized(int resultLength) {
+        return resultLength > arenaBytes - RecordArena.HEADER_BYTES;
+    }
+
+    boolean hasStandardSize(Generation generation) {
+        return generation.getMemoryBytes() == generationBytes;
+    }
+
+    /** Returns an empty generation with capacity for resultLength bytes, even if that exceeds the budget. */
+    Generation allocateGeneration(int resultLength) {
+        if (resultLength > Generation.MAX_ARENA_BYTES - RecordArena.HEADER_BYTES) {
+            throw new IllegalArgumentException("resultLength=" + resultLength + " exceeds the size of a generation");
+        }
+        Generation generation =
+                new Generation(slotCount, Math.max(arenaBytes, RecordArena.HEADER_BYTES + resultLength));
+        generations.add(generation);
+        allocatedBytes += generation.getMemoryBytes();
+        return generation;
+    }
+
+    void discardGeneration(Generation generation) {
+        discardedGenerations.add(generation);
+        freeDiscardedGenerations();
+    }
+
+    void freeDiscardedGenerations() {
+        for (int index = discardedGenerations.size() - 1; index >= 0; index--) {
+            if (!discardedGenerations.get(index).isPinned()) {
+                Generation generation = discardedGenerations.remove(index);
+                generations.remove(generation);
+                allocatedBytes -= generation.getMemoryBytes();
+                generation.free();
+            }
+        }
+    }
+
+    /** Frees pinned generations too, so no disk task may be running. */
+    void freeAllGenerations() {
+        generations.forEach(Generation::free);
+        generations.clear();
+        discardedGenerations.clear();
+        allocatedBytes = 0;
+    }
+
+    boolean canAllocateWithinBudget() {
+        return allocatedBytes + generationBytes <= budgetBytes;
+    }
+
+    boolean isOverBudget() {
+        return allocatedBytes > budgetBytes;
+    }
+
+    long getAllocatedBytes() {
+        return allocatedBytes;
+    }
+
+    int getSlotCount() {
+        return slotCount;
+    }
+}

@@ -1,0 +1,36 @@
+package io.hotshard.storage.results;
+
+import io.hotshard.storage.files.SharedFile;
+import org.jspecify.annotations.Nullable;
+
+/** A result file, which may still be waiting to be written. Shard thread only. */
+public final class ResultFile {
+    private final SharedFile file;
+    private @Nullable ResultFileDescriptor descriptor;
+
+    /** descriptor is null if the file is not written yet. */
+    public ResultFile(SharedFile file, @Nullable ResultFileDescriptor descriptor) {
+        this.file = file;
+        this.descriptor = descriptor;
+    }
+
+    public SharedFile getFile() {
+        return file;
+    }
+
+    /** Returns whether the file's content is synced. Its directory entry may not be. */
+    public boolean isWritten() {
+        return descriptor != null;
+    }
+
+    public ResultFileDescriptor getDescriptor() {
+        if (descriptor == null) {
+            throw new IllegalStateException("file=" + file.getName() + " is not written yet");
+        }
+        return descriptor;
+    }
+
+    void markWritten(ResultFileDescriptor writtenDescriptor) {
+        descriptor = writtenDescriptor;
+    }
+}

@@ -1,0 +1,298 @@
+package io.hotshard.storage.results;
+
+import io.hotshard.api.RequestId;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.storage.disk.Disk;
+import io.hotshard.storage.files.FileAllocator;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link ResultStore} of fixed-size generations. Each result is in exactly one generation, which passes through
+ * these states:
+ *
+ * <ol>
+ *   <li>Open: it receives the results of one lane (see {@link LaneSelector}).
+ *   <li>Sealed: it is full, and is written to a file once its results are committed.
+ *   <li>Evicted: its memory is reused, and only its file remains.
+ *   <li>Expired: its file is deleted.
+ * </ol>
+ *
+ * <p>Eviction takes the generation with the lowest maximum timestamp. An ID that is newer than every evicted one is
+ * thus decided in memory.
+ */
+public final class SpillingResultStore implements ResultStore, AutoCloseable {
+    public static final long MIN_MEMORY_BYTES = 4096;
+    /** With this many index slots per sample, the present is estimated about 150 times per generation. */
+    private static final int SLOTS_PER_TIMESTAMP_SAMPLE = 8192;
+
+    private record SealedGeneration(Generation generation, ResultFile file) {}
+
+    private final long hashSeed;
+    private final GenerationAllocator allocator;
+    private final LaneSelector laneSelector;
+    private final SpillQueue spillQueue;
+    private final EvictedResults evictedResults;
+    private final @Nullable Generation[] openGenerations = new Generation[LaneSelector.LANE_COUNT];
+    /** In descending order of maximum timestamp. */
+    private final List<SealedGeneration> sealedGenerations = new ArrayList<>();
+    /** The open generations, and the sealed ones that hold uncommitted results. */
+    private final List<Generation> mutableGenerations = new ArrayList<>();
+
+    private long sealedMaxTimestampMs = Long.MIN_VALUE;
+    private long commitIndex;
+    private long expiryFloorMs;
+
+    public SpillingResultStore(Disk disk, FileAllocator fileAllocator, long memoryBytes, long hashSeed) {
+        if (memoryBytes < MIN_MEMORY_BYTES) {
+            throw new IllegalArgumentException(
+                    "memoryBytes=" + memoryBytes + " is below the minimum of " + MIN_MEMORY_BYTES);
+        }
+        this.hashSeed = hashSeed;
+        this.allocator = new GenerationAllocator(memoryBytes);
+        this.laneSelector = new LaneSelector(Math.ceilDiv(allocator.getSlotCount(), SLOTS_PER_TIMESTAMP_SAMPLE));
+        this.evictedResults = new EvictedResults(disk);
+        this.spillQueue = new SpillQueue(fileAllocator, hashSeed, this::releaseExcessMemory);
+    }
+
+    @Override
+    public Lookup find(long partitionHash, long requestIdHigh, long requestIdLow, ByteWriter output) {
+        long keyHash = KeyHash.compute(hashSeed, partitionHash, requestIdHigh, requestIdLow);
+        for (Generation generation : openGenerations) {
+            if (generation != null && generation.find(keyHash, partitionHash, requestIdHigh, requestIdLow, output)) {
+                return Lookup.FOUND;
+            }
+        }
+        long timestampMs = RequestId.getTimestampMs(requestIdHigh);
+        if (timestampMs <= sealedMaxTimestampMs
+                && findSealed(keyHash, partitionHash, requestIdHigh, requestIdLow, output)) {
+            return Lookup.FOUND;
+        }
+        return evictedResults.mayContain(timestampMs) ? Lookup.MAYBE_ON_DISK : Lookup.ABSENT;
+    }
+
+    @Override
+    public void findOnDisk(long partitionHash, long requestIdHigh, long requestIdLow, Consumer<byte[]> onCompleted) {
+        evictedResults.find(partitionHash, requestIdHigh, requestIdLow, onCompleted);
+    }
+
+    @Override
+    public void add(long partitionHash, long requestIdHigh, long requestIdLow, byte[] result, int offset, int length) {
+        if (length <= 0) {
+            throw new IllegalArgumentException("a result must not be empty, but length=" + length);
+        }
+        long keyHash = KeyHash.compute(hashSeed, partitionHash, requestIdHigh, requestIdLow);
+        if (allocator.isOversized(length)) {
+            // It is sealed at once, because an open generation is never evicted and this one can exceed the budget.
+            Generation generation = allocator.allocateGeneration(length);
+            mutableGenerations.add(generation);
+            generation.add(keyHash, partitionHash, requestIdHigh, requestIdLow, result, offset, length);
+            sealGeneration(generation);
+            releaseExcessMemory();
+            return;
+        }
+        int lane = laneSelector.selectLane(RequestId.getTimestampMs(requestIdHigh));
+        Generation generation = openGenerations[lane];
+        if (generation == null || !generation.hasCapacity(length)) {
+            generation = replaceOpenGeneration(lane);
+        }
+        generation.add(keyHash, partitionHash, requestIdHigh, requestIdLow, result, offset, length);
+    }
+
+    @Override
+    public void closeBatch(long logIndex) {
+        for (int index = 0; index < mutableGenerations.size(); index++) {
+            mutableGenerations.get(index).closeBatch(logIndex);
+        }
+        if (logIndex <= commitIndex) {
+            commitThrough(commitIndex);
+        }
+    }
+
+    @Override
+    public void commitThrough(long logIndex) {
+        commitIndex = Math.max(commitIndex, logIndex);
+        for (int index = mutableGenerations.size() - 1; index >= 0; index--) {
+            Generation generation = mutableGenerations.get(index);
+            generation.commitThrough(logIndex);
+            if (generation.getCommittedBytes() == generation.getUsedBytes() && !isOpen(generation)) {
+                mutableGenerations.remove(index);
+            }
+        }
+        spillQueue.submitCommittedSpills();
+    }
+
+    @Override
+    public void rollBackUncommitted() {
+        mutableGenerations.forEach(generation -> generation.rollBackUncommitted(hashSeed));
+        commitThrough(commitIndex);
+    }
+
+    @Override
+    public void expireBefore(long floorMs) {
+        expiryFloorMs = Math.max(expiryFloorMs, floorMs);
+        while (!sealedGenerations.isEmpty()
+                && isRemovable(sealedGenerations.getLast().generation())) {
+            allocator.discardGeneration(evictGeneration(sealedGenerations.size() - 1));
+        }
+        evictedResults.expireBefore(expiryFloorMs);
+    }
+
+    @Override
+    public boolean isBacklogged() {
+        return allocator.isOverBudget();
+    }
+
+    @Override
+    public long getMemoryBytes() {
+        return allocator.getAllocatedBytes();
+    }
+
+    /**
+     * Returns the files that will hold exactly the present unexpired results, provided that all of them commit. The
+     * caller owns one reference to each. Open generations stay open: their present records go to files of their own,
+     * so frequent checkpoints neither waste memory nor leave small files behind.
+     */
+    public List<ResultFile> captureSnapshot() {
+        List<ResultFile> files = new ArrayList<>(evictedResults.getFiles());
+        sealedGenerations.forEach(entry -> files.add(entry.file()));
+        files.forEach(file -> file.getFile().retain());
+        for (Generation generation : openGenerations) {
+            if (generation != null
+                    && generation.getUsedBytes() > 0
+                    && generation.getMaxTimestampMs() >= expiryFloorMs) {
+                files.add(spillQueue.scheduleSpill(generation));
+            }
+        }
+        return files;
+    }
+
+    /** Replaces all results with those of files, which must be written, and retains each file. */
+    public void restoreSnapshot(List<ResultFile> files) {
+        rollBackUncommitted();
+        // After the rollback, only the open generations are mutable.
+        mutableGenerations.forEach(allocator::discardGeneration);
+        for (SealedGeneration entry : sealedGenerations) {
+            entry.file().getFile().release();
+            allocator.discardGeneration(entry.generation());
+        }
+        forgetGenerations();
+        evictedResults.clear();
+        for (ResultFile file : files) {
+            file.getFile().retain();
+            evictedResults.addFile(file);
+        }
+        commitIndex = 0;
+        expiryFloorMs = 0;
+    }
+
+    /** Frees the memory. No disk task may be running. */
+    @Override
+    public void close() {
+        forgetGenerations();
+        allocator.freeAllGenerations();
+    }
+
+    private boolean findSealed(
+            long keyHash, long partitionHash, long requestIdHigh, long requestIdLow, ByteWriter output) {
+        long timestampMs = RequestId.getTimestampMs(requestIdHigh);
+        for (int index = 0; index < sealedGenerations.size(); index++) {
+            Generation generation = sealedGenerations.get(index).generation();
+            if (generation.getMaxTimestampMs() < timestampMs) {
+                break;
+            }
+            if (generation.find(keyHash, partitionHash, requestIdHigh, requestIdLow, output)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private Generation replaceOpenGeneration(int lane) {
+        Generation fullGeneration = openGenerations[lane];
+        Generation generation = obtainEmptyGeneration();
+        openGenerations[lane] = generation;
+        mutableGenerations.add(generation);
+        if (fullGeneration != null) {
+            sealGeneration(fullGeneration);
+        }
+        return generation;
+    }
+
+    private void sealGeneration(Generation generation) {
+        if (generation.getCommittedBytes() == generation.getUsedBytes()) {
+            mutableGenerations.remove(generation);
+        }
+        int index = 0;
+        while (index < sealedGenerations.size()
+                && sealedGenerations.get(index).generation().getMaxTimestampMs() > generation.getMaxTimestampMs()) {
+            index++;
+        }
+        sealedGenerations.add(index, new SealedGeneration(generation, spillQueue.scheduleSpill(generation)));
+        sealedMaxTimestampMs = Math.max(sealedMaxTimestampMs, generation.getMaxTimestampMs());
+    }
+
+    private Generation obtainEmptyGeneration() {
+        while (!allocator.canAllocateWithinBudget()) {
+            Generation generation = evictOldestWrittenGeneration();
+            if (generation == null) {
+                break;
+            }
+            if (allocator.hasStandardSize(generation)) {
+                generation.clear();
+                return generation;
+            }
+            allocator.discardGeneration(generation);
+        }
+        return allocator.allocateGeneration(0);
+    }
+
+    private void releaseExcessMemory() {
+        allocator.freeDiscardedGenerations();
+        while (allocator.isOverBudget()) {
+            Generation generation = evictOldestWrittenGeneration();
+            if (generation == null) {
+                return;
+            }
+            allocator.discardGeneration(generation);
+        }
+    }
+
+    private @Nullable Generation evictOldestWrittenGeneration() {
+        for (int index = sealedGenerations.size() - 1; index >= 0; index--) {
+            if (!sealedGenerations.get(index).generation().isPinned()) {
+                return evictGeneration(index);
+            }
+        }
+        return null;
+    }
+
+    private Generation evictGeneration(int index) {
+        SealedGeneration entry = sealedGenerations.remove(index);
+        evictedResults.addFile(entry.file());
+        return entry.generation();
+    }
+
+    private boolean isRemovable(Generation generation) {
+        return generation.getMaxTimestampMs() < expiryFloorMs && !generation.isPinned();
+    }
+
+    private boolean isOpen(Generation generation) {
+        for (Generation openGeneration : openGenerations) {
+            if (openGeneration == generation) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void forgetGenerations() {
+        Arrays.fill(openGenerations, null);
+        sealedGenerations.clear();
+        mutableGenerations.clear();
+        sealedMaxTimestampMs = Long.MIN_VALUE;
+    }
+}
