@@ -1,10 +1,25 @@
 package io.hotshard.cluster;
 
 import io.hotshard.api.Catalog;
+import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.engine.ClientConnection;
+import io.hotshard.engine.EngineContext;
+import io.hotshard.engine.ShardEngine;
+import io.hotshard.engine.batch.RowKey;
+import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.Frames;
+import io.hotshard.replication.RaftReplica;
+import io.hotshard.replication.Replica;
+import io.hotshard.replication.ReplicaOptions;
+import io.hotshard.storage.checkpoint.CheckpointedShardStore;
+import io.hotshard.storage.checkpoint.ShardStore;
 import io.hotshard.storage.disk.FileSystem;
+import io.hotshard.storage.log.Log;
+import io.hotshard.storage.log.SegmentedLog;
 import java.io.IOException;
+import java.util.List;
+import java.util.zip.CRC32C;
 
 /**
  * One shard's replica on one node: the unit that a server or a simulator drives. After {@link #open}, one thread
@@ -12,9 +27,76 @@ import java.io.IOException;
  * other exception, close the replica and open it again.
  */
 public final class ShardReplica implements AutoCloseable {
+    /** The log that a leader keeps for a lagging follower, in checkpoint intervals. */
+    private static final int RETAINED_CHECKPOINT_INTERVALS = 8;
+
+    private final EngineContext context;
+    private final Clock clock;
+    private final Log log;
+    private final ShardStore store;
+    private final ResourceMonitor resources;
+    private final ShardEngine engine;
+    private final Replica replica;
+    private final CheckpointScheduler checkpoints;
+    private final LeadershipPolicy leadership;
+
+    private ShardReplica(
+            int nodeId,
+            int shardId,
+            Directory directory,
+            Catalog catalog,
+            ShardOptions options,
+            ShardEnvironment environment,
+            Log log,
+            ShardStore store) {
+        this.clock = environment.clock();
+        this.log = log;
+        this.store = store;
+        this.resources = new ResourceMonitor(shardId, options, store, environment.disk());
+        this.context = new EngineContext(
+                nodeId,
+                shardId,
+                directory,
+                catalog,
+                options.clusterCreationTimeMs(),
+                options.resultRetentionMs(),
+                options.maxQueuedBytes(),
+                resources,
+                store,
+                environment.network(),
+                clock);
+        List<Integer> voterNodeIds = directory.getReplicaNodeIds(shardId);
+        ReplicaOptions replicaOptions = new ReplicaOptions(
+                nodeId,
+                shardId,
+                voterNodeIds,
+                options.electionTimeoutMs(),
+                RETAINED_CHECKPOINT_INTERVALS * options.minCheckpointIntervalBytes(),
+                store.wasDamaged());
+        this.engine = new ShardEngine(
+                context,
+                stateMachine -> new RaftReplica(
+                        replicaOptions,
+                        log,
+                        store,
+                        store::getCheckpointEndPosition,
+                        stateMachine,
+                        environment.network(),
+                        environment.clock(),
+                        environment.random()));
+        this.replica = engine.getReplica();
+        this.checkpoints = new CheckpointScheduler(
+                replica,
+                log,
+                store,
+                options.minCheckpointIntervalBytes(),
+                environment.random().nextDouble(1, 1.5));
+        this.leadership = new LeadershipPolicy(engine, resources, voterNodeIds.getFirst());
+    }
+
     /** Marks an empty directory as a founding replica of a new cluster. Without this, it rejoins through a leader. */
     public static void format(FileSystem files) throws IOException {
-        throw new UnsupportedOperationException();
+        SegmentedLog.format(files, RaftReplica.createFoundingHardState());
     }
 
     /** Loads the replica from its files. Blocks, submits no disk task, and can run on any thread. */
@@ -26,45 +108,95 @@ public final class ShardReplica implements AutoCloseable {
             ShardOptions options,
             ShardEnvironment environment)
             throws IOException {
-        throw new UnsupportedOperationException();
+        Log log = SegmentedLog.open(environment.disk(), options.logSegmentBytes());
+        ShardStore store = CheckpointedShardStore.open(
+                environment.disk(),
+                options.resultMemoryBytes(),
+                environment.random().nextLong());
+        return new ShardReplica(nodeId, shardId, directory, catalog, options, environment, log, store);
     }
 
     /** Handles a REPLICATION or LOANS frame. */
-    public void receivePeerFrame(int senderNodeId, byte[] frame) {}
+    public void receivePeerFrame(int senderNodeId, byte[] frame) {
+        switch (Frames.getType(frame)) {
+            case REPLICATION -> replica.receiveFrame(senderNodeId, frame);
+            case LOANS -> engine.receiveLoanFrame(senderNodeId, frame);
+            default -> throw new MalformedDataException("a node cannot send a shard type=" + Frames.getType(frame));
+        }
+    }
 
     /** Handles a CALLS or EXPORT frame. */
-    public void receiveClientFrame(ClientConnection connection, byte[] frame) {}
+    public void receiveClientFrame(ClientConnection connection, byte[] frame) {
+        engine.receiveClientFrame(connection, frame);
+    }
 
     /** Reports that the connection to nodeId closed. */
-    public void handlePeerDisconnect(int nodeId) {}
+    public void handlePeerDisconnect(int nodeId) {
+        replica.handleDisconnect(nodeId);
+    }
 
     /**
      * Does a bounded amount of work. Call it after every group of inputs, disk completions included, and then flush
      * the network. Returns the monotonic time by which to call it again, which is in the past if work remains.
      */
     public long poll() {
-        return 0;
+        long nowNs = clock.getMonotonicNs();
+        resources.checkResources(nowNs);
+        leadership.poll(nowNs);
+        long deadlineNs = engine.poll();
+        return engine.isBetweenBatches() ? Math.min(deadlineNs, checkpoints.poll(nowNs)) : deadlineNs;
     }
 
     /** Hands leadership to another replica and stops standing for election, in preparation for a shutdown. */
-    public void startDraining() {}
+    public void startDraining() {
+        leadership.startDraining();
+    }
 
     /** Stops executing calls for durationMs while replication continues, to rehearse a failover with a backlog. */
-    public void stallExecutor(long durationMs) {}
+    public void stallExecutor(long durationMs) {
+        engine.stallExecutor(durationMs);
+    }
 
     /** Lets this replica count as verified without proof. Acknowledged transactions can be lost. */
-    public void forceVerification() {}
+    public void forceVerification() {
+        replica.forceVerification();
+    }
 
     public ShardStatus getStatus() {
-        throw new UnsupportedOperationException();
+        return new ShardStatus(
+                context.shardId(),
+                context.nodeId(),
+                engine.isServing(),
+                resources.getLogRefusal() != null ? resources.getLogRefusal() : resources.getGrowthRefusal(),
+                store.getRows().getRowCount(),
+                store.getRows().getUsedBytes(),
+                store.getResults().getMemoryBytes(),
+                log.getBytesAfter(log.getStartPosition().index()),
+                replica.getStatus(),
+                engine.getStatistics());
     }
 
     /** Returns a digest of all rows, which is equal on replicas at one applied index. Takes time linear in the rows. */
     public long computeRowDigest() {
-        return 0;
+        CRC32C checksum = new CRC32C();
+        long[] keyDigest = {0};
+        store.getRows()
+                .scanAll(
+                        Long.MIN_VALUE,
+                        0,
+                        Long.MIN_VALUE,
+                        Long.MIN_VALUE,
+                        (hash, tableId, first, second, value, length) -> {
+                            keyDigest[0] = keyDigest[0] * 31 + RowKey.hashKey(hash, tableId, first, second) + length;
+                            checksum.update(value, 0, length);
+                            return true;
+                        });
+        return keyDigest[0] << Integer.SIZE | checksum.getValue();
     }
 
     /** Frees the memory. No disk task may be running. */
     @Override
-    public void close() {}
+    public void close() {
+        store.close();
+    }
 }

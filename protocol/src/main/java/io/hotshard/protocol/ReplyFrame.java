@@ -29,22 +29,34 @@ public final class ReplyFrame {
     }
 
     public static void writeReply(ByteWriter writer, int callId, byte[] reply, int replyLength) {
+        writeReply(writer, callId, reply, 0, replyLength);
+    }
+
+    public static void writeReply(ByteWriter writer, int callId, byte[] reply, int replyOffset, int replyLength) {
         writer.writeInt(callId);
-        writer.writeSizedBytes(reply, 0, replyLength);
+        writer.writeSizedBytes(reply, replyOffset, replyLength);
+    }
+
+    /** Answers the remaining calls with error, and returns their count. */
+    public static int writeRefusals(ByteWriter writer, CallFrame calls, CallError error) {
+        byte[] reply = error.encodeReply();
+        int callCount = 0;
+        for (; calls.hasNextCall(); callCount++) {
+            calls.readNextCall();
+            writeReply(writer, calls.getCallId(), reply, reply.length);
+        }
+        return callCount;
     }
 
     /** Returns a frame that answers every call of a CALLS or EXPORT frame with error. */
     public static byte[] refuseFrame(byte[] requestFrame, CallError error) {
-        byte[] reply = error.encodeReply();
         ByteWriter writer = new ByteWriter();
         writeHeader(writer, Frames.getShardId(requestFrame));
         if (Frames.getType(requestFrame) == FrameType.EXPORT) {
+            byte[] reply = error.encodeReply();
             writeReply(writer, ExportFrame.decodeFrame(requestFrame).callId(), reply, reply.length);
         } else {
-            for (CallFrame calls = new CallFrame(requestFrame); calls.hasNextCall(); ) {
-                calls.readNextCall();
-                writeReply(writer, calls.getCallId(), reply, reply.length);
-            }
+            writeRefusals(writer, new CallFrame(requestFrame), error);
         }
         return writer.toByteArray();
     }

@@ -1,0 +1,56 @@
+package io.hotshard.cluster;
+
+import io.hotshard.engine.ShardEngine;
+import io.hotshard.protocol.Frames;
+import io.hotshard.replication.Replica;
+
+/** Hands leadership away before a shutdown or from a full disk, and back to the preferred replica in a quiet period. */
+final class LeadershipPolicy {
+    private static final long CHECK_INTERVAL_NS = 250_000_000;
+    private static final long DRAIN_RETRY_INTERVAL_NS = 10_000_000;
+    /** A transfer pauses the shard for a few milliseconds, so one that logs more batches per check is left alone. */
+    private static final int MAX_QUIET_BATCH_COUNT = 25;
+    /** If all disks are full, leadership circulates no faster than this. */
+    private static final long FULL_DISK_TRANSFER_DELAY_NS = 2_000_000_000;
+
+    private final ShardEngine engine;
+    private final Replica replica;
+    private final ResourceMonitor resources;
+    private final int preferredNodeId;
+    private boolean draining;
+    private long nextCheckNs;
+    private long lastBatchCount;
+    private long servingSinceNs;
+
+    LeadershipPolicy(ShardEngine engine, ResourceMonitor resources, int preferredNodeId) {
+        this.engine = engine;
+        this.replica = engine.getReplica();
+        this.resources = resources;
+        this.preferredNodeId = preferredNodeId;
+    }
+
+    void startDraining() {
+        draining = true;
+        nextCheckNs = 0;
+    }
+
+    void poll(long nowNs) {
+        if (nowNs < nextCheckNs) {
+            return;
+        }
+        nextCheckNs = nowNs + (draining ? DRAIN_RETRY_INTERVAL_NS : CHECK_INTERVAL_NS);
+        boolean quiet = engine.getLoggedBatchCount() - lastBatchCount <= MAX_QUIET_BATCH_COUNT;
+        lastBatchCount = engine.getLoggedBatchCount();
+        replica.setElectable(!draining);
+        if (!engine.isServing() || replica.isTransferringLeadership()) {
+            servingSinceNs = nowNs;
+            return;
+        }
+        long servingNs = nowNs - servingSinceNs;
+        if (draining || (resources.isDiskFull() && servingNs >= FULL_DISK_TRANSFER_DELAY_NS)) {
+            replica.transferLeadership(Frames.NO_NODE);
+        } else if (quiet && servingNs >= 2 * CHECK_INTERVAL_NS && replica.getLeaderNodeId() != preferredNodeId) {
+            replica.transferLeadership(preferredNodeId);
+        }
+    }
+}

@@ -1,0 +1,22 @@
+package io.hotshard.engine;
+
+import io.hotshard.api.Catalog;
+import io.hotshard.engine.execution.WriteLimits;
+import io.hotshard.protocol.Clock;
+import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.PeerNetwork;
+import io.hotshard.storage.checkpoint.ShardStore;
+
+/** The identity, settings and collaborators of one replica's engine. */
+public record EngineContext(
+        int nodeId,
+        int shardId,
+        Directory directory,
+        Catalog catalog,
+        long clusterCreationTimeMs,
+        long resultRetentionMs,
+        long maxQueuedBytes,
+        WriteLimits writeLimits,
+        ShardStore store,
+        PeerNetwork network,
+        Clock clock) {}

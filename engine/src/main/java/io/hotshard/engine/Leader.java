@@ -1,0 +1,161 @@
+package io.hotshard.engine;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Outcome;
+import io.hotshard.engine.batch.CommitPipeline;
+import io.hotshard.engine.batch.PipelineStatistics;
+import io.hotshard.engine.batch.ShardMetadata;
+import io.hotshard.engine.execution.CallStatistics;
+import io.hotshard.engine.execution.Executor;
+import io.hotshard.engine.loan.Loans;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.Clock;
+import io.hotshard.protocol.ExportFrame;
+import io.hotshard.protocol.Frames;
+import io.hotshard.replication.Replica;
+
+/** One term of leadership. It holds all state that is not replicated, so stepping down drops it in one piece. */
+final class Leader {
+    /** After this long the executor yields its thread to the network and to other shards. */
+    private static final long TIME_SLICE_NS = 200_000;
+    /** Bounds a slice where time stands still, as it does in a simulation. */
+    private static final int MAX_ROUNDS_PER_SLICE = 64;
+
+    private static final int CALLS_PER_TURN = 32;
+
+    private final int shardId;
+    private final Clock clock;
+    private final Replica replica;
+    private final AdmissionQueue queue;
+    private final ShardMetadata metadata;
+    private final CommitPipeline pipeline;
+    private final Loans loans;
+    private final Executor executor;
+    private final AdmissionQueue.CallHandler callHandler = this::startCall;
+
+    Leader(
+            EngineContext context,
+            long term,
+            Replica replica,
+            AdmissionQueue queue,
+            CallStatistics callStatistics,
+            PipelineStatistics pipelineStatistics) {
+        this.shardId = context.shardId();
+        this.clock = context.clock();
+        this.replica = replica;
+        this.queue = queue;
+        this.metadata = new ShardMetadata(
+                context.store().getRows(),
+                context.clusterCreationTimeMs(),
+                context.resultRetentionMs(),
+                clock.getMonotonicNs());
+        this.pipeline = new CommitPipeline(shardId, replica, context.store(), metadata, pipelineStatistics);
+        this.loans = new Loans(shardId, term, context.directory(), context.network(), pipeline, metadata);
+        CallError wrongShardError = new CallError(
+                ErrorCode.UNAVAILABLE,
+                Outcome.NOT_APPLIED,
+                "shard " + shardId + " does not own the partition",
+                0,
+                Frames.NO_NODE,
+                context.directory().getVersion());
+        this.executor = new Executor(
+                context.catalog(),
+                context.store(),
+                pipeline,
+                metadata,
+                loans,
+                context.writeLimits(),
+                callStatistics,
+                wrongShardError);
+    }
+
+    Loans getLoans() {
+        return loans;
+    }
+
+    int getParkedCallCount() {
+        return executor.getParkedCallCount();
+    }
+
+    boolean isBetweenBatches() {
+        return pipeline.isBetweenBatches();
+    }
+
+    void receiveLoanFrame(int senderNodeId, byte[] frame) {
+        loans.setTime(clock.getMonotonicNs());
+        loans.receiveFrame(senderNodeId, frame);
+    }
+
+    void startExport(ClientConnection connection, ExportFrame frame) {
+        executor.startExport(connection, frame, clock.getMonotonicNs());
+    }
+
+    /** Releases committed batches, executes calls for one slice, and closes the open batch if it is due. */
+    void runSlice(boolean canExecute) {
+        long nowNs = clock.getMonotonicNs();
+        pipeline.releaseBatches(replica.getCommitIndex(), replica.getConfirmedRound(), nowNs);
+        metadata.advanceTime(replica.getQuorumTimeMs(), nowNs);
+        loans.setTime(nowNs);
+        loans.runTimers();
+        // Grants and returns that were just released should not wait for the slice.
+        loans.flushFrames();
+        long sliceEndNs = nowNs + TIME_SLICE_NS;
+        for (int round = 0; canExecute && round < MAX_ROUNDS_PER_SLICE && nowNs < sliceEndNs && hasWork(); round++) {
+            runRound(nowNs);
+            nowNs = clock.getMonotonicNs();
+        }
+        if (!replica.isTransferringLeadership() && pipeline.getCloseDeadlineNs() <= nowNs) {
+            pipeline.closeBatch(nowNs);
+        }
+    }
+
+    /** Sends what replication has committed since {@link #runSlice}. Returns when the next slice is due. */
+    long finishSlice(boolean canExecute) {
+        long nowNs = clock.getMonotonicNs();
+        pipeline.releaseBatches(replica.getCommitIndex(), replica.getConfirmedRound(), nowNs);
+        loans.setTime(nowNs);
+        long deadlineNs = loans.flushFrames();
+        if (canExecute && hasWork()) {
+            return nowNs;
+        }
+        return replica.isTransferringLeadership() ? deadlineNs : Math.min(deadlineNs, pipeline.getCloseDeadlineNs());
+    }
+
+    void stepDown(long commitIndex, CallError notLeaderError) {
+        CallError lostBatchError = new CallError(
+                ErrorCode.UNAVAILABLE,
+                Outcome.UNKNOWN,
+                "the leader of shard " + shardId + " stepped down before the call committed",
+                0,
+                notLeaderError.leaderNodeId(),
+                0);
+        pipeline.abortUncommitted(commitIndex, lostBatchError, clock.getMonotonicNs());
+        executor.refuseWaitingCalls(shardId, notLeaderError);
+    }
+
+    private boolean hasWork() {
+        return !pipeline.isOpenBatchFull() && (executor.canResumeCall() || !queue.isEmpty() || executor.hasDueCalls());
+    }
+
+    /** Gives each source of work a turn. Parked calls get the longest, because they hold other shards' rows. */
+    private void runRound(long nowNs) {
+        if (executor.hasDueCalls()) {
+            executor.queueDueCalls(CALLS_PER_TURN);
+        }
+        for (int count = 0; count < 2 * CALLS_PER_TURN && executor.canResumeCall(); count++) {
+            executor.resumeCall();
+            if (pipeline.isOpenBatchFull()) {
+                return;
+            }
+        }
+        for (int count = 0; count < CALLS_PER_TURN && !queue.isEmpty() && !pipeline.isOpenBatchFull(); ) {
+            count += queue.serveTurn(CALLS_PER_TURN, nowNs, callHandler);
+        }
+    }
+
+    private boolean startCall(ClientConnection connection, CallFrame frame, long arrivalNs) {
+        executor.startCall(connection, frame, arrivalNs);
+        return !pipeline.isOpenBatchFull();
+    }
+}

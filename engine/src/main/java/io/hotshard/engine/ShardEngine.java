@@ -1,0 +1,159 @@
+package io.hotshard.engine;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Outcome;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.batch.BatchFormat;
+import io.hotshard.engine.batch.PipelineStatistics;
+import io.hotshard.engine.batch.ShardMetadata;
+import io.hotshard.engine.execution.CallStatistics;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.ExportFrame;
+import io.hotshard.protocol.FrameType;
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.ReplyFrame;
+import io.hotshard.replication.Replica;
+import io.hotshard.replication.StateMachine;
+import io.hotshard.storage.log.LogPosition;
+import io.hotshard.storage.results.ResultStore;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica's state machine. As a follower it applies committed effects and never runs a function. As the leader
+ * it executes calls ahead of their commit, through a {@link Leader}. Shard thread only.
+ */
+public final class ShardEngine implements StateMachine {
+    private final EngineContext context;
+    private final AdmissionQueue queue;
+    private final CallStatistics callStatistics = new CallStatistics();
+    private final PipelineStatistics pipelineStatistics = new PipelineStatistics();
+    private final ByteWriter scratch = new ByteWriter();
+    private final Replica replica;
+    private @Nullable Leader leader;
+    private long stalledUntilNs;
+
+    public ShardEngine(EngineContext context, Function<StateMachine, Replica> replicaFactory) {
+        this.context = context;
+        this.queue = new AdmissionQueue(context.shardId(), context.maxQueuedBytes());
+        this.replica = replicaFactory.apply(this);
+    }
+
+    public Replica getReplica() {
+        return replica;
+    }
+
+    public boolean isServing() {
+        return leader != null;
+    }
+
+    /** Returns whether the store reflects exactly the replica's applied position, as a checkpoint requires. */
+    public boolean isBetweenBatches() {
+        return leader == null || leader.isBetweenBatches();
+    }
+
+    public long getLoggedBatchCount() {
+        return pipelineStatistics.getBatchCount();
+    }
+
+    public void receiveClientFrame(ClientConnection connection, byte[] frame) {
+        FrameType type = Frames.getType(frame);
+        if (type == FrameType.CALLS && isElected()) {
+            queue.offerFrame(connection, frame, context.clock().getMonotonicNs());
+        } else if (type == FrameType.EXPORT && leader != null) {
+            leader.startExport(connection, ExportFrame.decodeFrame(frame));
+        } else {
+            connection.sendFrame(ReplyFrame.refuseFrame(frame, createNotLeaderError()));
+        }
+    }
+
+    /** A replica that does not lead drops the frame; its sender finds the leader by probing. */
+    public void receiveLoanFrame(int senderNodeId, byte[] frame) {
+        if (leader != null) {
+            leader.receiveLoanFrame(senderNodeId, frame);
+        }
+    }
+
+    public void stallExecutor(long durationMs) {
+        stalledUntilNs = context.clock().getMonotonicNs() + durationMs * 1_000_000;
+    }
+
+    /** Executes calls and drives the replica. Returns the monotonic time by which to call it again. */
+    public long poll() {
+        long nowNs = context.clock().getMonotonicNs();
+        callStatistics.advanceWindow(nowNs);
+        if (leader != null) {
+            leader.runSlice(canExecute(nowNs));
+        }
+        long deadlineNs = replica.poll();
+        if (leader != null) {
+            return Math.min(deadlineNs, leader.finishSlice(canExecute(nowNs)));
+        }
+        if (!queue.isEmpty() && !isElected()) {
+            queue.refuseAll(createNotLeaderError());
+        }
+        return deadlineNs;
+    }
+
+    @Override
+    public void applyBatch(LogPosition position, byte[] batch) {
+        ResultStore results = context.store().getResults();
+        BatchFormat.applyBatch(batch, context.store().getRows(), results);
+        results.closeBatch(position.index());
+        results.commitThrough(position.index());
+        results.expireBefore(ShardMetadata.readExpiryFloorMs(context.store().getRows(), scratch));
+    }
+
+    @Override
+    public void startLeading(long term) {
+        leader = new Leader(context, term, replica, queue, callStatistics, pipelineStatistics);
+    }
+
+    @Override
+    public void stopLeading(long commitIndex) {
+        if (leader != null) {
+            leader.stepDown(commitIndex, createNotLeaderError());
+            leader = null;
+        }
+    }
+
+    @Override
+    public void restoreCheckpoint(LogPosition position) {
+        // A follower keeps no state outside the store.
+    }
+
+    public EngineStatistics getStatistics() {
+        return new EngineStatistics(
+                queue.getQueuedCallCount(),
+                leader == null ? 0 : leader.getParkedCallCount(),
+                leader == null ? 0 : leader.getLoans().countLentRows(),
+                leader == null ? 0 : leader.getLoans().countBorrowedRows(),
+                leader == null ? 0 : leader.getLoans().countUnacknowledgedReturns(),
+                pipelineStatistics.getBatchCount(),
+                pipelineStatistics.getBatchBytes(),
+                queue.getRefusedCallCount(),
+                callStatistics.getFailedScheduledCallCount(),
+                callStatistics.getReplyCounts(),
+                pipelineStatistics.getLatencyBucketCounts(),
+                callStatistics.getHotPartitions());
+    }
+
+    /** An elected replica queues calls while it commits its term's first entry. */
+    private boolean isElected() {
+        return replica.getLeaderNodeId() == context.nodeId();
+    }
+
+    private boolean canExecute(long nowNs) {
+        return nowNs >= stalledUntilNs && !replica.isTransferringLeadership();
+    }
+
+    private CallError createNotLeaderError() {
+        return new CallError(
+                ErrorCode.UNAVAILABLE,
+                Outcome.NOT_APPLIED,
+                "node " + context.nodeId() + " does not lead shard " + context.shardId(),
+                0,
+                isElected() ? Frames.NO_NODE : replica.getLeaderNodeId(),
+                0);
+    }
+}

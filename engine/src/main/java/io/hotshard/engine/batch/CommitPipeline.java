@@ -1,0 +1,165 @@
+package io.hotshard.engine.batch;
+
+import io.hotshard.engine.ClientConnection;
+import io.hotshard.protocol.CallError;
+import io.hotshard.replication.Replica;
+import io.hotshard.storage.checkpoint.ShardStore;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Groups a leader's work into batches, and withholds each batch's outputs until they are safe to reveal.
+ *
+ * <p>An output leaves only when all state that preceded it has committed and a quorum has since confirmed this
+ * leader. A batch with effects gets both from its own commit. One without is not logged, and waits for the previous
+ * batch and a confirmation round.
+ */
+public final class CommitPipeline {
+    /** Spaces the batches of a busy shard, which bounds its packets and fsyncs. An idle shard does not wait. */
+    private static final long MIN_BATCH_INTERVAL_NS = 500_000;
+    /** A batch of this size closes regardless of the interval. */
+    private static final int FULL_BATCH_BYTES = 256 * 1024;
+
+    private static final int MAX_PACED_BATCHES_IN_FLIGHT = 4;
+    private static final int MAX_BATCHES_IN_FLIGHT = 32;
+
+    private static final class Batch {
+        final ReplyBuffer replies;
+        final List<Runnable> actions = new ArrayList<>();
+        UndoLog undoLog = new UndoLog();
+        boolean logged;
+        long requiredIndex;
+        long requiredRound;
+        long expiryFloorMs;
+
+        Batch(int shardId) {
+            replies = new ReplyBuffer(shardId);
+        }
+    }
+
+    private final int shardId;
+    private final Replica replica;
+    private final ShardStore store;
+    private final ShardMetadata metadata;
+    private final PipelineStatistics statistics;
+    private final EffectWriter effects;
+    private final ArrayDeque<Batch> batchesInFlight = new ArrayDeque<>();
+    private final ArrayDeque<Batch> spareBatches = new ArrayDeque<>();
+    private Batch openBatch;
+    private long lastLoggedIndex;
+    private long nextCloseNs;
+
+    public CommitPipeline(
+            int shardId, Replica replica, ShardStore store, ShardMetadata metadata, PipelineStatistics statistics) {
+        this.shardId = shardId;
+        this.replica = replica;
+        this.store = store;
+        this.metadata = metadata;
+        this.statistics = statistics;
+        this.effects = new EffectWriter(store.getRows(), store.getResults());
+        this.openBatch = new Batch(shardId);
+    }
+
+    public EffectWriter getEffects() {
+        return effects;
+    }
+
+    public void addReply(
+            ClientConnection connection, int callId, long arrivalNs, byte[] reply, int offset, int length) {
+        openBatch.replies.addReply(connection, callId, arrivalNs, reply, offset, length);
+    }
+
+    /** Runs action when the open batch is released, and never if this leader is deposed first. */
+    public void runAfterCommit(Runnable action) {
+        openBatch.actions.add(action);
+    }
+
+    public boolean isOpenBatchFull() {
+        return effects.getLength() + openBatch.replies.getReplyBytes() >= FULL_BATCH_BYTES;
+    }
+
+    /** Returns whether memory reflects only closed batches, as a checkpoint requires. */
+    public boolean isBetweenBatches() {
+        return effects.isEmpty();
+    }
+
+    /** Returns when the open batch should close, or Long.MAX_VALUE if it is empty or must wait for a commit. */
+    public long getCloseDeadlineNs() {
+        if (effects.isEmpty() && openBatch.replies.isEmpty() && openBatch.actions.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        if (isOpenBatchFull()) {
+            return batchesInFlight.size() < MAX_BATCHES_IN_FLIGHT ? 0 : Long.MAX_VALUE;
+        }
+        return batchesInFlight.size() < MAX_PACED_BATCHES_IN_FLIGHT ? nextCloseNs : Long.MAX_VALUE;
+    }
+
+    public void closeBatch(long nowNs) {
+        Batch batch = openBatch;
+        batch.logged = !effects.isEmpty() || metadata.needsLogging();
+        if (batch.logged) {
+            metadata.writeRow(effects);
+            byte[] payload = effects.takeBatch();
+            lastLoggedIndex = replica.appendBatch(payload);
+            store.getResults().closeBatch(lastLoggedIndex);
+            batch.undoLog = effects.exchangeUndoLog(batch.undoLog);
+            batch.expiryFloorMs = metadata.getExpiryFloorMs();
+            statistics.recordBatch(payload.length);
+        } else {
+            batch.requiredRound = replica.requestConfirmation();
+        }
+        batch.requiredIndex = lastLoggedIndex;
+        batchesInFlight.add(batch);
+        openBatch = spareBatches.isEmpty() ? new Batch(shardId) : spareBatches.pop();
+        nextCloseNs = nowNs + MIN_BATCH_INTERVAL_NS;
+    }
+
+    /** Releases the outputs of committed batches, in order. */
+    public void releaseBatches(long commitIndex, long confirmedRound, long nowNs) {
+        while (!batchesInFlight.isEmpty() && isReleasable(batchesInFlight.getFirst(), commitIndex, confirmedRound)) {
+            Batch batch = batchesInFlight.removeFirst();
+            if (batch.logged) {
+                store.getResults().commitThrough(batch.requiredIndex);
+                store.getResults().expireBefore(batch.expiryFloorMs);
+            }
+            batch.replies.recordLatencies(statistics, nowNs);
+            batch.replies.sendReplies();
+            batch.actions.forEach(Runnable::run);
+            batch.actions.clear();
+            batch.undoLog.clear();
+            spareBatches.push(batch);
+        }
+    }
+
+    private boolean isReleasable(Batch batch, long commitIndex, long confirmedRound) {
+        if (batch.requiredIndex > commitIndex) {
+            return false;
+        }
+        // The commit of a later batch also confirms the leader.
+        return batch.logged || batch.requiredRound <= confirmedRound || isLaterBatchCommitted(batch, commitIndex);
+    }
+
+    private boolean isLaterBatchCommitted(Batch unloggedBatch, long commitIndex) {
+        for (Batch batch : batchesInFlight) {
+            if (batch.requiredIndex > unloggedBatch.requiredIndex) {
+                return batch.requiredIndex <= commitIndex;
+            }
+        }
+        return false;
+    }
+
+    /** Releases what has committed, undoes the other batches, and answers their calls with error. */
+    public void abortUncommitted(long commitIndex, CallError error, long nowNs) {
+        releaseBatches(commitIndex, Long.MIN_VALUE, nowNs);
+        store.cancelCheckpoint();
+        openBatch.undoLog = effects.exchangeUndoLog(openBatch.undoLog);
+        batchesInFlight.add(openBatch);
+        for (Batch batch : batchesInFlight.reversed()) {
+            batch.undoLog.undoRows(store.getRows());
+            batch.replies.failReplies(error);
+        }
+        batchesInFlight.clear();
+        store.getResults().rollBackUncommitted();
+    }
+}

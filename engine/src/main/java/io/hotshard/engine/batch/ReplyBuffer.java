@@ -1,0 +1,102 @@
+package io.hotshard.engine.batch;
+
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.ClientConnection;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.ReplyFrame;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.collections.LongArrayList;
+
+/** The replies of one batch, as one frame per connection. Reusable. */
+public final class ReplyBuffer {
+    private static final int MAX_RETAINED_FRAME_BYTES = 64 * 1024;
+
+    private final int shardId;
+    private final Map<ClientConnection, ByteWriter> framesByConnection = new IdentityHashMap<>();
+    private final List<ClientConnection> connections = new ArrayList<>();
+    /** Parallel to connections; the writers beyond them are spare. */
+    private final List<ByteWriter> frames = new ArrayList<>();
+    /** Pairs of an arrival time and the number of consecutive replies whose calls arrived then. */
+    private final LongArrayList arrivalRuns = new LongArrayList();
+
+    private int replyBytes;
+
+    public ReplyBuffer(int shardId) {
+        this.shardId = shardId;
+    }
+
+    boolean isEmpty() {
+        return connections.isEmpty();
+    }
+
+    int getReplyBytes() {
+        return replyBytes;
+    }
+
+    public void addReply(
+            ClientConnection connection, int callId, long arrivalNs, byte[] reply, int offset, int length) {
+        ReplyFrame.writeReply(getFrame(connection), callId, reply, offset, length);
+        replyBytes += length;
+        int runEnd = arrivalRuns.size();
+        if (runEnd > 0 && arrivalRuns.getLong(runEnd - 2) == arrivalNs) {
+            arrivalRuns.setLong(runEnd - 1, arrivalRuns.getLong(runEnd - 1) + 1);
+        } else {
+            arrivalRuns.addLong(arrivalNs);
+            arrivalRuns.addLong(1);
+        }
+    }
+
+    void recordLatencies(PipelineStatistics statistics, long nowNs) {
+        for (int index = 0; index < arrivalRuns.size(); index += 2) {
+            statistics.recordLatency(nowNs - arrivalRuns.getLong(index), arrivalRuns.getLong(index + 1));
+        }
+    }
+
+    /** Sends the replies and empties this buffer. */
+    public void sendReplies() {
+        for (int index = 0; index < connections.size(); index++) {
+            connections.get(index).sendFrame(frames.get(index).toByteArray());
+        }
+        framesByConnection.clear();
+        connections.clear();
+        frames.removeIf(frame -> frame.getArray().length > MAX_RETAINED_FRAME_BYTES);
+        arrivalRuns.clear();
+        replyBytes = 0;
+    }
+
+    /** Sends error in place of every reply. */
+    void failReplies(CallError error) {
+        byte[] reply = error.encodeReply();
+        for (int index = 0; index < connections.size(); index++) {
+            ByteWriter failures = new ByteWriter();
+            ReplyFrame.writeHeader(failures, shardId);
+            for (ReplyFrame replies = new ReplyFrame(frames.get(index).toByteArray()); replies.hasNextReply(); ) {
+                replies.readNextReply();
+                ReplyFrame.writeReply(failures, replies.getCallId(), reply, reply.length);
+            }
+            connections.get(index).sendFrame(failures.toByteArray());
+        }
+    }
+
+    private ByteWriter getFrame(ClientConnection connection) {
+        int connectionCount = connections.size();
+        if (connectionCount > 0 && connections.get(connectionCount - 1) == connection) {
+            return frames.get(connectionCount - 1);
+        }
+        ByteWriter frame = framesByConnection.get(connection);
+        if (frame == null) {
+            if (frames.size() == connectionCount) {
+                frames.add(new ByteWriter());
+            }
+            frame = frames.get(connectionCount);
+            frame.clear();
+            ReplyFrame.writeHeader(frame, shardId);
+            connections.add(connection);
+            framesByConnection.put(connection, frame);
+        }
+        return frame;
+    }
+}

@@ -1,0 +1,86 @@
+package io.hotshard.engine.batch;
+
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.storage.rows.RowStore;
+
+/** A shard's time, request expiry floor and ID counter. Every logged batch ends with their current values. */
+public final class ShardMetadata {
+    private static final long NANOS_PER_MILLI = 1_000_000;
+    /** Limits how many stored results a wall clock that jumps ahead can expire. */
+    private static final int MAX_FLOOR_SPEED = 2;
+
+    private final long retentionMs;
+    private final ByteWriter encoded = new ByteWriter();
+    private long timeMs;
+    private long expiryFloorMs;
+    private long lastId;
+    private long loggedTimeMs;
+    private boolean unloggedTimeObserved;
+    private long floorUpdatedMs;
+
+    public ShardMetadata(RowStore rows, long clusterCreationTimeMs, long retentionMs, long nowNs) {
+        this.retentionMs = retentionMs;
+        if (rows.get(SystemTables.PARTITION_HASH, SystemTables.METADATA, 0, 0, encoded) == RowStore.ABSENT) {
+            expiryFloorMs = clusterCreationTimeMs - retentionMs;
+        } else {
+            ByteReader reader = new ByteReader(encoded.getArray(), 0, encoded.getLength());
+            expiryFloorMs = reader.readLong();
+            timeMs = reader.readLong();
+            lastId = reader.readLong();
+        }
+        loggedTimeMs = timeMs;
+        floorUpdatedMs = nowNs / NANOS_PER_MILLI;
+    }
+
+    /** Returns the expiry floor in rows, or Long.MIN_VALUE before the first batch. */
+    public static long readExpiryFloorMs(RowStore rows, ByteWriter scratch) {
+        scratch.clear();
+        return rows.get(SystemTables.PARTITION_HASH, SystemTables.METADATA, 0, 0, scratch) == RowStore.ABSENT
+                ? Long.MIN_VALUE
+                : new ByteReader(scratch.getArray()).readLong();
+    }
+
+    public void advanceTime(long quorumTimeMs, long nowNs) {
+        timeMs = Math.max(timeMs, quorumTimeMs);
+        long nowMs = nowNs / NANOS_PER_MILLI;
+        long floorLimitMs = expiryFloorMs + MAX_FLOOR_SPEED * (nowMs - floorUpdatedMs);
+        expiryFloorMs = Math.clamp(timeMs - retentionMs, expiryFloorMs, floorLimitMs);
+        floorUpdatedMs = nowMs;
+    }
+
+    /** Returns the time for the engine's own use, on which no reply depends unless a batch is logged. */
+    public long getTimeMs() {
+        return timeMs;
+    }
+
+    /** Returns the time to a function. The open batch is then logged, so that no later leader sees an earlier time. */
+    public long observeTimeMs() {
+        unloggedTimeObserved |= timeMs != loggedTimeMs;
+        return timeMs;
+    }
+
+    /** Returns the timestamp below which a request ID is never executed. */
+    public long getExpiryFloorMs() {
+        return expiryFloorMs;
+    }
+
+    /** Returns the next ID for a transaction, a scheduled call or a loan. An ID that commits is never reused. */
+    public long allocateId() {
+        return ++lastId;
+    }
+
+    boolean needsLogging() {
+        return unloggedTimeObserved;
+    }
+
+    void writeRow(EffectWriter effects) {
+        encoded.clear();
+        encoded.writeLong(expiryFloorMs);
+        encoded.writeLong(timeMs);
+        encoded.writeLong(lastId);
+        effects.putSystemRow(SystemTables.METADATA, 0, 0, encoded);
+        loggedTimeMs = timeMs;
+        unloggedTimeObserved = false;
+    }
+}

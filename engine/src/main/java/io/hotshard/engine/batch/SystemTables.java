@@ -1,0 +1,25 @@
+package io.hotshard.engine.batch;
+
+import io.hotshard.api.Table;
+
+/**
+ * The tables in which the engine keeps its own replicated state. They are ordinary rows, so the log, undo and
+ * checkpoints cover them with no code of their own.
+ */
+public final class SystemTables {
+    /** Every shard keeps its system rows under this hash, whether or not it owns the hash. */
+    public static final long PARTITION_HASH = 0;
+
+    /** One row: {@link ShardMetadata}. */
+    public static final int METADATA = Table.MAX_ID + 1;
+    /** Rows that this shard has lent, by (loanId). */
+    public static final int LOANS = Table.MAX_ID + 2;
+    /** New values of borrowed rows that their owner has not acknowledged, by (ownerShardId, loanId). */
+    public static final int OUTBOX = Table.MAX_ID + 3;
+    /** Calls that have yet to run, by (timeMs, callId). */
+    public static final int SCHEDULED_CALLS = Table.MAX_ID + 4;
+    /** Scheduled calls that threw, with their error, by (timeMs, callId). */
+    public static final int FAILED_CALLS = Table.MAX_ID + 5;
+
+    private SystemTables() {}
+}

@@ -1,0 +1,68 @@
+package io.hotshard.engine.execution;
+
+import io.hotshard.api.Catalog;
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Limits;
+import io.hotshard.api.Outcome;
+import io.hotshard.api.RequestId;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.CallFrame;
+import java.util.function.BiConsumer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a call's bytes into a {@link ClientCall}, and refuses the calls that are invalid in any state. */
+final class CallDecoder {
+    private final Catalog catalog;
+    private final BiConsumer<Caller, CallError> onInvalidCall;
+    private final ByteReader argumentReader = new ByteReader();
+    private final CRC32C checksum = new CRC32C();
+
+    CallDecoder(Catalog catalog, BiConsumer<Caller, CallError> onInvalidCall) {
+        this.catalog = catalog;
+        this.onInvalidCall = onInvalidCall;
+    }
+
+    /** Decodes frame's current call. Returns null if it is invalid. */
+    @Nullable
+    ClientCall decodeCall(Caller caller, CallFrame frame) {
+        TransactionFunction<?, ?> function = catalog.findFunction(frame.getFunctionId());
+        if (function == null || function.isInternal()) {
+            return refuseCall(
+                    caller, ErrorCode.UNKNOWN_FUNCTION, "no function has functionId=" + frame.getFunctionId());
+        }
+        if (frame.getArgumentLength() > Limits.MAX_ARGUMENT_BYTES) {
+            return refuseCall(
+                    caller, ErrorCode.TOO_LARGE, "the arguments exceed " + Limits.MAX_ARGUMENT_BYTES + " bytes");
+        }
+        if (!function.isReadOnly() && !RequestId.isVersion7(frame.getRequestIdHigh(), frame.getRequestIdLow())) {
+            return refuseCall(caller, ErrorCode.INVALID_REQUEST_ID, "the request ID is not a UUIDv7");
+        }
+        try {
+            argumentReader.wrap(frame.getArray(), frame.getArgumentOffset(), frame.getArgumentLength());
+            Record arguments = function.getArgumentCodec().decode(argumentReader);
+            return new ClientCall(caller, function, arguments, frame, computeFingerprint(frame));
+        } catch (Throwable thrown) {
+            onInvalidCall.accept(caller, FunctionRunner.describeFailure(function, thrown, ErrorCode.INVALID_ARGUMENT));
+            return null;
+        }
+    }
+
+    /** Ignores trailing zeros, so that a retry still matches after an optional argument has been added. */
+    private int computeFingerprint(CallFrame frame) {
+        int length = frame.getArgumentLength();
+        while (length > 0 && frame.getArray()[frame.getArgumentOffset() + length - 1] == 0) {
+            length--;
+        }
+        checksum.reset();
+        checksum.update(frame.getArray(), frame.getArgumentOffset(), length);
+        return (int) checksum.getValue() * 31 + frame.getFunctionId();
+    }
+
+    private @Nullable ClientCall refuseCall(Caller caller, ErrorCode code, String message) {
+        onInvalidCall.accept(caller, new CallError(code, Outcome.NOT_APPLIED, message));
+        return null;
+    }
+}

@@ -1,0 +1,119 @@
+package io.hotshard.engine.execution;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.PartitionKind;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.engine.EngineStatistics.HotPartition;
+import io.hotshard.protocol.ReplyFrame;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/** Counts replies by function and status, and samples calls to find hot partitions. */
+public final class CallStatistics {
+    private static final ErrorCode[] ERROR_CODES = ErrorCode.values();
+    /** Prime, so that the samples do not fall in step with a client's batches. */
+    private static final int SAMPLE_INTERVAL = 127;
+
+    private static final long WINDOW_NS = 1_000_000_000;
+    private static final int MIN_HOT_CALLS_PER_SECOND = 1000;
+    private static final int MAX_HOT_PARTITIONS = 5;
+
+    /** counts has an element for each error code, then for OK, then for each rejection. */
+    private record ReplyCounts(TransactionFunction<?, ?> function, long[] counts) {}
+
+    private record Partition(PartitionKind kind, long hash) {}
+
+    private final Int2ObjectHashMap<ReplyCounts> replyCountsByFunctionId = new Int2ObjectHashMap<>();
+    private final Map<Partition, Integer> sampleCounts = new HashMap<>();
+    private List<HotPartition> hotPartitions = List.of();
+    private int callsUntilSample;
+    private long windowStartNs;
+    private long failedScheduledCallCount;
+
+    void countReply(TransactionFunction<?, ?> function, byte[] reply, int offset, int length) {
+        ReplyCounts replyCounts = replyCountsByFunctionId.get(function.getId());
+        if (replyCounts == null || replyCounts.function() != function) {
+            replyCounts = new ReplyCounts(
+                    function,
+                    new long[ERROR_CODES.length + 1 + function.getRejections().size()]);
+            replyCountsByFunctionId.put(function.getId(), replyCounts);
+        }
+        ByteReader reader = new ByteReader(reply, offset, length);
+        int statusIndex = (reader.readByte() == ReplyFrame.ERROR ? 0 : ERROR_CODES.length) + reader.readVarInt();
+        // A stored result can have a rejection that only a later version of the function declares.
+        if (statusIndex < replyCounts.counts().length) {
+            replyCounts.counts()[statusIndex]++;
+        }
+    }
+
+    void samplePartition(FunctionCall call) {
+        if (--callsUntilSample < 0) {
+            callsUntilSample = SAMPLE_INTERVAL - 1;
+            sampleCounts.merge(new Partition(call.function.getHomeKind(), call.partitionHash), 1, Integer::sum);
+        }
+    }
+
+    long countFailedScheduledCall() {
+        return ++failedScheduledCallCount;
+    }
+
+    public void advanceWindow(long nowNs) {
+        long elapsedNs = nowNs - windowStartNs;
+        if (elapsedNs < WINDOW_NS) {
+            return;
+        }
+        double callsPerSecondPerSample = SAMPLE_INTERVAL * 1e9 / elapsedNs;
+        hotPartitions = sampleCounts.entrySet().stream()
+                .filter(entry -> entry.getValue() * callsPerSecondPerSample >= MIN_HOT_CALLS_PER_SECOND)
+                .map(entry -> new HotPartition(
+                        entry.getKey().kind() + ":"
+                                + entry.getKey()
+                                        .kind()
+                                        .getPartitionId(entry.getKey().hash()),
+                        Math.round(entry.getValue() * callsPerSecondPerSample)))
+                .sorted(Comparator.comparingLong(HotPartition::callsPerSecond).reversed())
+                .limit(MAX_HOT_PARTITIONS)
+                .toList();
+        sampleCounts.clear();
+        windowStartNs = nowNs;
+    }
+
+    public List<HotPartition> getHotPartitions() {
+        return hotPartitions;
+    }
+
+    public long getFailedScheduledCallCount() {
+        return failedScheduledCallCount;
+    }
+
+    public Map<String, Map<String, Long>> getReplyCounts() {
+        Map<String, Map<String, Long>> countsByFunction = new TreeMap<>();
+        for (ReplyCounts replyCounts : replyCountsByFunctionId.values()) {
+            Map<String, Long> countsByStatus = new TreeMap<>();
+            for (int statusIndex = 0; statusIndex < replyCounts.counts().length; statusIndex++) {
+                if (replyCounts.counts()[statusIndex] > 0) {
+                    countsByStatus.put(
+                            getStatusName(replyCounts.function(), statusIndex),
+                            replyCounts.counts()[statusIndex]);
+                }
+            }
+            countsByFunction.put(replyCounts.function().getName(), countsByStatus);
+        }
+        return countsByFunction;
+    }
+
+    private static String getStatusName(TransactionFunction<?, ?> function, int statusIndex) {
+        if (statusIndex < ERROR_CODES.length) {
+            return ERROR_CODES[statusIndex].name();
+        }
+        int rejectionIndex = statusIndex - ERROR_CODES.length - 1;
+        return rejectionIndex < 0
+                ? "OK"
+                : function.getRejections().get(rejectionIndex).name();
+    }
+}

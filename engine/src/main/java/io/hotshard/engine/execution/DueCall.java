@@ -1,0 +1,20 @@
+package io.hotshard.engine.execution;
+
+import io.hotshard.api.ScheduledCall;
+import io.hotshard.api.TransactionFunction;
+import java.util.List;
+
+/** A scheduled call whose time has come. */
+final class DueCall extends FunctionCall {
+    final ScheduledCall key;
+
+    DueCall(ScheduledCall key, TransactionFunction<?, ?> function, Record arguments, int argumentBytes) {
+        super(function, arguments, argumentBytes);
+        this.key = key;
+    }
+
+    @Override
+    List<Caller> getCallers() {
+        return List.of();
+    }
+}

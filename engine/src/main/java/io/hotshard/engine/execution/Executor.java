@@ -1,0 +1,210 @@
+package io.hotshard.engine.execution;
+
+import io.hotshard.api.Catalog;
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Outcome;
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.ClientConnection;
+import io.hotshard.engine.batch.CommitPipeline;
+import io.hotshard.engine.batch.ReplyBuffer;
+import io.hotshard.engine.batch.RowKey;
+import io.hotshard.engine.batch.ShardMetadata;
+import io.hotshard.engine.execution.FunctionRunner.Status;
+import io.hotshard.engine.loan.Loans;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.ExportFrame;
+import io.hotshard.storage.checkpoint.ShardStore;
+import io.hotshard.storage.rows.RowStore;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Runs a leader's calls one at a time, and never waits. A call ends with its effects and its reply in the open batch;
+ * or it touches a row that is elsewhere, has no effect, and is parked.
+ */
+public final class Executor {
+    private final Catalog catalog;
+    private final RowStore rows;
+    private final Loans loans;
+    private final WriteLimits writeLimits;
+    private final CallStatistics statistics;
+    private final CallError wrongShardError;
+    private final Requests requests;
+    private final CallDecoder decoder;
+    private final Scheduler scheduler;
+    private final ParkedCalls parkedCalls;
+    private final Transaction transaction;
+    private final ByteWriter result = new ByteWriter();
+
+    public Executor(
+            Catalog catalog,
+            ShardStore store,
+            CommitPipeline pipeline,
+            ShardMetadata metadata,
+            Loans loans,
+            WriteLimits writeLimits,
+            CallStatistics statistics,
+            CallError wrongShardError) {
+        this.catalog = catalog;
+        this.rows = store.getRows();
+        this.loans = loans;
+        this.writeLimits = writeLimits;
+        this.statistics = statistics;
+        this.wrongShardError = wrongShardError;
+        this.requests = new Requests(store.getResults(), pipeline, metadata, statistics);
+        this.decoder = new CallDecoder(catalog, requests::failCaller);
+        this.scheduler = new Scheduler(catalog, pipeline.getEffects(), metadata, statistics);
+        this.parkedCalls = new ParkedCalls(loans);
+        this.transaction = new Transaction(catalog, pipeline.getEffects(), metadata, loans, scheduler);
+    }
+
+    /** Starts the current call of frame. */
+    public void startCall(ClientConnection connection, CallFrame frame, long arrivalNs) {
+        ClientCall call = decoder.decodeCall(new Caller(connection, frame.getCallId(), arrivalNs), frame);
+        if (call == null) {
+            return;
+        }
+        statistics.samplePartition(call);
+        if (!loans.isOwned(call.partitionHash)) {
+            requests.failCall(call, wrongShardError);
+        } else if (call.function.isReadOnly() || requests.admitCall(call)) {
+            executeClientCall(call);
+        }
+    }
+
+    public void startExport(ClientConnection connection, ExportFrame frame, long arrivalNs) {
+        Caller caller = new Caller(connection, frame.callId(), arrivalNs);
+        if (catalog.findTable(frame.tableId()) == null) {
+            String message = "no table has tableId=" + frame.tableId();
+            requests.failCaller(caller, new CallError(ErrorCode.INVALID_ARGUMENT, Outcome.NOT_APPLIED, message));
+        } else {
+            executeExport(new ExportCall(caller, frame));
+        }
+    }
+
+    public boolean canResumeCall() {
+        return parkedCalls.hasAwakenedCalls() || requests.hasCompletedLookups();
+    }
+
+    /** Continues one call whose row or disk lookup has arrived. */
+    public void resumeCall() {
+        Call call = requests.hasCompletedLookups() ? requests.finishDiskLookup() : parkedCalls.advanceAwakenedCall();
+        switch (call) {
+            case null -> {}
+            case ClientCall clientCall -> {
+                if (clientCall.function.isReadOnly() || requests.checkTimestamp(clientCall)) {
+                    executeClientCall(clientCall);
+                } else {
+                    parkedCalls.removeCall(call);
+                }
+            }
+            case DueCall dueCall -> executeDueCall(dueCall);
+            case ExportCall exportCall -> executeExport(exportCall);
+        }
+    }
+
+    public boolean hasDueCalls() {
+        return scheduler.hasDueCalls() && writeLimits.getLogRefusal() == null;
+    }
+
+    /** Queues up to maxCallCount scheduled calls whose time has come, for {@link #resumeCall}. */
+    public void queueDueCalls(int maxCallCount) {
+        scheduler.takeDueCalls(maxCallCount).forEach(parkedCalls::queueCall);
+    }
+
+    public int getParkedCallCount() {
+        return parkedCalls.getCalls().size();
+    }
+
+    /** Answers every waiting call at once with error, because this leader will never execute it. */
+    public void refuseWaitingCalls(int shardId, CallError error) {
+        List<Call> calls = new ArrayList<>(parkedCalls.getCalls());
+        calls.addAll(requests.getCallsAwaitingDisk());
+        ReplyBuffer replies = new ReplyBuffer(shardId);
+        byte[] reply = error.encodeReply();
+        for (Call call : calls) {
+            for (Caller caller : call.getCallers()) {
+                replies.addReply(caller.connection(), caller.callId(), caller.arrivalNs(), reply, 0, reply.length);
+            }
+        }
+        replies.sendReplies();
+    }
+
+    private void executeClientCall(ClientCall call) {
+        String refusal = call.function.isReadOnly() ? null : writeLimits.getLogRefusal();
+        if (refusal != null) {
+            refuseCall(call, refusal);
+            return;
+        }
+        result.clear();
+        result.writeInt(call.fingerprint);
+        Status status = FunctionRunner.runFunction(call, transaction, result);
+        RowKey missingKey = transaction.getLendableAccesses().getFirstMissingKey();
+        if (missingKey != null) {
+            parkClientCall(call, missingKey);
+            return;
+        }
+        if (status == Status.OK) {
+            refusal = writeLimits.getGrowthRefusal();
+            if (refusal != null && transaction.growsRows()) {
+                refuseCall(call, refusal);
+                return;
+            }
+            transaction.applyWrites();
+        }
+        requests.completeCall(call, result);
+        parkedCalls.removeCall(call);
+    }
+
+    private void parkClientCall(ClientCall call, RowKey missingKey) {
+        if (call.reservation == null && !parkedCalls.hasCapacityFor(missingKey)) {
+            refuseCall(call, "too many calls are waiting for rows from shard " + loans.getHoldingShardId(missingKey));
+            return;
+        }
+        requests.markWaiting(call);
+        parkedCalls.parkCall(call, missingKey, transaction.getLendableAccesses().getSortedKeys());
+    }
+
+    private void refuseCall(ClientCall call, String reason) {
+        requests.failCall(call, Requests.createOverloadError(reason));
+        parkedCalls.removeCall(call);
+    }
+
+    private void executeDueCall(DueCall call) {
+        if (scheduler.isPending(call.key)) {
+            result.clear();
+            Status status = FunctionRunner.runFunction(call, transaction, result);
+            RowKey missingKey = transaction.getLendableAccesses().getFirstMissingKey();
+            if (missingKey != null) {
+                parkedCalls.parkCall(
+                        call, missingKey, transaction.getLendableAccesses().getSortedKeys());
+                return;
+            }
+            if (status == Status.FAILED) {
+                ByteReader error = new ByteReader(result.getArray(), 1, result.getLength() - 1);
+                scheduler.recordFailure(call.key, CallError.decode(error).message());
+            } else {
+                if (status == Status.OK) {
+                    transaction.applyWrites();
+                }
+                scheduler.completeCall(call.key);
+            }
+            statistics.countReply(call.function, result.getArray(), 0, result.getLength());
+        }
+        parkedCalls.removeCall(call);
+    }
+
+    private void executeExport(ExportCall call) {
+        RowKey lentKey = loans.findFirstLentKey(call.startKey);
+        if (call.startKey.equals(lentKey)) {
+            parkedCalls.parkCall(call, call.startKey, new RowKey[] {call.startKey});
+            return;
+        }
+        result.clear();
+        call.writePage(rows, lentKey, result);
+        requests.sendReply(call.caller, result.getArray(), 0, result.getLength());
+        parkedCalls.removeCall(call);
+    }
+}

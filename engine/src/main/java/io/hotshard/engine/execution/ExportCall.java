@@ -1,0 +1,88 @@
+package io.hotshard.engine.execution;
+
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.batch.RowKey;
+import io.hotshard.protocol.ExportFrame;
+import io.hotshard.protocol.ReplyFrame;
+import io.hotshard.storage.rows.RowStore;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A request for one page of a table, in the format of {@link ExportFrame}. */
+final class ExportCall extends Call {
+    /** Bounds the time for which a page occupies the executor. */
+    private static final int MAX_VISITED_ROWS = 4096;
+
+    private static final int FULL_PAGE_BYTES = 128 * 1024;
+
+    final Caller caller;
+    final RowKey startKey;
+    private int visitedRowCount;
+    private @Nullable RowKey nextPageKey;
+
+    ExportCall(Caller caller, ExportFrame frame) {
+        this.caller = caller;
+        this.startKey = new RowKey(frame.partitionHash(), frame.tableId(), frame.firstKey(), frame.secondKey());
+    }
+
+    @Override
+    List<Caller> getCallers() {
+        return List.of(caller);
+    }
+
+    @Override
+    int getParkedBytes() {
+        return PARKED_OVERHEAD_BYTES;
+    }
+
+    /** Writes the reply. The page ends before lentKey, whose stored value may be stale. */
+    void writePage(RowStore rows, @Nullable RowKey lentKey, ByteWriter reply) {
+        reply.writeByte(ReplyFrame.RESULT);
+        nextPageKey = lentKey;
+        rows.scanAll(
+                startKey.partitionHash(),
+                startKey.tableId(),
+                startKey.firstKey(),
+                startKey.secondKey(),
+                (partitionHash, tableId, firstKey, secondKey, value, length) -> {
+                    RowKey key = new RowKey(partitionHash, tableId, firstKey, secondKey);
+                    if (lentKey != null && key.compareTo(lentKey) >= 0) {
+                        return false;
+                    }
+                    if (++visitedRowCount > MAX_VISITED_ROWS || reply.getLength() >= FULL_PAGE_BYTES) {
+                        nextPageKey = findKeyInTable(key);
+                        return false;
+                    }
+                    if (tableId == startKey.tableId()) {
+                        writeKey(reply, key);
+                        reply.writeSizedBytes(value, 0, length);
+                    }
+                    return true;
+                });
+        writeKey(reply, null);
+        writeKey(reply, nextPageKey);
+    }
+
+    /** Returns the lowest key of the exported table from key on, or null if there is none. */
+    private @Nullable RowKey findKeyInTable(RowKey key) {
+        int tableId = startKey.tableId();
+        if (key.tableId() == tableId) {
+            return key;
+        }
+        if (key.tableId() < tableId) {
+            return new RowKey(key.partitionHash(), tableId, Long.MIN_VALUE, Long.MIN_VALUE);
+        }
+        return key.partitionHash() == Long.MAX_VALUE
+                ? null
+                : new RowKey(key.partitionHash() + 1, tableId, Long.MIN_VALUE, Long.MIN_VALUE);
+    }
+
+    private static void writeKey(ByteWriter reply, @Nullable RowKey key) {
+        reply.writeBoolean(key != null);
+        if (key != null) {
+            reply.writeLong(key.partitionHash());
+            reply.writeLong(key.firstKey());
+            reply.writeLong(key.secondKey());
+        }
+    }
+}

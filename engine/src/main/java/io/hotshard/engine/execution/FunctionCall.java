@@ -1,0 +1,29 @@
+package io.hotshard.engine.execution;
+
+import io.hotshard.api.TransactionFunction;
+
+/** A function with its decoded arguments. */
+abstract sealed class FunctionCall extends Call permits ClientCall, DueCall {
+    final TransactionFunction<?, ?> function;
+    final Record arguments;
+    final long partitionHash;
+    private final int argumentBytes;
+    /** 0 until the function asks for it. It is kept across executions. */
+    long transactionId;
+
+    FunctionCall(TransactionFunction<?, ?> function, Record arguments, int argumentBytes) {
+        this.function = function;
+        this.arguments = arguments;
+        this.partitionHash = hashHomePartition(function, arguments);
+        this.argumentBytes = argumentBytes;
+    }
+
+    @Override
+    int getParkedBytes() {
+        return PARKED_OVERHEAD_BYTES + argumentBytes;
+    }
+
+    private static <A extends Record> long hashHomePartition(TransactionFunction<A, ?> function, Record arguments) {
+        return function.hashHomePartition(function.getArgumentType().cast(arguments));
+    }
+}

@@ -1,0 +1,92 @@
+package io.hotshard.engine.execution;
+
+import io.hotshard.api.Limits;
+import io.hotshard.engine.batch.RowKey;
+import io.hotshard.engine.loan.BorrowedRow;
+import io.hotshard.engine.loan.Loans;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The lendable rows that the running function has touched, and where each of them is. Reusable. */
+final class LendableAccesses {
+    /** A scan waits for this many lent rows at a time. */
+    private static final int MAX_SCANNED_KEYS = 16;
+
+    /** A row is either stored on this shard, or borrowed, or missing. */
+    record Access(RowKey key, @Nullable BorrowedRow borrowedRow, boolean missing) {}
+
+    private final Loans loans;
+    private final List<Access> accesses = new ArrayList<>();
+    private int scannedKeyCount;
+    private @Nullable RowKey firstMissingKey;
+
+    LendableAccesses(Loans loans) {
+        this.loans = loans;
+    }
+
+    void clear() {
+        accesses.clear();
+        scannedKeyCount = 0;
+        firstMissingKey = null;
+    }
+
+    /** Returns null if every touched row was present, so that the execution is valid. */
+    @Nullable
+    RowKey getFirstMissingKey() {
+        return firstMissingKey;
+    }
+
+    RowKey[] getSortedKeys() {
+        RowKey[] keys = new RowKey[accesses.size()];
+        for (int index = 0; index < keys.length; index++) {
+            keys[index] = accesses.get(index).key();
+        }
+        Arrays.sort(keys);
+        return keys;
+    }
+
+    Access accessRow(long partitionHash, int tableId, long firstKey, long secondKey) {
+        for (int index = 0; index < accesses.size(); index++) {
+            Access access = accesses.get(index);
+            if (access.key().matches(partitionHash, tableId, firstKey, secondKey)) {
+                return access;
+            }
+        }
+        if (accesses.size() - scannedKeyCount == Limits.MAX_LENDABLE_ROWS) {
+            throw WriteSet.createLimitError(
+                    "the function accesses more than " + Limits.MAX_LENDABLE_ROWS + " rows of lendable tables");
+        }
+        return addAccess(new RowKey(partitionHash, tableId, firstKey, secondKey));
+    }
+
+    /** Notes a scan of one owned partition's table from firstKey through lastKey. */
+    void accessRange(RowKey firstKey, RowKey lastKey) {
+        for (RowKey key : loans.findContendedKeys(firstKey.partitionHash(), firstKey.tableId())) {
+            boolean isRelevant = scannedKeyCount < MAX_SCANNED_KEYS || (firstMissingKey == null && loans.isLent(key));
+            if (isRelevant
+                    && key.compareTo(firstKey) >= 0
+                    && key.compareTo(lastKey) <= 0
+                    && accesses.stream().noneMatch(access -> access.key().equals(key))) {
+                addAccess(key);
+                scannedKeyCount++;
+            }
+        }
+    }
+
+    private Access addAccess(RowKey key) {
+        Access access;
+        if (loans.isOwned(key.partitionHash())) {
+            access = new Access(key, null, loans.isLent(key));
+        } else {
+            BorrowedRow borrowedRow = loans.findBorrowedRow(key);
+            access = new Access(key, borrowedRow, borrowedRow == null);
+        }
+        if (access.missing() && firstMissingKey == null) {
+            firstMissingKey = key;
+        }
+        accesses.add(access);
+        return access;
+    }
+}

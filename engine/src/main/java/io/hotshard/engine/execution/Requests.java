@@ -1,0 +1,196 @@
+package io.hotshard.engine.execution;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Outcome;
+import io.hotshard.api.RequestId;
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.batch.CommitPipeline;
+import io.hotshard.engine.batch.ShardMetadata;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.Frames;
+import io.hotshard.storage.results.ResultStore;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes each request take effect at most once, and gives all its attempts the same reply.
+ *
+ * <p>A stored result is {@code fingerprint:4 reply}. While an attempt waits, for rows or for the disk, it is the
+ * request's only candidate: later attempts attach to it.
+ */
+final class Requests {
+    static final int FINGERPRINT_BYTES = Integer.BYTES;
+    private static final long MAX_ID_LEAD_MS = 60_000;
+    private static final int MAX_ATTACHED_RETRIES = 16;
+    private static final int MAX_DISK_LOOKUPS = 4096;
+    private static final int RETRY_DELAY_MS = 20;
+
+    private record DiskLookup(ClientCall call, byte[] storedResult) {}
+
+    private final ResultStore results;
+    private final CommitPipeline pipeline;
+    private final ShardMetadata metadata;
+    private final CallStatistics statistics;
+    private final Map<ClientCall, ClientCall> waitingCalls = new HashMap<>();
+    private final List<ClientCall> callsAwaitingDisk = new ArrayList<>();
+    private final ArrayDeque<DiskLookup> completedLookups = new ArrayDeque<>();
+    private final ByteWriter storedResult = new ByteWriter();
+
+    Requests(ResultStore results, CommitPipeline pipeline, ShardMetadata metadata, CallStatistics statistics) {
+        this.results = results;
+        this.pipeline = pipeline;
+        this.metadata = metadata;
+        this.statistics = statistics;
+    }
+
+    /** Returns true if call is its request's first attempt. Otherwise it has been answered, or will be. */
+    boolean admitCall(ClientCall call) {
+        if (!checkTimestamp(call)) {
+            return false;
+        }
+        ClientCall original = waitingCalls.isEmpty() ? null : waitingCalls.get(call);
+        if (original != null) {
+            attachRetry(original, call);
+            return false;
+        }
+        storedResult.clear();
+        switch (results.find(call.partitionHash, call.requestIdHigh, call.requestIdLow, storedResult)) {
+            case ABSENT -> {
+                return true;
+            }
+            case FOUND -> replyWithStored(call, storedResult.getArray(), storedResult.getLength());
+            case MAYBE_ON_DISK -> startDiskLookup(call);
+        }
+        return false;
+    }
+
+    /** Returns whether the request may execute now, and otherwise answers it. The floor advances while calls wait. */
+    boolean checkTimestamp(ClientCall call) {
+        long timestampMs = RequestId.getTimestampMs(call.requestIdHigh);
+        if (timestampMs < metadata.getExpiryFloorMs()) {
+            String message = "the request ID's timestampMs=" + timestampMs + " is below the expiry floor "
+                    + metadata.getExpiryFloorMs();
+            failCall(call, new CallError(ErrorCode.REQUEST_EXPIRED, Outcome.UNKNOWN, message));
+            return false;
+        }
+        if (timestampMs > metadata.getTimeMs() + MAX_ID_LEAD_MS) {
+            String message = "the request ID's timestampMs=" + timestampMs + " is more than " + MAX_ID_LEAD_MS
+                    + " ms ahead of the shard's time " + metadata.getTimeMs();
+            failCall(call, new CallError(ErrorCode.INVALID_REQUEST_ID, Outcome.NOT_APPLIED, message));
+            return false;
+        }
+        return true;
+    }
+
+    /** Lets retries attach to call until it is answered. */
+    void markWaiting(ClientCall call) {
+        if (!call.waiting && !call.function.isReadOnly()) {
+            call.waiting = true;
+            waitingCalls.put(call, call);
+        }
+    }
+
+    boolean hasCompletedLookups() {
+        return !completedLookups.isEmpty();
+    }
+
+    /** Handles the oldest completed disk lookup. Returns its call if that is its request's first attempt. */
+    @Nullable
+    ClientCall finishDiskLookup() {
+        DiskLookup lookup = completedLookups.removeFirst();
+        callsAwaitingDisk.remove(lookup.call());
+        if (lookup.storedResult().length == 0) {
+            return lookup.call();
+        }
+        replyWithStored(lookup.call(), lookup.storedResult(), lookup.storedResult().length);
+        return null;
+    }
+
+    List<ClientCall> getCallsAwaitingDisk() {
+        return callsAwaitingDisk;
+    }
+
+    /** Stores result, in the same batch as the call's effects, and sends its reply. */
+    void completeCall(ClientCall call, ByteWriter result) {
+        if (!call.function.isReadOnly()) {
+            pipeline.getEffects().addResult(call.partitionHash, call.requestIdHigh, call.requestIdLow, result);
+        }
+        sendReply(call, result.getArray(), FINGERPRINT_BYTES, result.getLength() - FINGERPRINT_BYTES);
+    }
+
+    /** Answers call without storing a result. */
+    void failCall(ClientCall call, CallError error) {
+        byte[] reply = error.encodeReply();
+        sendReply(call, reply, 0, reply.length);
+    }
+
+    void failCaller(Caller caller, CallError error) {
+        byte[] reply = error.encodeReply();
+        sendReply(caller, reply, 0, reply.length);
+    }
+
+    void sendReply(Caller caller, byte[] reply, int offset, int length) {
+        pipeline.addReply(caller.connection(), caller.callId(), caller.arrivalNs(), reply, offset, length);
+    }
+
+    static CallError createOverloadError(String message) {
+        return new CallError(ErrorCode.OVERLOADED, Outcome.NOT_APPLIED, message, RETRY_DELAY_MS, Frames.NO_NODE, 0);
+    }
+
+    private void sendReply(ClientCall call, byte[] reply, int offset, int length) {
+        statistics.countReply(call.function, reply, offset, length);
+        sendReply(call.caller, reply, offset, length);
+        if (call.waiting) {
+            waitingCalls.remove(call);
+            for (Caller retry : call.retries) {
+                sendReply(retry, reply, offset, length);
+            }
+        }
+    }
+
+    private void replyWithStored(ClientCall call, byte[] result, int length) {
+        if (new ByteReader(result).readInt() == call.fingerprint) {
+            sendReply(call, result, FINGERPRINT_BYTES, length - FINGERPRINT_BYTES);
+        } else {
+            String message = "the request ID was used with another function or other arguments";
+            failCall(call, new CallError(ErrorCode.REQUEST_ID_CONFLICT, Outcome.NOT_APPLIED, message));
+        }
+    }
+
+    private void attachRetry(ClientCall original, ClientCall retry) {
+        if (retry.fingerprint != original.fingerprint) {
+            // The original may yet be refused, so this is not a conflict until it has a result.
+            failCall(retry, createOverloadError("a call with this request ID and other arguments is in progress"));
+            return;
+        }
+        if (original.retries.isEmpty()) {
+            original.retries = new ArrayList<>();
+        }
+        if (original.retries.size() == MAX_ATTACHED_RETRIES) {
+            String message = "the request is waiting, and " + MAX_ATTACHED_RETRIES + " later retries replace this one";
+            failCaller(
+                    original.retries.removeFirst(),
+                    new CallError(ErrorCode.OVERLOADED, Outcome.UNKNOWN, message, RETRY_DELAY_MS, Frames.NO_NODE, 0));
+        }
+        original.retries.add(retry.caller);
+    }
+
+    private void startDiskLookup(ClientCall call) {
+        if (callsAwaitingDisk.size() == MAX_DISK_LOOKUPS) {
+            failCall(call, createOverloadError(MAX_DISK_LOOKUPS + " old request IDs are being looked up on disk"));
+            return;
+        }
+        markWaiting(call);
+        callsAwaitingDisk.add(call);
+        results.findOnDisk(
+                call.partitionHash,
+                call.requestIdHigh,
+                call.requestIdLow,
+                result -> completedLookups.add(new DiskLookup(call, result)));
+    }
+}

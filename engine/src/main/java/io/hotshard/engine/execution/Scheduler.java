@@ -1,0 +1,135 @@
+package io.hotshard.engine.execution;
+
+import io.hotshard.api.Catalog;
+import io.hotshard.api.ScheduledCall;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.batch.EffectWriter;
+import io.hotshard.engine.batch.ShardMetadata;
+import io.hotshard.engine.batch.SystemTables;
+import io.hotshard.storage.rows.RowStore;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps scheduled calls as rows in time order, and hands each to the executor once per term. A call's effects, or its
+ * recorded failure, commit with the deletion of its row, so it takes effect exactly once.
+ *
+ * <pre>
+ * scheduled call = partitionHash:8 functionId:4 arguments
+ * failed call    = message:string scheduledCall
+ * </pre>
+ */
+final class Scheduler {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Scheduler.class);
+
+    private final Catalog catalog;
+    private final EffectWriter effects;
+    private final ShardMetadata metadata;
+    private final CallStatistics statistics;
+    private final ByteWriter scratch = new ByteWriter();
+    /** The calls below this key have been handed out. A new call is never due earlier than now, so it is above. */
+    private ScheduledCall cursor = new ScheduledCall(Long.MIN_VALUE, 0);
+    /** No call that has yet to be handed out is due before this. */
+    private long nextDueMs = Long.MIN_VALUE;
+
+    Scheduler(Catalog catalog, EffectWriter effects, ShardMetadata metadata, CallStatistics statistics) {
+        this.catalog = catalog;
+        this.effects = effects;
+        this.metadata = metadata;
+        this.statistics = statistics;
+    }
+
+    /** Appends the value of a call's row to output, and returns its key. */
+    <A extends Record> ScheduledCall encodeCall(
+            long timeMs, long partitionHash, TransactionFunction<A, ?> function, A arguments, ByteWriter output) {
+        output.writeLong(partitionHash);
+        output.writeInt(function.getId());
+        function.getArgumentCodec().encode(arguments, output);
+        long dueMs = Math.max(timeMs, metadata.getTimeMs());
+        nextDueMs = Math.min(nextDueMs, dueMs);
+        return new ScheduledCall(dueMs, metadata.allocateId());
+    }
+
+    static long readPartitionHash(ByteReader row) {
+        return row.readLong();
+    }
+
+    boolean hasDueCalls() {
+        return nextDueMs <= metadata.getTimeMs();
+    }
+
+    List<DueCall> takeDueCalls(int maxCallCount) {
+        Map<ScheduledCall, byte[]> dueRows = new LinkedHashMap<>();
+        nextDueMs = Long.MAX_VALUE;
+        effects.getRows()
+                .scanPartition(
+                        SystemTables.PARTITION_HASH,
+                        SystemTables.SCHEDULED_CALLS,
+                        cursor.timeMs(),
+                        cursor.callId(),
+                        (_, _, timeMs, callId, value, length) -> {
+                            if (timeMs > metadata.getTimeMs() || dueRows.size() == maxCallCount) {
+                                nextDueMs = timeMs;
+                                return false;
+                            }
+                            dueRows.put(new ScheduledCall(timeMs, callId), Arrays.copyOf(value, length));
+                            cursor = new ScheduledCall(timeMs, callId + 1);
+                            return true;
+                        });
+        List<DueCall> calls = new ArrayList<>();
+        dueRows.forEach((key, row) -> {
+            try {
+                calls.add(decodeCall(key, new ByteReader(row)));
+            } catch (RuntimeException exception) {
+                recordFailure(key, "the call cannot be decoded: " + exception);
+            }
+        });
+        return calls;
+    }
+
+    /** Returns false once a function has cancelled the call. */
+    boolean isPending(ScheduledCall key) {
+        scratch.clear();
+        return readRow(key) != RowStore.ABSENT;
+    }
+
+    void completeCall(ScheduledCall key) {
+        effects.deleteSystemRow(SystemTables.SCHEDULED_CALLS, key.timeMs(), key.callId());
+    }
+
+    void recordFailure(ScheduledCall key, String message) {
+        scratch.clear();
+        scratch.writeString(message);
+        readRow(key);
+        effects.putSystemRow(SystemTables.FAILED_CALLS, key.timeMs(), key.callId(), scratch);
+        completeCall(key);
+        // Logs at powers of two, so that a mass failure does not stall the executor.
+        long failureCount = statistics.countFailedScheduledCall();
+        if (Long.bitCount(failureCount) == 1) {
+            LOGGER.warn("{} failed, failureCount={}: {}", key, failureCount, message);
+        }
+    }
+
+    private int readRow(ScheduledCall key) {
+        return effects.getRows()
+                .get(SystemTables.PARTITION_HASH, SystemTables.SCHEDULED_CALLS, key.timeMs(), key.callId(), scratch);
+    }
+
+    private DueCall decodeCall(ScheduledCall key, ByteReader row) {
+        readPartitionHash(row);
+        int functionId = row.readInt();
+        TransactionFunction<?, ?> function = catalog.findFunction(functionId);
+        if (function == null) {
+            throw new IllegalStateException("the application has no function with functionId=" + functionId);
+        }
+        int argumentBytes = row.getRemainingBytes();
+        return new DueCall(key, function, function.getArgumentCodec().decode(row), argumentBytes);
+    }
+}

@@ -1,0 +1,323 @@
+package io.hotshard.engine.execution;
+
+import io.hotshard.api.Catalog;
+import io.hotshard.api.Limits;
+import io.hotshard.api.ScheduledCall;
+import io.hotshard.api.Table;
+import io.hotshard.api.TransactionContext;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.RowCodec;
+import io.hotshard.engine.batch.EffectWriter;
+import io.hotshard.engine.batch.RowKey;
+import io.hotshard.engine.batch.ShardMetadata;
+import io.hotshard.engine.batch.SystemTables;
+import io.hotshard.engine.execution.LendableAccesses.Access;
+import io.hotshard.engine.execution.WriteSet.Write;
+import io.hotshard.engine.loan.BorrowedRow;
+import io.hotshard.engine.loan.Loans;
+import io.hotshard.storage.rows.RowStore;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The context of the running function: the shard's rows under a private write set. Reused for every call. */
+final class Transaction implements TransactionContext {
+    private final Catalog catalog;
+    private final RowStore rows;
+    private final EffectWriter effects;
+    private final ShardMetadata metadata;
+    private final Loans loans;
+    private final Scheduler scheduler;
+    private final WriteSet writeSet = new WriteSet();
+    private final LendableAccesses lendableAccesses;
+    private final ByteWriter storedValue = new ByteWriter();
+    private final ByteReader valueReader = new ByteReader();
+
+    private @Nullable FunctionCall call;
+    private int scannedRowCount;
+
+    Transaction(Catalog catalog, EffectWriter effects, ShardMetadata metadata, Loans loans, Scheduler scheduler) {
+        this.catalog = catalog;
+        this.rows = effects.getRows();
+        this.effects = effects;
+        this.metadata = metadata;
+        this.loans = loans;
+        this.scheduler = scheduler;
+        this.lendableAccesses = new LendableAccesses(loans);
+    }
+
+    void begin(FunctionCall newCall) {
+        call = newCall;
+        writeSet.clear();
+        lendableAccesses.clear();
+        scannedRowCount = 0;
+    }
+
+    LendableAccesses getLendableAccesses() {
+        return lendableAccesses;
+    }
+
+    /** Applies the write set to the shard and to the open batch. */
+    void applyWrites() {
+        byte[] values = writeSet.getValues().getArray();
+        for (int index = 0; index < writeSet.getWriteCount(); index++) {
+            Write write = writeSet.getWrite(index);
+            boolean deleted = write.length == WriteSet.DELETED;
+            if (write.borrowedRow != null) {
+                loans.setBorrowedRow(
+                        write.borrowedRow,
+                        deleted ? null : Arrays.copyOfRange(values, write.offset, write.offset + write.length));
+            } else if (deleted) {
+                effects.deleteRow(write.partitionHash, write.tableId, write.firstKey, write.secondKey);
+            } else {
+                effects.putRow(
+                        write.partitionHash,
+                        write.tableId,
+                        write.firstKey,
+                        write.secondKey,
+                        values,
+                        write.offset,
+                        write.length);
+            }
+        }
+        loans.writeOutbox();
+    }
+
+    /** Returns whether the write set would add to this shard's rows. */
+    boolean growsRows() {
+        long growthBytes = 0;
+        for (int index = 0; index < writeSet.getWriteCount(); index++) {
+            Write write = writeSet.getWrite(index);
+            if (write.borrowedRow == null) {
+                int storedLength = readStored(write.partitionHash, write.tableId, write.firstKey, write.secondKey);
+                growthBytes += getRowBytes(write.length) - getRowBytes(storedLength);
+            }
+        }
+        return growthBytes > 0;
+    }
+
+    @Override
+    public <R extends Record> @Nullable R get(Table<R> table, long partitionId, long firstKey, long secondKey) {
+        long partitionHash = resolvePartition(table, partitionId);
+        Access access = accessIfLendable(table, partitionHash, firstKey, secondKey);
+        ByteReader value = readValue(access, partitionHash, table.getId(), firstKey, secondKey);
+        return value == null ? null : table.getRowCodec().decodeRow(partitionId, firstKey, secondKey, value);
+    }
+
+    @Override
+    public <R extends Record> void put(Table<R> table, R row) {
+        RowCodec<R> codec = table.getRowCodec();
+        ByteWriter values = writeSet.getValues();
+        int offset = values.getLength();
+        codec.encodeValue(row, values);
+        int length = values.getLength() - offset;
+        if (length > Limits.MAX_ROW_BYTES) {
+            throw WriteSet.createLimitError(
+                    "a row of table " + table + " has " + length + " bytes; the limit is " + Limits.MAX_ROW_BYTES);
+        }
+        writeRow(table, codec.getPartitionId(row), codec.getFirstKey(row), codec.getSecondKey(row), offset, length);
+    }
+
+    @Override
+    public void delete(Table<?> table, long partitionId, long firstKey, long secondKey) {
+        writeRow(table, partitionId, firstKey, secondKey, 0, WriteSet.DELETED);
+    }
+
+    @Override
+    public <R extends Record> List<R> scan(Table<R> table, long partitionId, long firstKey, long secondKey, int limit) {
+        long partitionHash = resolvePartition(table, partitionId);
+        requireHome(table, partitionHash, partitionId);
+        if (limit < 1) {
+            throw new IllegalArgumentException("limit=" + limit + " of a scan is not positive");
+        }
+        RowKey startKey = new RowKey(partitionHash, table.getId(), firstKey, secondKey);
+        NavigableMap<RowKey, R> found =
+                readRange(table, partitionId, startKey, Math.min(limit, Limits.MAX_SCANNED_ROWS + 1));
+        scannedRowCount += found.size();
+        if (scannedRowCount > Limits.MAX_SCANNED_ROWS) {
+            throw WriteSet.createLimitError("the function scans more than " + Limits.MAX_SCANNED_ROWS + " rows");
+        }
+        if (table.isLendable()) {
+            RowKey endOfTable = new RowKey(partitionHash, table.getId(), Long.MAX_VALUE, Long.MAX_VALUE);
+            lendableAccesses.accessRange(startKey, found.size() == limit ? found.lastKey() : endOfTable);
+        }
+        return List.copyOf(found.values());
+    }
+
+    @Override
+    public void prefetch(Table<?> table, long partitionId, long firstKey, long secondKey) {
+        accessIfLendable(table, resolvePartition(table, partitionId), firstKey, secondKey);
+    }
+
+    @Override
+    public long getTimeMs() {
+        return metadata.observeTimeMs();
+    }
+
+    @Override
+    public long getTransactionId() {
+        FunctionCall writingCall = getWritingCall();
+        if (writingCall.transactionId == 0) {
+            writingCall.transactionId = metadata.allocateId();
+        }
+        return writingCall.transactionId;
+    }
+
+    @Override
+    public <A extends Record> ScheduledCall schedule(long timeMs, TransactionFunction<A, ?> function, A arguments) {
+        FunctionCall caller = getWritingCall();
+        if (catalog.findFunction(function.getId()) != function) {
+            throw new IllegalArgumentException("function " + function + " is not one of the application's functions");
+        }
+        if (function.hashHomePartition(arguments) != caller.partitionHash) {
+            throw new IllegalArgumentException("scheduled function " + function + " has another home partition");
+        }
+        ByteWriter values = writeSet.getValues();
+        int offset = values.getLength();
+        ScheduledCall scheduled = scheduler.encodeCall(timeMs, caller.partitionHash, function, arguments, values);
+        writeScheduledCall(scheduled, offset, values.getLength() - offset);
+        return scheduled;
+    }
+
+    @Override
+    public void cancel(ScheduledCall scheduled) {
+        long homeHash = getWritingCall().partitionHash;
+        ByteReader value = readValue(
+                null,
+                SystemTables.PARTITION_HASH,
+                SystemTables.SCHEDULED_CALLS,
+                scheduled.timeMs(),
+                scheduled.callId());
+        if (value != null && Scheduler.readPartitionHash(value) == homeHash) {
+            writeScheduledCall(scheduled, 0, WriteSet.DELETED);
+        }
+    }
+
+    private void writeScheduledCall(ScheduledCall scheduled, int offset, int length) {
+        writeSet.addWrite(
+                SystemTables.PARTITION_HASH,
+                SystemTables.SCHEDULED_CALLS,
+                scheduled.timeMs(),
+                scheduled.callId(),
+                offset,
+                length);
+    }
+
+    private void writeRow(Table<?> table, long partitionId, long firstKey, long secondKey, int offset, int length) {
+        getWritingCall();
+        long partitionHash = resolvePartition(table, partitionId);
+        Access access = accessIfLendable(table, partitionHash, firstKey, secondKey);
+        Write write = writeSet.addWrite(partitionHash, table.getId(), firstKey, secondKey, offset, length);
+        write.borrowedRow = access == null ? null : access.borrowedRow();
+    }
+
+    private @Nullable ByteReader readValue(
+            @Nullable Access access, long partitionHash, int tableId, long firstKey, long secondKey) {
+        Write write = writeSet.findWrite(partitionHash, tableId, firstKey, secondKey);
+        if (write != null) {
+            return readWrite(write);
+        }
+        if (access != null && access.missing()) {
+            return null;
+        }
+        BorrowedRow borrowedRow = access == null ? null : access.borrowedRow();
+        if (borrowedRow != null) {
+            byte[] value = borrowedRow.getValue();
+            return value == null ? null : valueReader.wrap(value, 0, value.length);
+        }
+        int length = readStored(partitionHash, tableId, firstKey, secondKey);
+        return length == RowStore.ABSENT ? null : valueReader.wrap(storedValue.getArray(), 0, length);
+    }
+
+    private @Nullable ByteReader readWrite(Write write) {
+        return write.length == WriteSet.DELETED
+                ? null
+                : valueReader.wrap(writeSet.getValues().getArray(), write.offset, write.length);
+    }
+
+    private int readStored(long partitionHash, int tableId, long firstKey, long secondKey) {
+        storedValue.clear();
+        return rows.get(partitionHash, tableId, firstKey, secondKey, storedValue);
+    }
+
+    /** Returns the first limit rows from startKey on, with the write set laid over the stored rows. */
+    private <R extends Record> NavigableMap<RowKey, R> readRange(
+            Table<R> table, long partitionId, RowKey startKey, int limit) {
+        RowCodec<R> codec = table.getRowCodec();
+        NavigableMap<RowKey, R> found = new TreeMap<>();
+        rows.scanPartition(
+                startKey.partitionHash(),
+                startKey.tableId(),
+                startKey.firstKey(),
+                startKey.secondKey(),
+                (partitionHash, tableId, firstKey, secondKey, value, length) -> {
+                    if (writeSet.findWrite(partitionHash, tableId, firstKey, secondKey) == null) {
+                        found.put(
+                                new RowKey(partitionHash, tableId, firstKey, secondKey),
+                                codec.decodeRow(partitionId, firstKey, secondKey, valueReader.wrap(value, 0, length)));
+                    }
+                    return found.size() < limit;
+                });
+        for (int index = 0; index < writeSet.getWriteCount(); index++) {
+            Write write = writeSet.getWrite(index);
+            RowKey key = write.getKey();
+            ByteReader value = readWrite(write);
+            if (value != null
+                    && startKey.isInTable(write.partitionHash, write.tableId)
+                    && key.compareTo(startKey) >= 0) {
+                found.put(key, codec.decodeRow(partitionId, write.firstKey, write.secondKey, value));
+                if (found.size() > limit) {
+                    found.pollLastEntry();
+                }
+            }
+        }
+        return found;
+    }
+
+    /** Returns the partition's hash. The rule is the same wherever the partition is placed. */
+    private long resolvePartition(Table<?> table, long partitionId) {
+        if (catalog.findTable(table.getId()) != table) {
+            throw new IllegalArgumentException("table " + table + " is not one of the application's tables");
+        }
+        long partitionHash = table.getPartitionKind().hashPartition(partitionId);
+        if (!table.isLendable()) {
+            requireHome(table, partitionHash, partitionId);
+        }
+        return partitionHash;
+    }
+
+    private void requireHome(Table<?> table, long partitionHash, long partitionId) {
+        if (partitionHash != getCall().partitionHash) {
+            throw new IllegalArgumentException(table.getPartitionKind() + ":" + partitionId
+                    + " is not the home partition, so table " + table + " can be accessed there only by key, and only"
+                    + " if it is lendable");
+        }
+    }
+
+    private @Nullable Access accessIfLendable(Table<?> table, long partitionHash, long firstKey, long secondKey) {
+        return table.isLendable()
+                ? lendableAccesses.accessRow(partitionHash, table.getId(), firstKey, secondKey)
+                : null;
+    }
+
+    private FunctionCall getWritingCall() {
+        FunctionCall writingCall = getCall();
+        if (writingCall.function.isReadOnly()) {
+            throw new IllegalStateException("function " + writingCall.function + " is declared read-only");
+        }
+        return writingCall;
+    }
+
+    private FunctionCall getCall() {
+        return Objects.requireNonNull(call);
+    }
+
+    private static int getRowBytes(int valueLength) {
+        return valueLength < 0 ? 0 : valueLength + 2 * Long.BYTES;
+    }
+}

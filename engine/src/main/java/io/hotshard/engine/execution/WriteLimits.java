@@ -1,0 +1,14 @@
+package io.hotshard.engine.execution;
+
+import org.jspecify.annotations.Nullable;
+
+/** Reports the resources that a shard has run out of. Each method returns the reason for a client, or null. */
+public interface WriteLimits {
+    /** Returns why no write can be logged. */
+    @Nullable
+    String getLogRefusal();
+
+    /** Returns why the rows cannot grow. Calls that free at least as much as they add still run. */
+    @Nullable
+    String getGrowthRefusal();
+}

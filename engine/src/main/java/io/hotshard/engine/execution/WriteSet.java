@@ -1,0 +1,122 @@
+package io.hotshard.engine.execution;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.HotshardException;
+import io.hotshard.api.Limits;
+import io.hotshard.api.Outcome;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.batch.RowKey;
+import io.hotshard.engine.loan.BorrowedRow;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The private writes of the running function, one per row. Reusable. */
+final class WriteSet {
+    static final int DELETED = -1;
+    /** Up to this many writes, a linear search beats a hash map. */
+    private static final int MAX_UNINDEXED_WRITES = 16;
+
+    static final class Write {
+        long partitionHash;
+        int tableId;
+        long firstKey;
+        long secondKey;
+        int offset;
+        /** The value's length, or DELETED. */
+        int length;
+
+        @Nullable
+        BorrowedRow borrowedRow;
+
+        RowKey getKey() {
+            return new RowKey(partitionHash, tableId, firstKey, secondKey);
+        }
+    }
+
+    private final ByteWriter values = new ByteWriter(1024);
+    /** The elements from writeCount on are spare. */
+    private final List<Write> writes = new ArrayList<>();
+
+    private int writeCount;
+    private @Nullable Map<RowKey, Write> index;
+
+    void clear() {
+        values.clear();
+        writeCount = 0;
+        index = null;
+    }
+
+    /** Returns the buffer of all values. A new value is appended to it before {@link #addWrite}. */
+    ByteWriter getValues() {
+        return values;
+    }
+
+    int getWriteCount() {
+        return writeCount;
+    }
+
+    Write getWrite(int writeIndex) {
+        return writes.get(writeIndex);
+    }
+
+    @Nullable
+    Write findWrite(long partitionHash, int tableId, long firstKey, long secondKey) {
+        if (index != null) {
+            return index.get(new RowKey(partitionHash, tableId, firstKey, secondKey));
+        }
+        for (int writeIndex = 0; writeIndex < writeCount; writeIndex++) {
+            Write write = writes.get(writeIndex);
+            if (write.tableId == tableId
+                    && write.firstKey == firstKey
+                    && write.secondKey == secondKey
+                    && write.partitionHash == partitionHash) {
+                return write;
+            }
+        }
+        return null;
+    }
+
+    Write addWrite(long partitionHash, int tableId, long firstKey, long secondKey, int offset, int length) {
+        if (values.getLength() > Limits.MAX_WRITE_SET_BYTES) {
+            throw createLimitError("the write set exceeds " + Limits.MAX_WRITE_SET_BYTES + " bytes");
+        }
+        Write write = findWrite(partitionHash, tableId, firstKey, secondKey);
+        if (write == null) {
+            write = appendWrite(partitionHash, tableId, firstKey, secondKey);
+        }
+        write.offset = offset;
+        write.length = length;
+        return write;
+    }
+
+    static HotshardException createLimitError(String message) {
+        return new HotshardException(ErrorCode.TOO_LARGE, Outcome.NOT_APPLIED, message);
+    }
+
+    private Write appendWrite(long partitionHash, int tableId, long firstKey, long secondKey) {
+        if (writeCount == Limits.MAX_WRITE_SET_ROWS) {
+            throw createLimitError("the write set exceeds " + Limits.MAX_WRITE_SET_ROWS + " rows");
+        }
+        if (writeCount == writes.size()) {
+            writes.add(new Write());
+        }
+        Write write = writes.get(writeCount++);
+        write.partitionHash = partitionHash;
+        write.tableId = tableId;
+        write.firstKey = firstKey;
+        write.secondKey = secondKey;
+        write.borrowedRow = null;
+        if (index != null) {
+            index.put(write.getKey(), write);
+        } else if (writeCount > MAX_UNINDEXED_WRITES) {
+            index = new HashMap<>();
+            for (Write indexed : writes.subList(0, writeCount)) {
+                index.put(indexed.getKey(), indexed);
+            }
+        }
+        return write;
+    }
+}

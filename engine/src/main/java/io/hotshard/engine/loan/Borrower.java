@@ -1,0 +1,247 @@
+package io.hotshard.engine.loan;
+
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.batch.EffectWriter;
+import io.hotshard.engine.batch.RowKey;
+import io.hotshard.engine.batch.SystemTables;
+import io.hotshard.engine.loan.LoanMessage.Acquire;
+import io.hotshard.engine.loan.LoanMessage.Grant;
+import io.hotshard.engine.loan.LoanMessage.Return;
+import io.hotshard.storage.rows.RowStore;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The borrower's side of loans.
+ *
+ * <p>Only the outbox is replicated. Acquires and open loans end with the leader's term, so to a later leader a loan
+ * is closed, at the values that its outbox row holds, or unchanged if it has none.
+ */
+final class Borrower {
+    private static final long RESEND_INTERVAL_NS = 250_000_000;
+
+    /** What this shard has requested from and holds of one owner. */
+    private static final class Owner {
+        final ShardLink link;
+        final Long2ObjectHashMap<PendingAcquire> acquiresByNumber = new Long2ObjectHashMap<>();
+        final Long2ObjectHashMap<BorrowedLoan> openLoansById = new Long2ObjectHashMap<>();
+        /** Outbox rows through this ID were there at the previous sweep, so their acknowledgement is late. */
+        long lateLoanId;
+
+        Owner(ShardLink link) {
+            this.link = link;
+        }
+    }
+
+    private final ShardLinks links;
+    private final EffectWriter effects;
+    private final Int2ObjectHashMap<Owner> ownersByShardId = new Int2ObjectHashMap<>();
+    private final Map<RowKey, PendingAcquire> acquiresByFirstKey = new HashMap<>();
+    private final Map<RowKey, BorrowedRow> borrowedRows = new HashMap<>();
+    private final List<BorrowedLoan> loansWithStaleOutbox = new ArrayList<>();
+    private final ByteWriter scratch = new ByteWriter();
+    private long lastAcquireNumber;
+    private long nextOutboxSweepNs;
+    private long nowNs;
+
+    /** Returns what earlier leaders left in the outbox. */
+    Borrower(ShardLinks links, EffectWriter effects) {
+        this.links = links;
+        this.effects = effects;
+        scanOutbox(0, (_, _, ownerShardId, loanId, _, _) -> {
+            getOwner((int) ownerShardId).lateLoanId = loanId;
+            return true;
+        });
+    }
+
+    void setTime(long newNowNs) {
+        nowNs = newNowNs;
+    }
+
+    @Nullable
+    BorrowedRow findRow(RowKey key) {
+        return borrowedRows.get(key);
+    }
+
+    int getBorrowedRowCount() {
+        return borrowedRows.size();
+    }
+
+    int countOutboxRows() {
+        int[] rowCount = {0};
+        scanOutbox(0, (_, _, _, _, _, _) -> ++rowCount[0] > 0);
+        return rowCount[0];
+    }
+
+    /** Makes reservation wait for its keys from firstIndex to endIndex, which all belong to ownerShardId. */
+    void waitForRows(int ownerShardId, Reservation reservation, int firstIndex, int endIndex) {
+        RowKey[] keys = reservation.getKeys();
+        PendingAcquire acquire = acquiresByFirstKey.get(keys[firstIndex]);
+        if (acquire == null || !acquire.canServe(keys, firstIndex)) {
+            // A contended row is requested alone, so that every later call can share its loan.
+            acquire = new PendingAcquire(
+                    Arrays.copyOfRange(keys, firstIndex, acquire == null ? endIndex : firstIndex + 1));
+            acquiresByFirstKey.put(keys[firstIndex], acquire);
+            startAcquire(getOwner(ownerShardId), acquire);
+        }
+        acquire.waiters.add(reservation);
+    }
+
+    void handleGrant(ShardLink link, Grant grant) {
+        Owner owner = getOwner(link.getShardId());
+        PendingAcquire acquire = removeAcquire(owner, grant.borrowerTerm(), grant.acquireNumber());
+        if (acquire == null) {
+            returnIfClosed(owner, grant.loanId());
+            return;
+        }
+        acquiresByFirstKey.remove(acquire.keys[0], acquire);
+        BorrowedLoan loan = new BorrowedLoan(this, link.getShardId(), acquire.keys, grant);
+        owner.openLoansById.put(loan.loanId, loan);
+        for (int index = 0; index < loan.rows.length; index++) {
+            borrowedRows.put(loan.keys[index], loan.rows[index]);
+        }
+        loan.pinCount = acquire.waiters.size();
+        for (int index = 0; index < acquire.waiters.size(); index++) {
+            acquire.waiters.get(index).acceptPin(loan);
+        }
+    }
+
+    void handleRecall(ShardLink link, LoanMessage.Recall recall) {
+        Owner owner = getOwner(link.getShardId());
+        PendingAcquire acquire = removeAcquire(owner, recall.borrowerTerm(), recall.acquireNumber());
+        if (acquire != null) {
+            // The grant may still arrive, and must not match once the loan is returned.
+            startAcquire(owner, acquire);
+        }
+        returnIfClosed(owner, recall.loanId());
+    }
+
+    void handleReturnAck(ShardLink link, long loanId) {
+        effects.deleteSystemRow(SystemTables.OUTBOX, link.getShardId(), loanId);
+    }
+
+    /** Changes a borrowed row. {@link #writeOutbox} must follow in the same batch. */
+    void setRow(BorrowedRow row, byte @Nullable [] value) {
+        row.value = value;
+        row.modified = true;
+        if (!row.loan.outboxStale) {
+            row.loan.outboxStale = true;
+            loansWithStaleOutbox.add(row.loan);
+        }
+    }
+
+    void writeOutbox() {
+        for (int index = 0; index < loansWithStaleOutbox.size(); index++) {
+            BorrowedLoan loan = loansWithStaleOutbox.get(index);
+            scratch.clear();
+            loan.encodeChanges(scratch);
+            effects.putSystemRow(SystemTables.OUTBOX, loan.ownerShardId, loan.loanId, scratch);
+            loan.outboxChanges = scratch.toByteArray();
+            loan.outboxStale = false;
+        }
+        loansWithStaleOutbox.clear();
+    }
+
+    void closeLoan(BorrowedLoan loan) {
+        Owner owner = getOwner(loan.ownerShardId);
+        owner.openLoansById.remove(loan.loanId);
+        for (int index = 0; index < loan.rows.length; index++) {
+            borrowedRows.remove(loan.keys[index]);
+        }
+        links.sendAfterCommit(owner.link, new Return(loan.loanId, loan.outboxChanges));
+    }
+
+    /** Repeats everything that the owner's former leader has not answered. */
+    void resendToNewLeader(ShardLink link) {
+        Owner owner = getOwner(link.getShardId());
+        resendReturns(owner, Long.MAX_VALUE);
+        for (PendingAcquire acquire : owner.acquiresByNumber.values()) {
+            sendAcquire(owner, acquire);
+        }
+    }
+
+    void resendLateMessages() {
+        boolean sweepDue = nowNs >= nextOutboxSweepNs;
+        if (sweepDue) {
+            nextOutboxSweepNs = nowNs + RESEND_INTERVAL_NS;
+        }
+        for (Owner owner : ownersByShardId.values()) {
+            if (!owner.acquiresByNumber.isEmpty()) {
+                owner.link.expectReply(nowNs);
+            }
+            if (sweepDue) {
+                resendReturns(owner, owner.lateLoanId);
+                resendLateAcquires(owner);
+            }
+        }
+    }
+
+    private void resendLateAcquires(Owner owner) {
+        for (PendingAcquire acquire : owner.acquiresByNumber.values()) {
+            if (acquire.nextResendNs <= nowNs) {
+                sendAcquire(owner, acquire);
+            }
+        }
+    }
+
+    private void resendReturns(Owner owner, long maxLoanId) {
+        int shardId = owner.link.getShardId();
+        scanOutbox(shardId, (_, _, ownerShardId, loanId, changes, length) -> {
+            if (ownerShardId != shardId) {
+                return false;
+            }
+            if (loanId <= maxLoanId && !owner.openLoansById.containsKey(loanId)) {
+                links.sendAfterCommit(owner.link, new Return(loanId, Arrays.copyOf(changes, length)));
+                owner.link.expectReply(nowNs);
+            }
+            owner.lateLoanId = Math.max(owner.lateLoanId, loanId);
+            return true;
+        });
+    }
+
+    /** An open loan is left alone: the pin timeout bounds how long it stays open. */
+    private void returnIfClosed(Owner owner, long loanId) {
+        if (!owner.openLoansById.containsKey(loanId)) {
+            scratch.clear();
+            effects.getRows()
+                    .get(SystemTables.PARTITION_HASH, SystemTables.OUTBOX, owner.link.getShardId(), loanId, scratch);
+            links.sendAfterCommit(owner.link, new Return(loanId, scratch.toByteArray()));
+        }
+    }
+
+    private @Nullable PendingAcquire removeAcquire(Owner owner, long borrowerTerm, long acquireNumber) {
+        return borrowerTerm == links.getLocalTerm() ? owner.acquiresByNumber.remove(acquireNumber) : null;
+    }
+
+    private void startAcquire(Owner owner, PendingAcquire acquire) {
+        acquire.acquireNumber = ++lastAcquireNumber;
+        owner.acquiresByNumber.put(acquire.acquireNumber, acquire);
+        sendAcquire(owner, acquire);
+    }
+
+    private void sendAcquire(Owner owner, PendingAcquire acquire) {
+        owner.link.sendMessage(new Acquire(acquire.acquireNumber, acquire.keys));
+        owner.link.expectReply(nowNs);
+        acquire.nextResendNs = nowNs + RESEND_INTERVAL_NS;
+    }
+
+    private void scanOutbox(int firstOwnerShardId, RowStore.RowVisitor visitor) {
+        effects.getRows()
+                .scanPartition(SystemTables.PARTITION_HASH, SystemTables.OUTBOX, firstOwnerShardId, 0, visitor);
+    }
+
+    private Owner getOwner(int shardId) {
+        Owner owner = ownersByShardId.get(shardId);
+        if (owner == null) {
+            owner = new Owner(links.getLink(shardId));
+            ownersByShardId.put(shardId, owner);
+        }
+        return owner;
+    }
+}

@@ -1,0 +1,213 @@
+package io.hotshard.engine.loan;
+
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.batch.EffectWriter;
+import io.hotshard.engine.batch.RowKey;
+import io.hotshard.engine.batch.ShardMetadata;
+import io.hotshard.engine.batch.SystemTables;
+import io.hotshard.engine.loan.LoanMessage.Acquire;
+import io.hotshard.engine.loan.LoanMessage.Grant;
+import io.hotshard.engine.loan.LoanMessage.Recall;
+import io.hotshard.engine.loan.LoanMessage.Return;
+import io.hotshard.engine.loan.LoanMessage.ReturnAck;
+import io.hotshard.engine.loan.OwnedRow.LocalWaiter;
+import io.hotshard.engine.loan.OwnedRow.RemoteWaiter;
+import io.hotshard.storage.rows.RowStore;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import org.agrona.collections.Long2LongCounterMap;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owner's side of loans. It serves the waiters on a row, local and remote, in arrival order. It never reclaims a
+ * row by itself, because the borrower may have committed a change: a late loan is recalled until it is returned.
+ */
+final class Lender {
+    private static final long RECALL_INTERVAL_NS = 250_000_000;
+
+    private final ShardLinks links;
+    private final EffectWriter effects;
+    private final ShardMetadata metadata;
+    private final Map<RowKey, OwnedRow> ownedRows = new HashMap<>();
+    /** Lets a scan skip ownedRows when its partition has none. */
+    private final Long2LongCounterMap ownedRowCountsByPartition = new Long2LongCounterMap(0);
+
+    private final Long2ObjectHashMap<Loan> loansById = new Long2ObjectHashMap<>();
+    private final ByteWriter scratch = new ByteWriter();
+    private long nowNs;
+
+    /** Loads the loans of earlier terms. Their grants may be lost, so they are due for a recall. */
+    Lender(ShardLinks links, EffectWriter effects, ShardMetadata metadata) {
+        this.links = links;
+        this.effects = effects;
+        this.metadata = metadata;
+        effects.getRows()
+                .scanPartition(
+                        SystemTables.PARTITION_HASH, SystemTables.LOANS, 0, 0, (_, _, loanId, _, value, length) -> {
+                            addLoan(Loan.decode(loanId, new ByteReader(value, 0, length)));
+                            return true;
+                        });
+    }
+
+    void setTime(long newNowNs) {
+        nowNs = newNowNs;
+    }
+
+    @Nullable
+    Loan findLoan(RowKey key) {
+        OwnedRow row = ownedRows.get(key);
+        return row == null ? null : row.loan;
+    }
+
+    boolean hasOwnedRows(long partitionHash) {
+        return ownedRowCountsByPartition.get(partitionHash) > 0;
+    }
+
+    Collection<OwnedRow> getOwnedRows() {
+        return ownedRows.values();
+    }
+
+    /** Pins the row for reservation if that needs no wait, and returns whether it did. */
+    boolean tryPin(RowKey key, Reservation reservation) {
+        OwnedRow row = getOrAddRow(key);
+        if (row.loan != null || !row.waiters.isEmpty()) {
+            return false;
+        }
+        row.pinCount++;
+        reservation.addPin(row);
+        return true;
+    }
+
+    void waitForRow(RowKey key, Reservation reservation) {
+        getOrAddRow(key).waiters.add(new LocalWaiter(reservation));
+    }
+
+    void handleAcquire(ShardLink link, Acquire acquire) {
+        OwnedRow row = ownedRows.get(acquire.keys()[0]);
+        if (row == null) {
+            grantLoan(link, acquire);
+        } else if (!row.hasAcquire(link.getShardId(), link.getTerm(), acquire.acquireNumber())) {
+            row.waiters.add(new RemoteWaiter(link, link.getTerm(), acquire));
+        }
+    }
+
+    void handleReturn(ShardLink link, Return loanReturn) {
+        Loan loan = loansById.remove(loanReturn.loanId());
+        if (loan != null) {
+            for (ByteReader changes = new ByteReader(loanReturn.changes()); changes.hasRemaining(); ) {
+                effects.setRow(loan.keys[changes.readByte()], LoanMessage.readValue(changes));
+            }
+            effects.deleteSystemRow(SystemTables.LOANS, loan.loanId, 0);
+            // From the highest key down, so that a waiter on the lowest finds the others free.
+            for (int index = loan.keys.length - 1; index >= 0; index--) {
+                OwnedRow row = getOrAddRow(loan.keys[index]);
+                row.loan = null;
+                serveWaiters(row);
+            }
+        }
+        if (loanReturn.changes().length > 0) {
+            links.sendAfterCommit(link, new ReturnAck(loanReturn.loanId()));
+        }
+    }
+
+    void serveWaiters(OwnedRow row) {
+        while (row.loan == null && !row.waiters.isEmpty()) {
+            switch (row.waiters.getFirst()) {
+                case LocalWaiter local -> {
+                    row.pinCount++;
+                    local.reservation().acceptPin(row);
+                }
+                case RemoteWaiter remote -> {
+                    if (row.pinCount > 0) {
+                        return;
+                    }
+                    if (remote.borrowerTerm() == remote.link().getTerm()) {
+                        grantLoan(remote.link(), remote.acquire());
+                    }
+                }
+            }
+            row.waiters.removeFirst();
+        }
+        if (row.loan == null && row.pinCount == 0) {
+            ownedRows.remove(row.key);
+            ownedRowCountsByPartition.decrementAndGet(row.key.partitionHash());
+        }
+    }
+
+    /** Recalls the loans that the link's shard took under an earlier leader. */
+    void recallLoansOfEarlierTerms(ShardLink link) {
+        for (Loan loan : loansById.values()) {
+            if (loan.borrowerShardId == link.getShardId() && loan.borrowerTerm < link.getTerm()) {
+                recallLoan(loan);
+            }
+        }
+    }
+
+    void recallLateLoans() {
+        for (Loan loan : loansById.values()) {
+            if (loan.nextRecallNs <= nowNs) {
+                recallLoan(loan);
+            }
+        }
+    }
+
+    private void recallLoan(Loan loan) {
+        ShardLink link = links.getLink(loan.borrowerShardId);
+        links.sendAfterCommit(link, new Recall(loan.loanId, loan.borrowerTerm, loan.acquireNumber));
+        link.expectReply(nowNs);
+        loan.nextRecallNs = nowNs + RECALL_INTERVAL_NS;
+    }
+
+    /** Lends the acquire's first row, which is free, and the free rows that directly follow it. */
+    private void grantLoan(ShardLink link, Acquire acquire) {
+        RowKey[] keys = acquire.keys();
+        int freeCount = 1;
+        while (freeCount < keys.length && !ownedRows.containsKey(keys[freeCount])) {
+            freeCount++;
+        }
+        Loan loan = new Loan(
+                metadata.allocateId(),
+                link.getShardId(),
+                link.getTerm(),
+                acquire.acquireNumber(),
+                freeCount == keys.length ? keys : Arrays.copyOf(keys, freeCount));
+        loan.nextRecallNs = nowNs + RECALL_INTERVAL_NS;
+        addLoan(loan);
+        byte[] @Nullable [] values = new byte[freeCount][];
+        for (int index = 0; index < freeCount; index++) {
+            values[index] = readRow(keys[index]);
+        }
+        scratch.clear();
+        loan.encode(scratch);
+        effects.putSystemRow(SystemTables.LOANS, loan.loanId, 0, scratch);
+        links.sendAfterCommit(link, new Grant(loan.loanId, loan.borrowerTerm, loan.acquireNumber, values));
+    }
+
+    private byte @Nullable [] readRow(RowKey key) {
+        scratch.clear();
+        int length =
+                effects.getRows().get(key.partitionHash(), key.tableId(), key.firstKey(), key.secondKey(), scratch);
+        return length == RowStore.ABSENT ? null : scratch.toByteArray();
+    }
+
+    private void addLoan(Loan loan) {
+        loansById.put(loan.loanId, loan);
+        for (RowKey key : loan.keys) {
+            getOrAddRow(key).loan = loan;
+        }
+    }
+
+    private OwnedRow getOrAddRow(RowKey key) {
+        OwnedRow row = ownedRows.get(key);
+        if (row == null) {
+            row = new OwnedRow(this, key);
+            ownedRows.put(key, row);
+            ownedRowCountsByPartition.incrementAndGet(key.partitionHash());
+        }
+        return row;
+    }
+}

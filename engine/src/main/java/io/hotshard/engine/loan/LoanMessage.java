@@ -1,0 +1,145 @@
+package io.hotshard.engine.loan;
+
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.engine.batch.RowKey;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the leaders of two shards say to each other. Every message but {@link Acquire} is sent only after the state
+ * that it reflects has committed. Any message can be lost or repeated.
+ */
+sealed interface LoanMessage {
+    int ACQUIRE = 0;
+    int GRANT = 1;
+    int RETURN = 2;
+    int RETURN_ACK = 3;
+    int RECALL = 4;
+
+    void encode(ByteWriter writer);
+
+    /** Borrower to owner: lend keys[0] once it is free, with as many of the following keys as are free then. */
+    record Acquire(long acquireNumber, RowKey[] keys) implements LoanMessage {
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeByte(ACQUIRE);
+            writer.writeVarLong(acquireNumber);
+            writeKeys(writer, keys);
+        }
+    }
+
+    /** Owner to borrower: the values of a prefix of the acquire's keys. An absent row is null. */
+    record Grant(long loanId, long borrowerTerm, long acquireNumber, byte[] @Nullable [] values)
+            implements LoanMessage {
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeByte(GRANT);
+            writer.writeVarLong(loanId);
+            writer.writeVarLong(borrowerTerm);
+            writer.writeVarLong(acquireNumber);
+            writer.writeVarLong(values.length);
+            for (byte[] value : values) {
+                writeValue(writer, value);
+            }
+        }
+    }
+
+    /**
+     * Borrower to owner: the loan has ended.
+     *
+     * @param changes { rowIndex:1 value }*, the loan's outbox row; empty if no row changed
+     */
+    record Return(long loanId, byte[] changes) implements LoanMessage {
+        static final byte[] NO_CHANGES = {};
+
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeByte(RETURN);
+            writer.writeVarLong(loanId);
+            writer.writeSizedBytes(changes);
+        }
+    }
+
+    /** Owner to borrower: the returned changes are applied, so the outbox row can go. */
+    record ReturnAck(long loanId) implements LoanMessage {
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeByte(RETURN_ACK);
+            writer.writeVarLong(loanId);
+        }
+    }
+
+    /** Owner to borrower: return this loan unless it is in use, and do not accept its grant any more. */
+    record Recall(long loanId, long borrowerTerm, long acquireNumber) implements LoanMessage {
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeByte(RECALL);
+            writer.writeVarLong(loanId);
+            writer.writeVarLong(borrowerTerm);
+            writer.writeVarLong(acquireNumber);
+        }
+    }
+
+    static List<LoanMessage> decodeAll(ByteReader reader) {
+        List<LoanMessage> messages = new ArrayList<>();
+        while (reader.hasRemaining()) {
+            int type = reader.readByte();
+            long id = reader.readVarLong();
+            messages.add(
+                    switch (type) {
+                        case ACQUIRE -> new Acquire(id, readKeys(reader));
+                        case GRANT -> new Grant(id, reader.readVarLong(), reader.readVarLong(), readValues(reader));
+                        case RETURN -> new Return(id, reader.readSizedBytes());
+                        case RETURN_ACK -> new ReturnAck(id);
+                        case RECALL -> new Recall(id, reader.readVarLong(), reader.readVarLong());
+                        default -> throw new MalformedDataException("unknown loan message type=" + type);
+                    });
+        }
+        return messages;
+    }
+
+    static void writeKeys(ByteWriter writer, RowKey[] keys) {
+        writer.writeVarLong(keys.length);
+        for (RowKey key : keys) {
+            key.encode(writer);
+        }
+    }
+
+    static RowKey[] readKeys(ByteReader reader) {
+        RowKey[] keys = new RowKey[readRowCount(reader)];
+        for (int index = 0; index < keys.length; index++) {
+            keys[index] = RowKey.decode(reader);
+        }
+        return keys;
+    }
+
+    static void writeValue(ByteWriter writer, byte @Nullable [] value) {
+        writer.writeBoolean(value != null);
+        if (value != null) {
+            writer.writeSizedBytes(value);
+        }
+    }
+
+    static byte @Nullable [] readValue(ByteReader reader) {
+        return reader.readBoolean() ? reader.readSizedBytes() : null;
+    }
+
+    private static byte[] @Nullable [] readValues(ByteReader reader) {
+        byte[] @Nullable [] values = new byte[readRowCount(reader)][];
+        for (int index = 0; index < values.length; index++) {
+            values[index] = readValue(reader);
+        }
+        return values;
+    }
+
+    private static int readRowCount(ByteReader reader) {
+        int rowCount = reader.readLength();
+        if (rowCount == 0) {
+            throw new MalformedDataException("a loan message has rowCount=0");
+        }
+        return rowCount;
+    }
+}

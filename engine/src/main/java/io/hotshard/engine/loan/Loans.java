@@ -1,0 +1,226 @@
+package io.hotshard.engine.loan;
+
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.engine.batch.CommitPipeline;
+import io.hotshard.engine.batch.RowKey;
+import io.hotshard.engine.batch.ShardMetadata;
+import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.PeerNetwork;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings the lendable rows that a call needs to its home shard, for one term of one leader.
+ *
+ * <p>A call takes its rows in key order and never waits for a key while it pins a higher one, so no cycle of waits
+ * can form. Local rows take part in that order: a pin keeps one from being lent.
+ */
+public final class Loans {
+    private static final long TIMER_INTERVAL_NS = 10_000_000;
+
+    private final int shardId;
+    private final Directory directory;
+    private final ShardLinks links;
+    private final Lender lender;
+    private final Borrower borrower;
+    /** The reservations that pin some rows while they wait for another. */
+    private final Map<Reservation, Long> pinDeadlinesNs = new LinkedHashMap<>();
+
+    private long nowNs;
+    private long nextTimerNs;
+
+    public Loans(
+            int shardId,
+            long term,
+            Directory directory,
+            PeerNetwork network,
+            CommitPipeline pipeline,
+            ShardMetadata metadata) {
+        this.shardId = shardId;
+        this.directory = directory;
+        this.links = new ShardLinks(shardId, term, directory, network, pipeline);
+        this.lender = new Lender(links, pipeline.getEffects(), metadata);
+        this.borrower = new Borrower(links, pipeline.getEffects());
+    }
+
+    public void setTime(long newNowNs) {
+        nowNs = newNowNs;
+        lender.setTime(newNowNs);
+        borrower.setTime(newNowNs);
+    }
+
+    public boolean isOwned(long partitionHash) {
+        return directory.findShardId(partitionHash) == shardId;
+    }
+
+    public boolean isLent(RowKey ownedKey) {
+        return lender.findLoan(ownedKey) != null;
+    }
+
+    public @Nullable BorrowedRow findBorrowedRow(RowKey key) {
+        return borrower.findRow(key);
+    }
+
+    /** Returns the other shard that has a row which is missing here. */
+    public int getHoldingShardId(RowKey missingKey) {
+        Loan loan = lender.findLoan(missingKey);
+        return loan != null ? loan.borrowerShardId : directory.findShardId(missingKey.partitionHash());
+    }
+
+    /** Returns the keys in one partition's table that are lent, pinned or waited for, absent rows included. */
+    public List<RowKey> findContendedKeys(long partitionHash, int tableId) {
+        if (!lender.hasOwnedRows(partitionHash)) {
+            return List.of();
+        }
+        return lender.getOwnedRows().stream()
+                .map(row -> row.key)
+                .filter(key -> key.isInTable(partitionHash, tableId))
+                .sorted()
+                .toList();
+    }
+
+    /** Returns the lowest lent key of startKey's table, in any partition, from startKey on. */
+    public @Nullable RowKey findFirstLentKey(RowKey startKey) {
+        return lender.getOwnedRows().stream()
+                .filter(row -> row.loan != null && row.key.tableId() == startKey.tableId())
+                .map(row -> row.key)
+                .filter(key -> key.compareTo(startKey) >= 0)
+                .min(RowKey::compareTo)
+                .orElse(null);
+    }
+
+    /** Changes a borrowed row, or deletes it if value is null. {@link #writeOutbox} must follow in the same batch. */
+    public void setBorrowedRow(BorrowedRow row, byte @Nullable [] value) {
+        borrower.setRow(row, value);
+    }
+
+    /** Logs the changes to borrowed rows, so that they commit with the transaction that made them. */
+    public void writeOutbox() {
+        borrower.writeOutbox();
+    }
+
+    /** Sets the rows that reservation needs. Returns true if it holds them all, and otherwise starts a wait. */
+    public boolean reserveRows(Reservation reservation, RowKey[] sortedKeys) {
+        reservation.setKeys(sortedKeys);
+        return continueReservation(reservation);
+    }
+
+    /** Takes reservation's next rows after a wait. Returns true if it holds them all, and otherwise starts a wait. */
+    public boolean continueReservation(Reservation reservation) {
+        if (!pinDeadlinesNs.isEmpty()) {
+            pinDeadlinesNs.remove(reservation);
+        }
+        RowKey[] keys = reservation.getKeys();
+        for (int index = 0; index < keys.length; index++) {
+            RowKey key = keys[index];
+            if (reservation.holdsKey(key) || (isOwned(key.partitionHash()) && lender.tryPin(key, reservation))) {
+                continue;
+            }
+            if (reservation.releasePinsAbove(key)) {
+                // A released loan may have covered lower keys too.
+                return continueReservation(reservation);
+            }
+            waitForKey(reservation, index);
+            return false;
+        }
+        return true;
+    }
+
+    public void releaseReservation(Reservation reservation) {
+        reservation.releaseAllPins();
+    }
+
+    private void waitForKey(Reservation reservation, int index) {
+        RowKey[] keys = reservation.getKeys();
+        int ownerShardId = directory.findShardId(keys[index].partitionHash());
+        if (ownerShardId == shardId) {
+            lender.waitForRow(keys[index], reservation);
+        } else {
+            int endIndex = index + 1;
+            while (endIndex < keys.length && directory.findShardId(keys[endIndex].partitionHash()) == ownerShardId) {
+                endIndex++;
+            }
+            borrower.waitForRows(ownerShardId, reservation, index, endIndex);
+        }
+        if (reservation.hasPins()) {
+            pinDeadlinesNs.put(reservation, nowNs + reservation.getPinTimeoutNs());
+        }
+    }
+
+    /** Handles a frame that {@link ShardLink} wrote. */
+    public void receiveFrame(int senderNodeId, byte[] frame) {
+        ByteReader reader = Frames.readBody(frame);
+        int senderShardId = reader.readVarInt();
+        long senderTerm = reader.readVarLong();
+        boolean isProbe = reader.readBoolean();
+        List<LoanMessage> messages = LoanMessage.decodeAll(reader);
+        if (senderShardId >= directory.getShardCount()) {
+            throw new MalformedDataException("senderShardId=" + senderShardId + " is not in the directory");
+        }
+        ShardLink link = links.getLink(senderShardId);
+        if (senderTerm < link.getTerm()) {
+            return;
+        }
+        boolean termAdvanced = senderTerm > link.getTerm();
+        boolean leaderChanged = link.observeLeader(senderNodeId, senderTerm);
+        for (LoanMessage message : messages) {
+            handleMessage(link, message);
+        }
+        if (termAdvanced) {
+            lender.recallLoansOfEarlierTerms(link);
+        }
+        if (leaderChanged) {
+            borrower.resendToNewLeader(link);
+        }
+        if (isProbe) {
+            link.openFrame();
+        }
+    }
+
+    private void handleMessage(ShardLink link, LoanMessage message) {
+        switch (message) {
+            case LoanMessage.Acquire acquire -> lender.handleAcquire(link, acquire);
+            case LoanMessage.Grant grant -> borrower.handleGrant(link, grant);
+            case LoanMessage.Return loanReturn -> lender.handleReturn(link, loanReturn);
+            case LoanMessage.ReturnAck ack -> borrower.handleReturnAck(link, ack.loanId());
+            case LoanMessage.Recall recall -> borrower.handleRecall(link, recall);
+        }
+    }
+
+    /** Repeats late messages, and frees the rows of calls that wait for an unavailable shard. */
+    public void runTimers() {
+        if (nowNs < nextTimerNs) {
+            return;
+        }
+        nextTimerNs = nowNs + TIMER_INTERVAL_NS;
+        lender.recallLateLoans();
+        borrower.resendLateMessages();
+        links.probeSilentLinks(nowNs);
+        List<Reservation> expired = new ArrayList<>();
+        pinDeadlinesNs.entrySet().removeIf(entry -> entry.getValue() <= nowNs && expired.add(entry.getKey()));
+        expired.forEach(Reservation::expirePins);
+    }
+
+    /** Sends the frames that are due. Returns when there is more to do. */
+    public long flushFrames() {
+        return Math.min(links.flushLinks(nowNs), nextTimerNs);
+    }
+
+    public int countLentRows() {
+        return (int)
+                lender.getOwnedRows().stream().filter(row -> row.loan != null).count();
+    }
+
+    public int countBorrowedRows() {
+        return borrower.getBorrowedRowCount();
+    }
+
+    public int countUnacknowledgedReturns() {
+        return borrower.countOutboxRows();
+    }
+}

@@ -1,0 +1,86 @@
+package io.hotshard.engine.loan;
+
+import io.hotshard.engine.batch.RowKey;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** The lendable rows that one parked call needs, and the pins that it holds on them so far. */
+public final class Reservation {
+    private static final long INITIAL_PIN_TIMEOUT_NS = 50_000_000;
+
+    private final Runnable onRowArrived;
+    private final List<Pin> pins = new ArrayList<>(2);
+    private RowKey[] keys = {};
+    private long pinTimeoutNs = INITIAL_PIN_TIMEOUT_NS;
+
+    /** onRowArrived must only queue the call; the executor later passes this to {@link Loans#continueReservation}. */
+    public Reservation(Runnable onRowArrived) {
+        this.onRowArrived = onRowArrived;
+    }
+
+    /** Returns the keys in ascending order. */
+    RowKey[] getKeys() {
+        return keys;
+    }
+
+    void setKeys(RowKey[] sortedKeys) {
+        keys = sortedKeys;
+        if (hasPins()) {
+            releasePins(pin -> Arrays.stream(keys).noneMatch(pin::coversKey));
+        }
+    }
+
+    boolean hasPins() {
+        return !pins.isEmpty();
+    }
+
+    boolean holdsKey(RowKey key) {
+        for (int index = 0; index < pins.size(); index++) {
+            if (pins.get(index).coversKey(key)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    void addPin(Pin pin) {
+        pins.add(pin);
+    }
+
+    /** Ends a wait. */
+    void acceptPin(Pin pin) {
+        addPin(pin);
+        onRowArrived.run();
+    }
+
+    /** Returns whether any pin was released. */
+    boolean releasePinsAbove(RowKey key) {
+        return hasPins() && releasePins(pin -> pin.getHighestKey().compareTo(key) > 0);
+    }
+
+    void releaseAllPins() {
+        releasePins(pin -> true);
+    }
+
+    long getPinTimeoutNs() {
+        return pinTimeoutNs;
+    }
+
+    /** Releases the pins of a call that has waited too long. The timeout doubles, so a slow call still finishes. */
+    void expirePins() {
+        releaseAllPins();
+        pinTimeoutNs *= 2;
+    }
+
+    private boolean releasePins(Predicate<Pin> condition) {
+        int initialCount = pins.size();
+        for (int index = initialCount - 1; index >= 0; index--) {
+            if (condition.test(pins.get(index))) {
+                pins.remove(index).release();
+            }
+        }
+        return pins.size() < initialCount;
+    }
+}

@@ -1,0 +1,96 @@
+package io.hotshard.engine.loan;
+
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.protocol.FrameType;
+import io.hotshard.protocol.Frames;
+
+/**
+ * Carries loan messages to the leader of one other shard, and finds that leader by probing its replicas when an
+ * expected reply is late. Only a serving leader sends or answers these frames.
+ *
+ * <pre>
+ * header senderShardId:var senderTerm:var isProbe:1 message*
+ * </pre>
+ */
+final class ShardLink {
+    private static final long PROBE_INTERVAL_NS = 30_000_000;
+    private static final int FULL_FRAME_BYTES = 256 * 1024;
+    private static final long NOT_WAITING = Long.MAX_VALUE;
+
+    private final ShardLinks links;
+    private final int shardId;
+    private final ByteWriter frame = new ByteWriter();
+    private int leaderNodeId;
+    private long term;
+    private long waitingSinceNs = NOT_WAITING;
+
+    ShardLink(ShardLinks links, int shardId) {
+        this.links = links;
+        this.shardId = shardId;
+        this.leaderNodeId = links.getDirectory().getReplicaNodeIds(shardId).getFirst();
+    }
+
+    int getShardId() {
+        return shardId;
+    }
+
+    /** Returns the highest term in which the other shard's leader was heard, or 0. */
+    long getTerm() {
+        return term;
+    }
+
+    /** Notes a frame of the current or a later term. Returns whether earlier messages went to a former leader. */
+    boolean observeLeader(int senderNodeId, long senderTerm) {
+        boolean leaderChanged = senderNodeId != leaderNodeId || (term != 0 && senderTerm != term);
+        leaderNodeId = senderNodeId;
+        term = senderTerm;
+        waitingSinceNs = NOT_WAITING;
+        return leaderChanged;
+    }
+
+    void sendMessage(LoanMessage message) {
+        openFrame();
+        message.encode(frame);
+        if (frame.getLength() >= FULL_FRAME_BYTES) {
+            flushFrame();
+        }
+    }
+
+    /** Makes the next flush send a frame, even one without messages. */
+    void openFrame() {
+        if (frame.getLength() == 0) {
+            writeHeader(frame, false);
+            links.scheduleFlush(this);
+        }
+    }
+
+    void flushFrame() {
+        if (frame.getLength() > 0) {
+            links.getNetwork().sendFrame(leaderNodeId, frame.toByteArray());
+            frame.clear();
+        }
+    }
+
+    /** Starts probing unless a frame arrives soon. */
+    void expectReply(long nowNs) {
+        waitingSinceNs = Math.min(waitingSinceNs, nowNs);
+    }
+
+    void probeIfSilent(long nowNs) {
+        if (waitingSinceNs <= nowNs - PROBE_INTERVAL_NS) {
+            waitingSinceNs = nowNs;
+            ByteWriter probe = new ByteWriter();
+            writeHeader(probe, true);
+            for (int nodeId : links.getDirectory().getReplicaNodeIds(shardId)) {
+                links.getNetwork().sendFrame(nodeId, probe.toByteArray());
+            }
+        }
+    }
+
+    private void writeHeader(ByteWriter writer, boolean isProbe) {
+        Frames.writeHeader(writer, FrameType.LOANS, shardId);
+        writer.writeVarLong(links.getLocalShardId());
+        writer.writeVarLong(links.getLocalTerm());
+        writer.writeBoolean(isProbe);
+    }
+}
