@@ -15,7 +15,6 @@ import io.hotshard.replication.ReplicaOptions;
 import io.hotshard.storage.checkpoint.CheckpointedShardStore;
 import io.hotshard.storage.checkpoint.ShardStore;
 import io.hotshard.storage.disk.FileSystem;
-import io.hotshard.storage.log.Log;
 import io.hotshard.storage.log.SegmentedLog;
 import java.io.IOException;
 import java.util.List;
@@ -32,7 +31,7 @@ public final class ShardReplica implements AutoCloseable {
 
     private final EngineContext context;
     private final Clock clock;
-    private final Log log;
+    private final SegmentedLog log;
     private final ShardStore store;
     private final ResourceMonitor resources;
     private final ShardEngine engine;
@@ -47,7 +46,7 @@ public final class ShardReplica implements AutoCloseable {
             Catalog catalog,
             ShardOptions options,
             ShardEnvironment environment,
-            Log log,
+            SegmentedLog log,
             ShardStore store) {
         this.clock = environment.clock();
         this.log = log;
@@ -108,7 +107,7 @@ public final class ShardReplica implements AutoCloseable {
             ShardOptions options,
             ShardEnvironment environment)
             throws IOException {
-        Log log = SegmentedLog.open(environment.disk(), options.logSegmentBytes());
+        SegmentedLog log = SegmentedLog.open(environment.disk(), options.logSegmentBytes());
         ShardStore store = CheckpointedShardStore.open(
                 environment.disk(),
                 options.resultMemoryBytes(),
@@ -197,6 +196,7 @@ public final class ShardReplica implements AutoCloseable {
     /** Frees the memory. No disk task may be running. */
     @Override
     public void close() {
+        log.close();
         store.close();
     }
 }

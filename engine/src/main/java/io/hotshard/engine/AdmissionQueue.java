@@ -11,7 +11,6 @@ import io.hotshard.protocol.ReplyFrame;
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The frames of calls that wait for the executor, undecoded and bounded in bytes. Connections take turns, and high
@@ -46,7 +45,7 @@ final class AdmissionQueue {
     }
 
     private static final class PriorityClass {
-        final Map<ClientConnection, Backlog> backlogsByConnection = new IdentityHashMap<>();
+        final IdentityHashMap<ClientConnection, Backlog> backlogsByConnection = new IdentityHashMap<>();
         final ArrayDeque<Backlog> turnOrder = new ArrayDeque<>();
     }
 

@@ -7,7 +7,6 @@ import io.hotshard.protocol.ReplyFrame;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.agrona.collections.LongArrayList;
 
 /** The replies of one batch, as one frame per connection. Reusable. */
@@ -15,7 +14,7 @@ public final class ReplyBuffer {
     private static final int MAX_RETAINED_FRAME_BYTES = 64 * 1024;
 
     private final int shardId;
-    private final Map<ClientConnection, ByteWriter> framesByConnection = new IdentityHashMap<>();
+    private final IdentityHashMap<ClientConnection, ByteWriter> framesByConnection = new IdentityHashMap<>();
     private final List<ClientConnection> connections = new ArrayList<>();
     /** Parallel to connections; the writers beyond them are spare. */
     private final List<ByteWriter> frames = new ArrayList<>();

@@ -1,0 +1,35 @@
+# Loans
+
+## A missing row does not abort the function
+The obvious way to stop a function at a remote row is an exception. HotSpot unwinds frames that are not inlined through
+the runtime, which by common report costs about a microsecond each; that is the whole budget of a paid order (not
+measured here). Instead the row reads as absent, the function runs on, and the execution is discarded whatever it returns
+or throws. Absence is a state that every function must handle anyway, and the run discovers further keys.
+
+## The key of a borrowed row must not change between executions
+A purchase inserts a row into the fan's order list. With an order number taken from a counter row, the second execution
+would compute a different key than the one that it borrowed, for ever. Options:
+- Derive the order ID from the request ID: 128 bits, so with the event ID it does not fit a key; folded to 64 bits it
+  needs collision probing and scatters inserts.
+- Lock whole partitions, and allow blind writes to them: borrowing one order would block all of a hot event's orders.
+- **Chosen:** `getTransactionId()`, drawn from a logged counter once per request and kept while the request is parked.
+  IDs are small and increasing, so inserts append.
+
+## One loan for several rows
+A loan per row is simpler to share, but doubles the records and messages of a purchase (wallet and order row). A loan
+covers the longest free prefix of the acquire's keys. That opens a deadlock that per-row loans do not have: a call that
+shares the loan {wallet, order 9} and then waits for order 5 holds a higher key while it waits. So a call joins an
+acquire only if it needs no other key below that acquire's highest, and a contended row is requested alone.
+
+A first draft marked all of an acquire's keys as requested. A second call could then wait for the acquire through its
+second key, and so for the first key, which may be lower than one that the second call holds. Only the first key is
+shared now; the others are taken only if they are free.
+
+## No state per return
+Returns are resent by sweeping the outbox table for rows that were already there at the previous sweep. An unused loan
+has no outbox row and its return is never resent; if it is lost, the owner's recall fetches it.
+
+## Finding the other leader
+Leader hints from followers (reasoned, not built) race with a leader that is elected but not yet serving: the borrower resends too
+early, and has no reason to resend again. So only a serving leader speaks. A link that has expected a reply for 30 ms
+probes all replicas, and resends when a new leader answers.
