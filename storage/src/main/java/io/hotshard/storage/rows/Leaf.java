@@ -25,6 +25,9 @@ final class Leaf {
     static final int HEADER_BYTES = 8;
     static final int SLOT_BYTES = 20;
 
+    private static final int CACHE_LINE_BYTES = 64;
+    private static final long LINE_COUNT_MASK = MAX_BYTES / CACHE_LINE_BYTES - 1;
+
     private static final int CAPACITY_OFFSET = 0;
     private static final int ROW_COUNT_OFFSET = 2;
     private static final int HEAP_BYTES_OFFSET = 4;
@@ -52,6 +55,25 @@ final class Leaf {
 
     static void initialize(long leaf, int capacity) {
         setLong(leaf, capacity);
+    }
+
+    /** Returns a word that refers to leaf. The low bits, which alignment leaves free, hold its size in cache lines. */
+    static long packReference(long leaf) {
+        return leaf | ((getCapacity(leaf) - 1) / CACHE_LINE_BYTES);
+    }
+
+    static long getAddress(long reference) {
+        return reference & ~LINE_COUNT_MASK;
+    }
+
+    /** Loads each cache line of a leaf, so that the misses overlap. The caller must store the meaningless result. */
+    static int prefetchLines(long reference) {
+        long leaf = getAddress(reference);
+        int sum = 0;
+        for (long line = reference & LINE_COUNT_MASK; line >= 0; line--) {
+            sum += getInt(leaf + line * CACHE_LINE_BYTES);
+        }
+        return sum;
     }
 
     static int getCapacity(long leaf) {

@@ -4,7 +4,7 @@ import static io.hotshard.storage.rows.NativeMemory.getLong;
 import static io.hotshard.storage.rows.NativeMemory.setLong;
 
 /**
- * Operates on the trees that order the leaves of partitions with two or more leaves. An entry holds a leaf's address and
+ * Operates on the trees that order the leaves of partitions with two or more leaves. An entry holds a leaf reference and
  * the inclusive lower bound of its keys. The first entry's bound precedes every key.
  */
 final class LeafIndex extends EntryTree {

@@ -80,7 +80,7 @@ final class LeafResizer {
     private void reallocateLeaf(long leaf, int leafBytes) {
         long copy = allocateLeaf(leafBytes - Leaf.HEADER_BYTES);
         Leaf.copyRows(leaf, 0, Leaf.getRowCount(leaf), copy);
-        setLong(cursor.getLeafReference(), copy);
+        setLong(cursor.getLeafWordAddress(), Leaf.packReference(copy));
         freeLeaf(leaf);
     }
 
@@ -105,7 +105,7 @@ final class LeafResizer {
         long startEntry =
                 leafIndex.findEntry(rootWord, tableId, secondKey == 0 ? Long.MIN_VALUE : firstKey, Long.MIN_VALUE);
         // Entries in different nodes are almost always farther apart.
-        return Math.abs(cursor.getLeafReference() - startEntry) >= PREALLOCATION_LEAF_COUNT * LeafIndex.ENTRY_BYTES;
+        return Math.abs(cursor.getLeafWordAddress() - startEntry) >= PREALLOCATION_LEAF_COUNT * LeafIndex.ENTRY_BYTES;
     }
 
     /** Splits at the end of the key's table or firstKey if the key is last there, so that later keys are appended. */
@@ -123,7 +123,7 @@ final class LeafResizer {
 
     private void splitLeaf(long leaf, int splitIndex) {
         long right = copyRows(leaf, splitIndex, Leaf.getRowCount(leaf));
-        setLong(cursor.getLeafReference(), copyRows(leaf, 0, splitIndex));
+        setLong(cursor.getLeafWordAddress(), Leaf.packReference(copyRows(leaf, 0, splitIndex)));
         freeLeaf(leaf);
         long slot = Leaf.getSlot(right, 0);
         insertLeaf(right, Leaf.getTableId(slot), Leaf.getFirstKey(slot), Leaf.getSecondKey(slot));
@@ -136,7 +136,8 @@ final class LeafResizer {
     }
 
     private void insertLeaf(long leaf, int tableId, long firstKey, long secondKey) {
-        setRootWord(leafIndex.insertLeaf(getLong(cursor.getRootAddress()), leaf, tableId, firstKey, secondKey));
+        setRootWord(leafIndex.insertLeaf(
+                getLong(cursor.getRootAddress()), Leaf.packReference(leaf), tableId, firstKey, secondKey));
     }
 
     private void setRootWord(long rootWord) {

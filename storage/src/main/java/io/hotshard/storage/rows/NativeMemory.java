@@ -31,6 +31,16 @@ final class NativeMemory {
 
     private NativeMemory() {}
 
+    /** Calls each handle once, since the first calls in a process take far longer than a request can wait. */
+    static void linkCallSites() {
+        long address = allocate(Long.BYTES, Long.BYTES);
+        writeBytes(address, new byte[Long.BYTES], 0, Long.BYTES);
+        setUnsignedShort(address, getUnsignedShort(address));
+        setInt(address, getInt(address));
+        setLong(address, getLong(address));
+        free(address);
+    }
+
     /** Returns uninitialized memory. alignment is a power of two, and byteCount is a multiple of it. */
     static long allocate(long byteCount, long alignment) {
         long address;

@@ -10,12 +10,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link RowStore} in native memory. The {@link PartitionIndex} holds one root word per partition. As a partition
- * grows, that word is an {@link InlineRow}, then the address of one {@link Leaf}, then the root of a {@link LeafIndex}.
+ * grows, that word is an {@link InlineRow}, then a reference to one {@link Leaf}, then the root of a {@link LeafIndex}.
  * No operation moves more than a few small blocks per tree level, so growth causes no pause.
  *
  * <p>An empty store holds no native memory. After an OutOfMemoryError, only {@link #close} is safe.
  */
 public final class OffHeapRowStore implements RowStore {
+    static {
+        NativeMemory.linkCallSites();
+    }
+
     private final BlockAllocator allocator = new BlockAllocator();
     private final PartitionIndex partitionIndex = new PartitionIndex(allocator);
     private final LeafIndex leafIndex = new LeafIndex(allocator);
@@ -150,7 +154,7 @@ public final class OffHeapRowStore implements RowStore {
         }
         long leaf = resizer.allocateLeaf(getRowBytes(length));
         writeValue(leaf, Leaf.insertRow(leaf, 0, tableId, firstKey, secondKey, length), value, offset, length);
-        return leaf;
+        return Leaf.packReference(leaf);
     }
 
     private void moveInlineRowToLeaf(long rootAddress, int extraBytes) {
@@ -159,7 +163,7 @@ public final class OffHeapRowStore implements RowStore {
         long leaf = resizer.allocateLeaf(getRowBytes(length) + extraBytes);
         long slot = Leaf.insertRow(leaf, 0, InlineRow.getTableId(rootWord), 0, 0, length);
         NativeMemory.copyBytes(rootAddress, Leaf.getValueAddress(leaf, slot), length);
-        setLong(rootAddress, leaf);
+        setLong(rootAddress, Leaf.packReference(leaf));
     }
 
     private void removePartition(long partitionHash) {

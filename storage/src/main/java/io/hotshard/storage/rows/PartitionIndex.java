@@ -4,7 +4,7 @@ import static io.hotshard.storage.rows.NativeMemory.NULL;
 import static io.hotshard.storage.rows.NativeMemory.getLong;
 
 /**
- * Maps each partitionHash, in signed order, to the partition's root word: an {@link InlineRow}, the address of a {@link
+ * Maps each partitionHash, in signed order, to the partition's root word: an {@link InlineRow}, a reference to a {@link
  * Leaf}, or the root node of a {@link LeafIndex}.
  *
  * <p>Hashes are uniform within the shard's range, so a search interpolates between the bounds that the parent supplies

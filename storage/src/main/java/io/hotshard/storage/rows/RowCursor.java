@@ -42,7 +42,11 @@ final class RowCursor {
     /** An index, since storing a reference would execute a garbage collector barrier. */
     private int partitionCacheIndex;
 
-    private long leafReference;
+    private long leafWordAddress;
+
+    /** Written so that the compiler keeps the prefetching loads. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSink;
 
     RowCursor(PartitionIndex partitionIndex, LeafIndex leafIndex) {
         this.partitionIndex = partitionIndex;
@@ -63,6 +67,10 @@ final class RowCursor {
             partition.partitionHash = partitionHash;
             partition.version = ++lastVersion;
             partition.rootAddress = rootAddress;
+            long rootWord = getLong(rootAddress);
+            if (!InlineRow.isInline(rootWord) && !EntryTree.isNode(rootWord)) {
+                prefetchSink = Leaf.prefetchLines(rootWord);
+            }
         }
         return rootAddress;
     }
@@ -77,15 +85,16 @@ final class RowCursor {
             cached.tag = tag;
             cached.rowIndex = (firstKey | secondKey) == 0 ? 0 : Integer.MAX_VALUE;
         }
-        leafReference = partition.rootAddress;
-        long rootWord = getLong(leafReference);
+        leafWordAddress = partition.rootAddress;
+        long rootWord = getLong(leafWordAddress);
         if (EntryTree.isNode(rootWord)) {
             if (cached.version != partition.version || !containsKey(cached, tableId, firstKey, secondKey)) {
                 cached.version = partition.version;
                 cached.entry = leafIndex.findEntry(rootWord, tableId, firstKey, secondKey);
                 cached.successor = leafIndex.findSuccessor(rootWord);
+                prefetchSink = Leaf.prefetchLines(getLong(cached.entry));
             }
-            leafReference = cached.entry;
+            leafWordAddress = cached.entry;
         }
         int index = Leaf.findRow(getLeaf(), cached.rowIndex, tableId, firstKey, secondKey);
         cached.rowIndex = index < 0 ? ~index : index;
@@ -96,13 +105,13 @@ final class RowCursor {
         return cachedPartitions[partitionCacheIndex].rootAddress;
     }
 
-    /** Returns the address of the word that points to the selected leaf. */
-    long getLeafReference() {
-        return leafReference;
+    /** Returns the address of the word that refers to the selected leaf. */
+    long getLeafWordAddress() {
+        return leafWordAddress;
     }
 
     long getLeaf() {
-        return getLong(leafReference);
+        return Leaf.getAddress(getLong(leafWordAddress));
     }
 
     /** Must follow each insertion into or removal from the partition index. */

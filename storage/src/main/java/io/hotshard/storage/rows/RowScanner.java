@@ -50,7 +50,8 @@ final class RowScanner {
             return !isInRange || visitRow(partitionHash, rowTableId, 0, 0, partitionEntry, length, visitor);
         }
         boolean isTree = EntryTree.isNode(rootWord);
-        long leaf = isTree ? getLong(leafIndex.findEntry(rootWord, tableId, firstKey, secondKey)) : rootWord;
+        long leaf = Leaf.getAddress(
+                isTree ? getLong(leafIndex.findEntry(rootWord, tableId, firstKey, secondKey)) : rootWord);
         int index = Leaf.findRow(leaf, 0, tableId, firstKey, secondKey);
         int fromIndex = index < 0 ? ~index : index;
         while (true) {
@@ -61,7 +62,7 @@ final class RowScanner {
             if (successor == NULL || LeafIndex.getTableId(successor) > lastTableId) {
                 return true;
             }
-            leaf = getLong(leafIndex.findEntryByKeyOf(rootWord, successor));
+            leaf = Leaf.getAddress(getLong(leafIndex.findEntryByKeyOf(rootWord, successor)));
             fromIndex = 0;
         }
     }
