@@ -62,6 +62,12 @@ final class Follower implements Role {
         electionDeadlineNs = Math.max(electionDeadlineNs, context.getNowNs() + delayNs);
     }
 
+    /** Gives the candidate that has this replica's vote time to announce itself, before any rival gets a pre-vote. */
+    void awaitElectionResult() {
+        leaderLiveUntilNs = Math.max(leaderLiveUntilNs, context.getNowNs() + context.electionTimeoutNs / 4);
+        resetElectionTimer();
+    }
+
     /** Forgets a leader that has fallen silent, when this replica cannot stand for election. */
     void abandonLeader() {
         leaderNodeId = Frames.NO_NODE;

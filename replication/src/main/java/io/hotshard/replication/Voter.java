@@ -18,7 +18,8 @@ final class Voter {
             context.sendMessage(senderNodeId, createResponse(request, false, false));
         } else if (logComparison < 0) {
             context.sendMessage(senderNodeId, createResponse(request, false, false));
-            if (role instanceof Follower follower && !context.isSavingVote()) {
+            // After a pre-vote the sender will probably win without this vote, and standing would depose it.
+            if (request.preVote() && role instanceof Follower follower && !context.isSavingVote()) {
                 follower.expireElectionTimer();
             }
         } else if (request.preVote()) {
@@ -49,7 +50,7 @@ final class Voter {
             VoteResponse response = createResponse(request, true, false);
             follower.resetElectionTimer();
             context.saveVote(candidateIncarnation, () -> {
-                follower.postponeElection(context.electionTimeoutNs);
+                follower.awaitElectionResult();
                 context.sendMessage(senderNodeId, response);
             });
         }

@@ -1,0 +1,198 @@
+package io.hotshard.replication;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Injects random faults under load, then stops them and requires convergence. At most a minority of the directories
+ * is damaged and not yet verified again at any time. Set the properties firstSeed and seedCount for a longer run.
+ */
+final class RandomizedFaultTest {
+    private static final int FAULT_COUNT = 40;
+    private static final int[] VOTER_COUNTS = {3, 5, 3, 3, 5, 3, 5, 1};
+
+    private final List<List<TestNode.Backup>> backupsByNodeId = new ArrayList<>();
+    private final List<TestNode> damagedNodes = new ArrayList<>();
+    private TestCluster cluster;
+    private SplittableRandom random;
+    private boolean loadRunning = true;
+
+    static LongStream generateSeeds() {
+        long firstSeed = Long.getLong("firstSeed", 0);
+        return LongStream.range(firstSeed, firstSeed + Long.getLong("seedCount", 300));
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void keepsInvariantsAndRecovers(long seed) {
+        cluster = new TestCluster(seed, VOTER_COUNTS[(int) (seed % VOTER_COUNTS.length)]);
+        random = cluster.random;
+        cluster.maxRetainedLogBytes = random.nextBoolean() ? 0 : 8192;
+        for (TestNode node : cluster.nodes) {
+            backupsByNodeId.add(new ArrayList<>(List.of(node.createBackup())));
+            node.startProcess();
+        }
+        generateLoad();
+        for (int count = 0; count < FAULT_COUNT; count++) {
+            cluster.runForMs(random.nextLong(1L << random.nextInt(1, 11)));
+            damagedNodes.removeIf(TestNode::isVerified);
+            injectFault(random.nextInt(3) == 0 && cluster.findLeader() != null ? cluster.findLeader() : drawNode());
+        }
+        stopFaults();
+        checkLiveness();
+    }
+
+    private TestNode drawNode() {
+        return cluster.getNode(random.nextInt(cluster.nodes.size()));
+    }
+
+    private void generateLoad() {
+        for (TestNode node : cluster.nodes) {
+            if (node.isServing() && !node.replica.isTransferringLeadership() && random.nextBoolean()) {
+                node.appendBatch(random.nextInt(300));
+            }
+            if (node.isServing() && random.nextInt(3) == 0) {
+                node.requestRead();
+            }
+            if (random.nextInt(10) == 0) {
+                node.runInput(() -> node.store.advanceCheckpoint());
+            }
+        }
+        if (loadRunning) {
+            cluster.scheduleEvent(random.nextLong(1L << random.nextInt(18, 27)), this::generateLoad);
+        }
+    }
+
+    private void injectFault(TestNode node) {
+        switch (random.nextInt(16)) {
+            case 0, 1 -> restartNode(node, () -> {});
+            case 2, 3, 4 -> damageNode(node);
+            case 5 -> pauseNode(node);
+            case 6 -> cluster.isolateNode(node);
+            case 7 -> cutRandomLinks();
+            case 8 -> degradeNetwork();
+            case 9 -> cluster.reportDisconnect(drawNode(), node);
+            case 10 -> node.diskStepNs = TestNode.DEFAULT_DISK_STEP_NS << random.nextInt(11);
+            case 11 -> node.runInput(() -> node.replica.transferLeadership(random.nextInt(-1, cluster.nodes.size())));
+            case 12 -> node.runInput(() -> node.store.nextInstallFails = true);
+            case 13 -> restartAllOrRepairDisks();
+            default -> cluster.dropFilter = _ -> false;
+        }
+        TestNode backedUpNode = drawNode();
+        backupsByNodeId.get(backedUpNode.nodeId).add(backedUpNode.createBackup());
+    }
+
+    private void restartAllOrRepairDisks() {
+        if (random.nextInt(4) == 0) {
+            cluster.nodes.forEach(node -> restartNode(node, () -> {}));
+        } else {
+            cluster.nodes.forEach(node -> node.diskStepNs = TestNode.DEFAULT_DISK_STEP_NS);
+        }
+    }
+
+    private void restartNode(TestNode node, Runnable changeDirectory) {
+        if (random.nextBoolean()) {
+            node.losePower();
+        } else {
+            node.crashProcess();
+        }
+        changeDirectory.run();
+        cluster.scheduleEvent(random.nextLong(1L << random.nextInt(18, 30)), () -> startIfStopped(node));
+    }
+
+    private static void startIfStopped(TestNode node) {
+        if (!node.isRunning()) {
+            node.startProcess();
+        }
+    }
+
+    private void damageNode(TestNode node) {
+        if (!damagedNodes.contains(node)) {
+            if (damagedNodes.size() == cluster.nodes.size() / 2) {
+                return;
+            }
+            damagedNodes.add(node);
+        }
+        List<TestNode.Backup> backups = backupsByNodeId.get(node.nodeId);
+        TestNode.Backup backup = backups.get(random.nextInt(backups.size()));
+        restartNode(node, () -> {
+            switch (random.nextInt(12)) {
+                case 0 -> restoreDirectory(node, TestNode.Backup.EMPTY);
+                case 1 -> node.files.flipRandomBit();
+                case 2 -> {
+                    node.durableCheckpoint = TestStore.Checkpoint.NONE;
+                    node.storeDamaged = true;
+                }
+                case 3 -> node.durableCheckpoint = backup.checkpoint();
+                case 4, 5 -> node.files.restoreFiles(backup.files());
+                default -> restoreDirectory(node, backup);
+            }
+        });
+    }
+
+    private static void restoreDirectory(TestNode node, TestNode.Backup backup) {
+        node.files.restoreFiles(backup.files());
+        node.durableCheckpoint = backup.checkpoint();
+    }
+
+    private void pauseNode(TestNode node) {
+        if (node.isRunning()) {
+            node.setPaused(true);
+            cluster.scheduleEvent(random.nextLong(1_000 * TestCluster.MILLISECOND_NS), () -> node.setPaused(false));
+        }
+    }
+
+    /** Cuts each direction of each link with probability 1/4. */
+    private void cutRandomLinks() {
+        long cutLinks = random.nextLong() & random.nextLong();
+        cluster.dropFilter = packet -> (cutLinks >> (8 * packet.senderNodeId() + packet.receiverNodeId()) & 1) != 0;
+    }
+
+    private void degradeNetwork() {
+        cluster.lossProbability = random.nextBoolean() ? 0 : random.nextDouble(0.3);
+        cluster.duplicationProbability = random.nextBoolean() ? 0 : random.nextDouble(0.2);
+        cluster.delayProbability = random.nextBoolean() ? 0 : random.nextDouble(0.5);
+    }
+
+    private void stopFaults() {
+        cluster.healNetwork();
+        for (TestNode node : cluster.nodes) {
+            node.diskStepNs = TestNode.DEFAULT_DISK_STEP_NS;
+            startIfStopped(node);
+        }
+        // Outlasts every pause and every delayed frame.
+        cluster.runForMs(2_500);
+        loadRunning = false;
+        cluster.runForMs(100);
+    }
+
+    private void checkLiveness() {
+        boolean rejoining = cluster.nodes.stream().anyMatch(node -> node.getRole() == ReplicaStatus.Role.REJOINING);
+        long verifiedCount = cluster.nodes.stream().filter(TestNode::isVerified).count();
+        if (rejoining && verifiedCount <= cluster.nodes.size() / 2 && cluster.findLeader() == null) {
+            // No quorum exists. Forcing exactly the intact replicas loses nothing, so all checks still apply.
+            damagedNodes.removeIf(TestNode::isVerified);
+            cluster.nodes.stream()
+                    .filter(node -> !damagedNodes.contains(node))
+                    .forEach(node -> node.runInput(node.replica::forceVerification));
+        }
+        cluster.waitUntilConverged();
+        assertEquals(cluster.checker.getCommitIndex() + 1, cluster.commitBatches(1), "index of the final batch");
+        TestNode leader = cluster.waitForLeader();
+        long round = leader.requestRead();
+        cluster.waitUntil(100, () -> leader.replica.getConfirmedRound() >= round);
+        cluster.waitUntilConverged();
+        cluster.runForMs(100);
+        for (TestNode node : cluster.nodes) {
+            assertFalse(node.store.isSinkOpen(), "open sink on nodeId=" + node.nodeId);
+            assertEquals(0, node.store.openSourceCount, "open sources on nodeId=" + node.nodeId);
+        }
+    }
+}

@@ -1,0 +1,208 @@
+package io.hotshard.replication;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** The replicas of one shard on a simulated network and clock. Node IDs equal ranks. */
+final class TestCluster {
+    static final int ELECTION_TIMEOUT_MS = 200;
+    static final long MILLISECOND_NS = 1_000_000;
+    private static final long NETWORK_DELAY_NS = 300_000;
+
+    record Packet(int senderNodeId, int receiverNodeId, byte[] frame) {
+        Message decodeMessage() {
+            return MessageCodec.decodeFrame(frame);
+        }
+
+        boolean involvesNode(TestNode node) {
+            return senderNodeId == node.nodeId || receiverNodeId == node.nodeId;
+        }
+    }
+
+    private record Event(long timeNs, long order, Runnable action) {}
+
+    final SplittableRandom random;
+    final List<TestNode> nodes = new ArrayList<>();
+    final InvariantChecker checker = new InvariantChecker();
+
+    /** Sees every packet that is sent, and drops those that it accepts. */
+    Predicate<Packet> dropFilter = _ -> false;
+
+    double lossProbability;
+    double duplicationProbability;
+    double delayProbability;
+    long maxRetainedLogBytes = 1 << 20;
+
+    private final PriorityQueue<Event> events =
+            new PriorityQueue<>(Comparator.comparingLong(Event::timeNs).thenComparingLong(Event::order));
+    private long nowNs;
+    private long eventCount;
+
+    TestCluster(long seed, int voterCount) {
+        random = new SplittableRandom(seed);
+        for (int nodeId = 0; nodeId < voterCount; nodeId++) {
+            nodes.add(new TestNode(nodeId, this));
+        }
+    }
+
+    /** Returns a cluster in which node 0 serves and all replicas are verified. */
+    static TestCluster startCluster(long seed, int voterCount) {
+        TestCluster cluster = new TestCluster(seed, voterCount);
+        cluster.nodes.forEach(TestNode::startProcess);
+        cluster.waitUntilConverged();
+        assertSame(cluster.getNode(0), cluster.waitForLeader());
+        return cluster;
+    }
+
+    ReplicaOptions createOptions(int nodeId, boolean storeDamaged) {
+        List<Integer> voterNodeIds = IntStream.range(0, nodes.size()).boxed().toList();
+        return new ReplicaOptions(nodeId, 7, voterNodeIds, ELECTION_TIMEOUT_MS, maxRetainedLogBytes, storeDamaged);
+    }
+
+    TestNode getNode(int nodeId) {
+        return nodes.get(nodeId);
+    }
+
+    long getNowNs() {
+        return nowNs;
+    }
+
+    long getNowMs() {
+        return nowNs / MILLISECOND_NS;
+    }
+
+    void consumeTime(long durationNs) {
+        nowNs += durationNs;
+    }
+
+    void scheduleEvent(long delayNs, Runnable action) {
+        events.add(new Event(nowNs + delayNs, eventCount++, action));
+    }
+
+    void sendFrame(int senderNodeId, int receiverNodeId, byte[] frame) {
+        Packet packet = new Packet(senderNodeId, receiverNodeId, frame);
+        if (dropFilter.test(packet) || random.nextDouble() < lossProbability) {
+            return;
+        }
+        do {
+            // Delays are log-uniform up to 2 s, so that frames are reordered both slightly and across restarts.
+            long extraNs = random.nextDouble() < delayProbability ? random.nextLong(1L << random.nextInt(18, 32)) : 0;
+            scheduleEvent(NETWORK_DELAY_NS + extraNs, () -> deliverPacket(packet));
+        } while (random.nextDouble() < duplicationProbability);
+    }
+
+    void deliverPacket(Packet packet) {
+        TestNode receiver = getNode(packet.receiverNodeId());
+        receiver.runInput(() -> receiver.replica.receiveFrame(packet.senderNodeId(), packet.frame()));
+    }
+
+    void reportDisconnect(TestNode observer, TestNode peer) {
+        scheduleEvent(
+                NETWORK_DELAY_NS + random.nextLong(2 * MILLISECOND_NS),
+                () -> observer.runInput(() -> observer.replica.handleDisconnect(peer.nodeId)));
+    }
+
+    void isolateNode(TestNode node) {
+        dropFilter = packet -> packet.involvesNode(node);
+    }
+
+    void healNetwork() {
+        dropFilter = _ -> false;
+        lossProbability = 0;
+        duplicationProbability = 0;
+        delayProbability = 0;
+    }
+
+    /** Returns a list that collects the packets that match from now on, which are also dropped if dropping is set. */
+    List<Packet> capturePackets(boolean dropping, Predicate<Packet> matcher) {
+        List<Packet> packets = new ArrayList<>();
+        dropFilter = dropFilter.or(packet -> matcher.test(packet) && packets.add(packet) && dropping);
+        return packets;
+    }
+
+    void runForMs(long durationMs) {
+        runUntil(durationMs, () -> false);
+    }
+
+    /** Returns whether condition became true within timeoutMs. */
+    boolean runUntil(long timeoutMs, BooleanSupplier condition) {
+        long deadlineNs = nowNs + timeoutMs * MILLISECOND_NS;
+        while (!condition.getAsBoolean()) {
+            if (events.isEmpty() || events.element().timeNs() > deadlineNs) {
+                nowNs = Math.max(nowNs, deadlineNs);
+                return false;
+            }
+            Event event = events.remove();
+            nowNs = Math.max(nowNs, event.timeNs());
+            event.action().run();
+        }
+        return true;
+    }
+
+    void waitUntil(long timeoutMs, BooleanSupplier condition) {
+        assertTrue(runUntil(timeoutMs, condition), () -> "timeoutMs=" + timeoutMs + " expired: " + describeNodes());
+    }
+
+    /** Returns the serving node with the highest term, or null. */
+    TestNode findLeader() {
+        TestNode leader = null;
+        for (TestNode node : nodes) {
+            if (node.isServing() && (leader == null || node.replica.getTerm() > leader.replica.getTerm())) {
+                leader = node;
+            }
+        }
+        return leader;
+    }
+
+    TestNode waitForLeader() {
+        waitUntil(3_000, () -> findLeader() != null);
+        return findLeader();
+    }
+
+    long commitBatches(int batchCount) {
+        TestNode leader = waitForLeader();
+        for (int count = 0; count < batchCount; count++) {
+            leader.appendBatch(100);
+        }
+        long lastIndex = leader.log.getLastIndex();
+        waitUntil(1_000, () -> leader.replica.getCommitIndex() >= lastIndex);
+        return lastIndex;
+    }
+
+    /** Returns whether all running nodes are verified, and have fsynced and applied the leader's whole log. */
+    boolean isConverged() {
+        TestNode leader = findLeader();
+        return leader != null
+                && nodes.stream()
+                        .filter(TestNode::isRunning)
+                        .allMatch(node -> node.replica.getAppliedPosition().equals(leader.replica.getAppliedPosition())
+                                && node.replica.getCommitIndex() == leader.log.getLastIndex()
+                                && node.log.getDurableIndex() == leader.log.getLastIndex()
+                                && node.isVerified());
+    }
+
+    void waitUntilConverged() {
+        waitUntil(5_000, this::isConverged);
+    }
+
+    void assertNoLeaderForMs(long durationMs) {
+        assertFalse(runUntil(durationMs, () -> findLeader() != null), this::describeNodes);
+    }
+
+    private String describeNodes() {
+        return nodes.stream()
+                .map(node -> "\n" + (node.isRunning() ? node.replica.getStatus() : "stopped"))
+                .toList()
+                .toString();
+    }
+}

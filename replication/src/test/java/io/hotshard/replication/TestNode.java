@@ -1,0 +1,226 @@
+package io.hotshard.replication;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import io.hotshard.protocol.Clock;
+import io.hotshard.storage.disk.Disk;
+import io.hotshard.storage.disk.ManualDisk;
+import io.hotshard.storage.disk.MemoryFileSystem;
+import io.hotshard.storage.log.SegmentedLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** One replica with its disk, in a {@link TestCluster}. */
+final class TestNode implements Clock {
+    static final long DEFAULT_DISK_STEP_NS = 150_000;
+    private static final int SEGMENT_BYTES = 1024;
+
+    record Backup(Map<String, byte[]> files, TestStore.Checkpoint checkpoint) {
+        static final Backup EMPTY = new Backup(Map.of(), TestStore.Checkpoint.NONE);
+    }
+
+    /** A read is stale if a batch beyond what it saw had committed when it began. */
+    record Read(long round, boolean stale) {}
+
+    final int nodeId;
+    final TestCluster cluster;
+    final MemoryFileSystem files;
+    final ArrayDeque<Read> pendingReads = new ArrayDeque<>();
+
+    TestStore.Checkpoint durableCheckpoint = TestStore.Checkpoint.NONE;
+    boolean storeDamaged;
+    long diskStepNs = DEFAULT_DISK_STEP_NS;
+    long wallClockOffsetMs;
+    long checkedCommitIndex;
+    long checkedAppliedIndex;
+
+    RaftReplica replica;
+    SegmentedLog log;
+    TestStore store;
+
+    private final List<Runnable> inputsDuringPause = new ArrayList<>();
+    private final Set<Disk.Queue> scheduledQueues = new HashSet<>();
+    private ManualDisk disk;
+    private boolean paused;
+    private boolean logStalled;
+    private long pollTimeNs;
+
+    TestNode(int nodeId, TestCluster cluster) {
+        this.nodeId = nodeId;
+        this.cluster = cluster;
+        files = new MemoryFileSystem(cluster.random.nextLong());
+        try {
+            SegmentedLog.format(files, RaftReplica.createFoundingHardState());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    @Override
+    public long getMonotonicNs() {
+        return cluster.getNowNs();
+    }
+
+    @Override
+    public long getWallTimeMs() {
+        return 1_000_000_000 + cluster.getNowMs() + wallClockOffsetMs;
+    }
+
+    boolean isRunning() {
+        return replica != null;
+    }
+
+    boolean isServing() {
+        return isRunning() && !paused && store.leading;
+    }
+
+    boolean isVerified() {
+        return isRunning() && replica.getStatus().verified();
+    }
+
+    ReplicaStatus.Role getRole() {
+        return replica.getStatus().role();
+    }
+
+    void startProcess() {
+        disk = new ManualDisk(files);
+        try {
+            log = SegmentedLog.open(disk, SEGMENT_BYTES);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        store = new TestStore(this, disk);
+        replica = new RaftReplica(
+                cluster.createOptions(nodeId, storeDamaged),
+                log,
+                store,
+                store::getCheckpointEndPosition,
+                store,
+                (receiverNodeId, frame) -> cluster.sendFrame(nodeId, receiverNodeId, frame),
+                this,
+                cluster.random.split());
+        assertFalse(Arrays.stream(Disk.Queue.values()).anyMatch(disk::hasPendingSteps), "task from the constructor");
+        storeDamaged = false;
+        checkedCommitIndex = 0;
+        checkedAppliedIndex = 0;
+        pollTimeNs = Long.MAX_VALUE;
+        runInput(() -> {});
+    }
+
+    /** Stops the node silently and drops unsynced writes. */
+    void losePower() {
+        replica = null;
+        paused = false;
+        inputsDuringPause.clear();
+        scheduledQueues.clear();
+        pendingReads.clear();
+        files.losePower();
+    }
+
+    /** Like {@link #losePower}, but the peers see their connections close. */
+    void crashProcess() {
+        losePower();
+        cluster.nodes.forEach(peer -> cluster.reportDisconnect(peer, this));
+    }
+
+    void restartFrom(Backup backup) {
+        losePower();
+        files.restoreFiles(backup.files());
+        durableCheckpoint = backup.checkpoint();
+        startProcess();
+    }
+
+    Backup createBackup() {
+        return new Backup(files.copyFiles(), durableCheckpoint);
+    }
+
+    void setPaused(boolean paused) {
+        this.paused = paused;
+        if (!paused) {
+            List<Runnable> inputs = List.copyOf(inputsDuringPause);
+            inputsDuringPause.clear();
+            // The timers run before the sockets are read, which is the worse order.
+            runInput(() -> {});
+            inputs.forEach(this::runInput);
+        }
+    }
+
+    void setLogStalled(boolean stalled) {
+        logStalled = stalled;
+        runInput(() -> {});
+    }
+
+    long appendBatch(int byteCount) {
+        byte[] batch = new byte[byteCount];
+        cluster.random.nextBytes(batch);
+        long index = replica.appendBatch(batch);
+        store.executeBatch(index, batch);
+        runInput(() -> {});
+        return index;
+    }
+
+    long requestRead() {
+        long round = replica.requestConfirmation();
+        long appliedIndex = replica.getAppliedPosition().index();
+        pendingReads.add(new Read(round, cluster.checker.isStale(replica.getTerm(), appliedIndex)));
+        runInput(() -> {});
+        return round;
+    }
+
+    void writeCheckpoint() {
+        for (int step = 0; step < 3; step++) {
+            store.advanceCheckpoint();
+        }
+    }
+
+    /** Runs input on the shard thread, and then polls as a server does. */
+    void runInput(Runnable input) {
+        if (!isRunning()) {
+            return;
+        }
+        if (paused) {
+            inputsDuringPause.add(input);
+            return;
+        }
+        input.run();
+        schedulePoll(Math.max(replica.poll(), cluster.getNowNs() + 10_000));
+        cluster.checker.checkNode(this);
+        for (Disk.Queue queue : Disk.Queue.values()) {
+            scheduleDiskStep(queue);
+        }
+    }
+
+    private void schedulePoll(long timeNs) {
+        if (timeNs < pollTimeNs) {
+            pollTimeNs = timeNs;
+            cluster.scheduleEvent(timeNs - cluster.getNowNs(), () -> {
+                if (pollTimeNs == timeNs) {
+                    pollTimeNs = Long.MAX_VALUE;
+                    runInput(() -> {});
+                }
+            });
+        }
+    }
+
+    private void scheduleDiskStep(Disk.Queue queue) {
+        if (!disk.hasPendingSteps(queue) || (logStalled && queue == Disk.Queue.LOG) || !scheduledQueues.add(queue)) {
+            return;
+        }
+        ManualDisk scheduledDisk = disk;
+        cluster.scheduleEvent(diskStepNs + cluster.random.nextLong(diskStepNs / 2), () -> {
+            if (disk == scheduledDisk) {
+                runInput(() -> {
+                    scheduledQueues.remove(queue);
+                    disk.runStep(queue);
+                });
+            }
+        });
+    }
+}
