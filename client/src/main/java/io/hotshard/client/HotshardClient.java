@@ -1,92 +1,221 @@
 package io.hotshard.client;
 
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.HotshardException;
+import io.hotshard.api.Outcome;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.client.core.CallCallback;
+import io.hotshard.client.core.CallException;
+import io.hotshard.client.core.ClientCore;
 import io.hotshard.client.core.ClientOptions;
+import io.hotshard.client.core.FunctionCall;
+import io.hotshard.client.net.Transports;
+import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Directory;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.Future;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A thread-safe client of one cluster. */
+/**
+ * A thread-safe client of one cluster. It routes, batches and retries calls, and runs on one event loop. Futures and
+ * callbacks complete on that loop, where methods that block throw IllegalStateException.
+ *
+ * <p>A business rejection is a {@link Result}. A call without a result ends in a {@link CallException}. A write
+ * without a request ID gets a new one, and all its attempts use the same ID.
+ */
 public final class HotshardClient implements AutoCloseable {
-    private HotshardClient() {}
+    private final ClusterFile cluster;
+    private final ClientOptions options;
+    private final long defaultTimeoutNs;
+    private final EventLoop eventLoop;
+    private final boolean ownsEventLoop;
+    private final CoreDriver driver;
+
+    private HotshardClient(ClusterFile cluster, ClientOptions options, EventLoopGroup group, boolean ownsEventLoop) {
+        this.cluster = cluster;
+        this.options = options;
+        this.defaultTimeoutNs = TimeUnit.NANOSECONDS.convert(options.timeout());
+        this.eventLoop = group.next();
+        this.ownsEventLoop = ownsEventLoop;
+        this.driver = new CoreDriver(cluster, cluster.token(), options, eventLoop);
+    }
 
     public static HotshardClient connect(ClusterFile cluster) {
-        throw new UnsupportedOperationException();
+        return connect(cluster, ClientOptions.DEFAULT);
     }
 
+    /** Returns a client with its own thread once a node has accepted it, or throws {@link HotshardException}. */
     public static HotshardClient connect(ClusterFile cluster, ClientOptions options) {
-        throw new UnsupportedOperationException();
+        EventLoopGroup group = Transports.createEventLoopGroup(1, "hotshard-client");
+        try {
+            return new HotshardClient(cluster, options, group, true).awaitConnection();
+        } catch (RuntimeException e) {
+            shutDownGroup(group);
+            throw e;
+        }
     }
 
+    /** Connects on a loop of group, which {@link Transports} created, and which must outlive the client. */
     public static HotshardClient connect(ClusterFile cluster, ClientOptions options, EventLoopGroup group) {
-        throw new UnsupportedOperationException();
+        return create(cluster, options, group).awaitConnection();
     }
 
+    /** Returns at once a client that connects in the background. Calls wait for that within their timeouts. */
     public static HotshardClient create(ClusterFile cluster, ClientOptions options, EventLoopGroup group) {
-        throw new UnsupportedOperationException();
+        return new HotshardClient(cluster, options, group, false);
     }
 
     public <A extends Record, V extends Record> Result<V> call(TransactionFunction<A, V> function, A arguments) {
-        throw new UnsupportedOperationException();
+        return call(function, arguments, null);
     }
 
     public <A extends Record, V extends Record> Result<V> call(
             TransactionFunction<A, V> function, A arguments, @Nullable RequestId requestId) {
-        throw new UnsupportedOperationException();
+        return call(function, arguments, requestId, options.timeout());
     }
 
+    /** Blocks until the call has a result, or throws {@link CallException}. */
     public <A extends Record, V extends Record> Result<V> call(
             TransactionFunction<A, V> function, A arguments, @Nullable RequestId requestId, Duration timeout) {
-        throw new UnsupportedOperationException();
+        requireBlockingAllowed();
+        return Futures.awaitResult(callAsync(function, arguments, requestId, timeout));
     }
 
     public <A extends Record, V extends Record> CompletableFuture<Result<V>> callAsync(
             TransactionFunction<A, V> function, A arguments) {
-        throw new UnsupportedOperationException();
+        return callAsync(function, arguments, null);
     }
 
     public <A extends Record, V extends Record> CompletableFuture<Result<V>> callAsync(
             TransactionFunction<A, V> function, A arguments, @Nullable RequestId requestId) {
-        throw new UnsupportedOperationException();
+        return callAsync(function, arguments, requestId, options.timeout());
     }
 
+    /** Starts a call. Cancelling the future does not stop the call. */
     public <A extends Record, V extends Record> CompletableFuture<Result<V>> callAsync(
             TransactionFunction<A, V> function, A arguments, @Nullable RequestId requestId, Duration timeout) {
-        throw new UnsupportedOperationException();
+        CompletableFuture<Result<V>> future = new CompletableFuture<>();
+        driver.submitCall(
+                new FunctionCall<>(function, arguments, requestId, new FutureCallback<>(future)),
+                TimeUnit.NANOSECONDS.convert(timeout));
+        return future;
     }
 
+    /**
+     * Starts a call without a future. On {@link #getEventLoop} it involves no other thread. If the client itself
+     * refuses the call, callback can run on the caller's thread before this method returns.
+     */
     public <A extends Record, V extends Record> void submitCall(
             TransactionFunction<A, V> function,
             A arguments,
             @Nullable RequestId requestId,
             CallCallback<Result<V>> callback) {
-        throw new UnsupportedOperationException();
+        driver.submitCall(
+                new FunctionCall<>(function, arguments, requestId, new GuardedCallback<>(callback)), defaultTimeoutNs);
     }
 
+    /**
+     * Passes every row of table to consumer on the calling thread, using the cluster file's adminToken. Each page is
+     * a linearizable read, but the pages together are not a snapshot.
+     */
     public <R extends Record> void exportTable(Table<R> table, Consumer<? super R> consumer) {
-        throw new UnsupportedOperationException();
+        requireBlockingAllowed();
+        if (cluster.adminToken() == null) {
+            throw new HotshardException(
+                    ErrorCode.PERMISSION_DENIED, Outcome.NOT_APPLIED, "an export needs adminToken in the cluster file");
+        }
+        CoreDriver adminDriver = new CoreDriver(cluster, cluster.adminToken(), ClientOptions.DEFAULT, eventLoop);
+        try {
+            int shardCount = awaitDirectory(adminDriver).getShardCount();
+            new TableExport<>(adminDriver, table, defaultTimeoutNs).exportRows(shardCount, consumer);
+        } finally {
+            adminDriver.closeCore().awaitUninterruptibly();
+        }
     }
 
+    /** Returns the newest directory that the client has seen, and blocks until there is one. */
     public Directory getDirectory() {
-        throw new UnsupportedOperationException();
+        requireBlockingAllowed();
+        return awaitDirectory(driver);
     }
 
+    /**
+     * Keeps a connection to every node from now on, so that neither a first call nor a failover waits for one. Blocks
+     * until each node has answered or failed, and returns the number of connected nodes.
+     */
     public int connectToAllNodes() {
-        throw new UnsupportedOperationException();
+        getDirectory();
+        Futures.awaitResult(driver.invokeCore(core -> {
+            core.connectToAllNodes();
+            return core;
+        }));
+        Futures.awaitResult(driver.waitUntil(core -> !core.isConnecting(), defaultTimeoutNs));
+        return Futures.awaitResult(driver.invokeCore(ClientCore::countConnectedNodes));
     }
 
     public EventLoop getEventLoop() {
-        throw new UnsupportedOperationException();
+        return eventLoop;
     }
 
+    /** Fails the pending calls with UNAVAILABLE and closes the connections. On the event loop it does not wait. */
     @Override
-    public void close() {}
+    public void close() {
+        if (eventLoop.isShuttingDown()) {
+            return;
+        }
+        Future<?> closed = driver.closeCore();
+        if (!eventLoop.inEventLoop()) {
+            closed.awaitUninterruptibly(defaultTimeoutNs, TimeUnit.NANOSECONDS);
+        }
+        if (ownsEventLoop) {
+            shutDownGroup(eventLoop.parent());
+        }
+    }
+
+    private HotshardClient awaitConnection() {
+        try {
+            getDirectory();
+            return this;
+        } catch (RuntimeException e) {
+            close();
+            throw e;
+        }
+    }
+
+    private Directory awaitDirectory(CoreDriver source) {
+        Futures.awaitResult(
+                source.waitUntil(core -> core.getDirectory() != null || core.getRefusal() != null, defaultTimeoutNs));
+        return Futures.awaitResult(source.invokeCore(HotshardClient::requireDirectory));
+    }
+
+    private static Directory requireDirectory(ClientCore core) {
+        Directory directory = core.getDirectory();
+        if (directory != null) {
+            return directory;
+        }
+        CallError error = Objects.requireNonNullElseGet(
+                core.getRefusal(),
+                () -> new CallError(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, core.describeMissingDirectory()));
+        throw new HotshardException(error.code(), Outcome.NOT_APPLIED, error.message());
+    }
+
+    private void requireBlockingAllowed() {
+        if (eventLoop.inEventLoop()) {
+            throw new IllegalStateException("blocking on the client's event loop would deadlock; use callAsync");
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The caller can be the group's own thread, which cannot wait.
+    private static void shutDownGroup(EventLoopGroup group) {
+        group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+    }
 }

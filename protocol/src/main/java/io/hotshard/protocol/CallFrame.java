@@ -15,6 +15,9 @@ import io.hotshard.api.codec.ByteWriter;
  * calls. A read-only call's requestId is ignored.
  */
 public final class CallFrame {
+    /** Names no function. A client calls it to find the leader, which alone does not answer UNAVAILABLE. */
+    public static final int PROBE_FUNCTION_ID = 0;
+
     private static final Priority[] PRIORITIES = Priority.values();
 
     private final ByteReader reader;

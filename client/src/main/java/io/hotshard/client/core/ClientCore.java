@@ -1,47 +1,377 @@
 package io.hotshard.client.core;
 
+import static java.util.concurrent.TimeUnit.DAYS;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Limits;
+import io.hotshard.api.Outcome;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.ReplyFrame;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** A client without I/O. One thread makes all calls and delivers all connection events. */
+/**
+ * A client without I/O: it admits, routes, retries and expires calls. One thread makes all calls and delivers all
+ * connection events, and calls {@link #poll} after each group of them. A callback may submit calls, but must not
+ * throw, poll or close.
+ */
 public final class ClientCore {
+    private static final Backoff RETRY_BACKOFF = new Backoff(MILLISECONDS.toNanos(4), MILLISECONDS.toNanos(500));
+    /** A failover refuses a call a few times at most. A call that is redirected more often backs off. */
+    private static final int MAX_IMMEDIATE_REDIRECTS = 4;
+    /** The least time between scans for timeouts, and so the most by which a timeout is late. */
+    private static final long MIN_SCAN_INTERVAL_NS = MILLISECONDS.toNanos(10);
+    /** Keeps deadlines from overflowing. */
+    private static final long MAX_TIMEOUT_NS = DAYS.toNanos(365);
+
+    private final ClientOptions options;
+    private final Clock clock;
+    private final RandomGenerator random;
+    private final ConnectionPool pool;
+    private final RoutingTable routes;
+    private final List<PendingCall<?>> callsAwaitingDirectory = new ArrayList<>();
+    private final Queue<PendingCall<?>> callsInBackoff =
+            new PriorityQueue<>(Comparator.comparingLong(call -> call.retryTimeNs));
+    private int pendingCallCount;
+    private long pendingBytes;
+    /** No deadline or attempt timeout is earlier. One scan at this time replaces a timer per call. */
+    private long earliestTimeoutNs = Long.MAX_VALUE;
+
+    private long earliestScanTimeNs;
+    private @Nullable CallError refusal;
+    private boolean closed;
+
+    /** Creates a client that gets the directory from any of the seed nodes. */
     public ClientCore(
             Map<Integer, String> seedAddressesByNodeId,
             String token,
             ClientOptions options,
             Connector connector,
             Clock clock,
-            RandomGenerator random) {}
+            RandomGenerator random) {
+        this.options = options;
+        this.clock = clock;
+        this.random = random;
+        this.pool = new ConnectionPool(seedAddressesByNodeId, token, connector, clock, random, new EventHandler());
+        this.routes = new RoutingTable(options, pool);
+    }
 
-    /** Queues a call, which {@link #poll} sends. A write without a requestId gets a new one. */
+    /** Queues a call of function. A write without a requestId gets a new one. */
     public <A extends Record, V extends Record> void submitCall(
             TransactionFunction<A, V> function,
             A arguments,
             @Nullable RequestId requestId,
             long timeoutNs,
             CallCallback<Result<V>> callback) {
-        throw new UnsupportedOperationException();
+        submitCall(new FunctionCall<>(function, arguments, requestId, callback), timeoutNs);
+    }
+
+    /** Queues call, which {@link #poll} sends. A call that is refused locally fails before this method returns. */
+    public void submitCall(PendingCall<?> call, long timeoutNs) {
+        if (!admitCall(call, timeoutNs)) {
+            return;
+        }
+        if (call instanceof FunctionCall<?> functionCall) {
+            functionCall.ensureRequestId(clock, random);
+        }
+        long nowNs = clock.getMonotonicNs();
+        call.deadlineNs = nowNs + Math.min(timeoutNs, MAX_TIMEOUT_NS);
+        if (pool.getDirectory() == null) {
+            callsAwaitingDirectory.add(call);
+            noteTimeout(call.deadlineNs);
+        } else {
+            routeCall(call, nowNs).getRetryBudget().recordNewCall();
+        }
     }
 
     /** Sends and expires calls. Returns the monotonic time by which to call it again, or Long.MAX_VALUE. */
     public long poll() {
-        throw new UnsupportedOperationException();
+        if (closed) {
+            return Long.MAX_VALUE;
+        }
+        long nowNs = clock.getMonotonicNs();
+        pool.poll(nowNs);
+        while (getNextRetryTimeNs() <= nowNs) {
+            routeCall(callsInBackoff.remove(), nowNs);
+        }
+        if (getNextScanTimeNs() <= nowNs) {
+            scanTimeouts(nowNs);
+        }
+        long wakeTimeNs = Math.min(routes.poll(nowNs), pool.getNextCheckTimeNs());
+        return Math.min(wakeTimeNs, Math.min(getNextRetryTimeNs(), getNextScanTimeNs()));
     }
 
+    /** Returns the newest directory, or null before any node has answered. */
     public @Nullable Directory getDirectory() {
-        throw new UnsupportedOperationException();
+        return pool.getDirectory();
+    }
+
+    /** Returns the error, such as UNAUTHENTICATED, with which a node last refused this client, or null. */
+    public @Nullable CallError getRefusal() {
+        return refusal;
     }
 
     public int getPendingCallCount() {
-        throw new UnsupportedOperationException();
+        return pendingCallCount;
     }
 
-    /** Closes the connections and fails the pending calls. */
-    public void close() {}
+    /** Keeps a connection to every node from now on, so that neither a first call nor a failover waits for one. */
+    public void connectToAllNodes() {
+        pool.keepAllNodesOpen();
+    }
+
+    public int countConnectedNodes() {
+        return (int) pool.getNodes().stream().filter(NodeConnection::isReady).count();
+    }
+
+    /** Returns whether some node's first connection has neither succeeded nor failed yet. */
+    public boolean isConnecting() {
+        return pool.getNodes().stream()
+                .anyMatch(node -> node.isOpen() && !node.isReady() && node.getLastFailure() == null);
+    }
+
+    /** Explains why there is no directory. */
+    public String describeMissingDirectory() {
+        return "no node has answered" + pool.describeFailures(pool.getNodes());
+    }
+
+    /** Closes the connections and fails the pending calls with UNAVAILABLE. */
+    public void close() {
+        closed = true;
+        List.copyOf(pool.getNodes()).forEach(node -> node.closeConnection("the client is closed"));
+        failUnsentCalls(ErrorCode.UNAVAILABLE, "the client is closed");
+    }
+
+    private boolean admitCall(PendingCall<?> call, long timeoutNs) {
+        int argumentBytes = call.getArgumentBytes();
+        if (closed) {
+            call.reportError(ErrorCode.UNAVAILABLE, "the client is closed");
+        } else if (argumentBytes > Limits.MAX_ARGUMENT_BYTES) {
+            call.reportError(
+                    ErrorCode.TOO_LARGE,
+                    "arguments of " + argumentBytes + " bytes exceed the limit of " + Limits.MAX_ARGUMENT_BYTES
+                            + " bytes");
+        } else if (timeoutNs <= 0) {
+            call.reportError(ErrorCode.TIMEOUT, "timeoutNs=" + timeoutNs + " is not positive");
+        } else if (pendingCallCount >= options.maxPendingCalls()) {
+            call.reportError(
+                    ErrorCode.OVERLOADED, "the client has reached maxPendingCalls=" + options.maxPendingCalls());
+        } else if (pendingBytes + argumentBytes > options.maxPendingBytes()) {
+            call.reportError(
+                    ErrorCode.OVERLOADED, "the client has reached maxPendingBytes=" + options.maxPendingBytes());
+        } else {
+            pendingCallCount++;
+            pendingBytes += argumentBytes;
+            return true;
+        }
+        return false;
+    }
+
+    /** Frees the capacity of call, ahead of its callback. */
+    private PendingCall<?> releaseCall(PendingCall<?> call) {
+        pendingCallCount--;
+        pendingBytes -= call.getArgumentBytes();
+        return call;
+    }
+
+    private ShardRoute routeCall(PendingCall<?> call, long nowNs) {
+        noteTimeout(Math.min(call.deadlineNs, nowNs + ShardRoute.ATTEMPT_TIMEOUT_NS));
+        return routes.enqueueCall(call, Objects.requireNonNull(pool.getDirectory()), nowNs);
+    }
+
+    private void handleReply(NodeConnection node, int shardId, ReplyFrame reply, long nowNs) {
+        CallError error = reply.isError() ? CallError.decode(reply.getBody()) : null;
+        if (error != null && isDirectoryStale(error)) {
+            node.requestDirectory();
+        }
+        if (reply.getCallId() < 0) {
+            handleProbeReply(node, shardId, error, nowNs);
+            return;
+        }
+        PendingCall<?> call = node.getCalls().removeCall(reply.getCallId());
+        if (call == null) {
+            return;
+        }
+        routes.getRoute(call).recordReply(node, nowNs);
+        if (error == null) {
+            releaseCall(call).reportResult(reply.getBody());
+        } else {
+            handleCallError(node, call, error, nowNs);
+        }
+    }
+
+    private void handleProbeReply(NodeConnection node, int shardId, @Nullable CallError error, long nowNs) {
+        ShardRoute route = routes.findRoute(shardId);
+        if (route != null) {
+            boolean leads = error == null || error.code() != ErrorCode.UNAVAILABLE;
+            route.getTracker()
+                    .handleProbeReply(node, leads, error == null ? Frames.NO_NODE : error.leaderNodeId(), nowNs);
+        }
+    }
+
+    private void handleCallError(NodeConnection node, PendingCall<?> call, CallError error, long nowNs) {
+        if (error.outcome() == Outcome.UNKNOWN) {
+            call.outcome = Outcome.UNKNOWN;
+        }
+        call.refusalCount++;
+        ShardRoute route = routes.getRoute(call);
+        if (error.code() == ErrorCode.UNAVAILABLE) {
+            boolean stale = isDirectoryStale(error);
+            if (!stale && call.findShardId(Objects.requireNonNull(pool.getDirectory())) == call.shardId) {
+                route.getTracker().handleRedirect(node, error.leaderNodeId(), nowNs);
+            }
+            int failureCount = stale ? call.refusalCount : call.refusalCount - MAX_IMMEDIATE_REDIRECTS;
+            scheduleRetry(call, error, failureCount, nowNs);
+        } else if (error.code().isRetryable() && route.getRetryBudget().tryAcquireRetry(nowNs)) {
+            scheduleRetry(call, error, call.refusalCount, nowNs);
+        } else {
+            releaseCall(call).reportError(error);
+        }
+    }
+
+    private boolean isDirectoryStale(CallError error) {
+        return error.directoryVersion()
+                > Objects.requireNonNull(pool.getDirectory()).getVersion();
+    }
+
+    /** Retries after the delay of error, plus a backoff if failureCount is positive, unless that is too late. */
+    private void scheduleRetry(PendingCall<?> call, CallError error, int failureCount, long nowNs) {
+        long backoffNs = failureCount > 0 ? RETRY_BACKOFF.drawDelayNs(failureCount, random) : 0;
+        call.retryTimeNs = nowNs + MILLISECONDS.toNanos(error.retryDelayMs()) + backoffNs;
+        if (call.retryTimeNs >= call.deadlineNs) {
+            releaseCall(call).reportError(error);
+        } else if (call.retryTimeNs == nowNs) {
+            routeCall(call, nowNs);
+        } else {
+            callsInBackoff.add(call);
+        }
+    }
+
+    private long getNextRetryTimeNs() {
+        PendingCall<?> call = callsInBackoff.peek();
+        return call == null ? Long.MAX_VALUE : call.retryTimeNs;
+    }
+
+    private long getNextScanTimeNs() {
+        return Math.max(earliestTimeoutNs, earliestScanTimeNs);
+    }
+
+    private void noteTimeout(long timeNs) {
+        earliestTimeoutNs = Math.min(earliestTimeoutNs, timeNs);
+    }
+
+    /** Returns whether timeNs has come, and otherwise notes it for a later scan. */
+    private boolean checkTimeout(long timeNs, long nowNs) {
+        if (timeNs > nowNs) {
+            noteTimeout(timeNs);
+        }
+        return timeNs <= nowNs;
+    }
+
+    private void scanTimeouts(long nowNs) {
+        earliestScanTimeNs = nowNs + MIN_SCAN_INTERVAL_NS;
+        // A call that is queued now can be sent at once, and then has an attempt timeout.
+        earliestTimeoutNs = pendingCallCount > 0 ? nowNs + ShardRoute.ATTEMPT_TIMEOUT_NS : Long.MAX_VALUE;
+        for (PendingCall<?> call : removeWaitingCalls(candidate -> checkTimeout(candidate.deadlineNs, nowNs))) {
+            failUnsentCall(call);
+        }
+        for (NodeConnection node : List.copyOf(pool.getNodes())) {
+            for (PendingCall<?> call : node.getCalls().removeCalls(candidate -> hasTimedOut(candidate, nowNs))) {
+                routes.getRoute(call).abandonAttempt(call);
+                if (call.deadlineNs > nowNs) {
+                    routeCall(call, nowNs);
+                } else {
+                    releaseCall(call)
+                            .reportError(ErrorCode.TIMEOUT, "shard " + call.shardId + " did not answer in time");
+                }
+            }
+        }
+    }
+
+    /** Returns whether a call in flight has passed its deadline, or its attempt is lost and can be repeated. */
+    private boolean hasTimedOut(PendingCall<?> call, long nowNs) {
+        if (checkTimeout(call.deadlineNs, nowNs)) {
+            return true;
+        }
+        if (!checkTimeout(call.retryTimeNs, nowNs)) {
+            return false;
+        }
+        call.retryTimeNs = nowNs + ShardRoute.ATTEMPT_TIMEOUT_NS;
+        return routes.getRoute(call).getRetryBudget().tryAcquireRetry(nowNs);
+    }
+
+    private void failUnsentCall(PendingCall<?> call) {
+        String message;
+        if (pool.getDirectory() == null) {
+            message = describeMissingDirectory();
+        } else {
+            message = "no leader of shard " + call.shardId + " accepted the call in time"
+                    + pool.describeFailures(routes.getRoute(call).getTracker().getNodes());
+        }
+        releaseCall(call).reportError(ErrorCode.UNAVAILABLE, message);
+    }
+
+    private void failUnsentCalls(ErrorCode code, String message) {
+        List<PendingCall<?>> calls = removeWaitingCalls(call -> true);
+        calls.addAll(callsInBackoff);
+        callsInBackoff.clear();
+        calls.forEach(call -> releaseCall(call).reportError(code, message));
+    }
+
+    /** Removes the matching calls that wait for the directory or for a leader. */
+    private List<PendingCall<?>> removeWaitingCalls(Predicate<PendingCall<?>> filter) {
+        List<PendingCall<?>> calls = routes.removeQueuedCalls(filter);
+        callsAwaitingDirectory.removeIf(call -> filter.test(call) && calls.add(call));
+        return calls;
+    }
+
+    private final class EventHandler implements ConnectionPool.Handler {
+        @Override
+        public void handleDirectory(Directory directory) {
+            long nowNs = clock.getMonotonicNs();
+            routes.applyDirectory(directory, nowNs);
+            removeWaitingCalls(call -> true).forEach(call -> routeCall(call, nowNs));
+        }
+
+        @Override
+        public void handleReplies(NodeConnection node, byte[] frame) {
+            long nowNs = clock.getMonotonicNs();
+            int shardId = Frames.getShardId(frame);
+            for (ReplyFrame replies = new ReplyFrame(frame); replies.hasNextReply(); ) {
+                replies.readNextReply();
+                handleReply(node, shardId, replies, nowNs);
+            }
+        }
+
+        @Override
+        public void handleDisconnect(NodeConnection node, List<PendingCall<?>> unansweredCalls) {
+            long nowNs = clock.getMonotonicNs();
+            routes.handleDisconnect(node, nowNs);
+            for (PendingCall<?> call : unansweredCalls) {
+                routes.getRoute(call).abandonAttempt(call);
+                routeCall(call, nowNs);
+            }
+        }
+
+        @Override
+        public void handleRefusal(CallError error) {
+            refusal = error;
+            failUnsentCalls(error.code(), error.message());
+        }
+    }
 }

@@ -1,0 +1,29 @@
+package io.hotshard.client;
+
+import io.hotshard.client.core.CallCallback;
+import io.hotshard.client.core.CallException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Keeps an exception in an application's callback from affecting the other calls of the batch. */
+record GuardedCallback<T>(CallCallback<T> delegate) implements CallCallback<T> {
+    private static final Logger LOGGER = LoggerFactory.getLogger(GuardedCallback.class);
+
+    @Override
+    public void handleResult(T result) {
+        try {
+            delegate.handleResult(result);
+        } catch (RuntimeException | AssertionError e) {
+            LOGGER.error("a callback threw in handleResult", e);
+        }
+    }
+
+    @Override
+    public void handleError(CallException error) {
+        try {
+            delegate.handleError(error);
+        } catch (RuntimeException | AssertionError e) {
+            LOGGER.error("a callback threw in handleError", e);
+        }
+    }
+}

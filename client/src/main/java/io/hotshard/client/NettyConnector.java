@@ -1,0 +1,180 @@
+package io.hotshard.client;
+
+import io.hotshard.client.core.Connector;
+import io.hotshard.client.net.Addresses;
+import io.hotshard.client.net.FrameDecoder;
+import io.hotshard.client.net.FrameEncoder;
+import io.hotshard.client.net.Transports;
+import io.hotshard.protocol.Frames;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.handler.ssl.SslContext;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+
+/** Sockets on one event loop. Frames are written at {@link #flushConnections}, in one system call per connection. */
+// A failed write or close ends in exceptionCaught or channelInactive.
+@SuppressWarnings("FutureReturnValueIgnored")
+final class NettyConnector implements Connector {
+    private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(512 * 1024, 1024 * 1024);
+
+    private final EventLoop eventLoop;
+    private final @Nullable SslContext tlsContext;
+    private final Runnable eventCallback;
+    private final Queue<SocketConnection> unflushedConnections = new ArrayDeque<>();
+
+    /** eventCallback runs after each group of events that has been delivered to a listener. */
+    NettyConnector(EventLoop eventLoop, @Nullable SslContext tlsContext, Runnable eventCallback) {
+        this.eventLoop = eventLoop;
+        this.tlsContext = tlsContext;
+        this.eventCallback = eventCallback;
+    }
+
+    @Override
+    public Connection openConnection(int nodeId, String address, Listener listener) {
+        SocketConnection connection = new SocketConnection(listener);
+        eventLoop.execute(() -> connection.connectSocket(address));
+        return connection;
+    }
+
+    void flushConnections() {
+        while (!unflushedConnections.isEmpty()) {
+            unflushedConnections.remove().flushFrames();
+        }
+    }
+
+    private final class SocketConnection extends ChannelInboundHandlerAdapter implements Connection {
+        private final Listener listener;
+        private final List<byte[]> framesAwaitingConnect = new ArrayList<>();
+        private @Nullable Channel channel;
+        private boolean unflushed;
+        private boolean closed;
+
+        SocketConnection(Listener listener) {
+            this.listener = listener;
+        }
+
+        @Override
+        public void sendFrame(byte[] frame) {
+            if (channel == null || !channel.isActive()) {
+                framesAwaitingConnect.add(frame);
+                return;
+            }
+            channel.write(frame, channel.voidPromise());
+            if (!unflushed) {
+                unflushed = true;
+                unflushedConnections.add(this);
+            }
+        }
+
+        @Override
+        public boolean isWritable() {
+            return channel != null && channel.isWritable();
+        }
+
+        @Override
+        public void close() {
+            closed = true;
+            if (channel != null) {
+                channel.close();
+            }
+        }
+
+        @Override
+        public void channelActive(ChannelHandlerContext context) {
+            framesAwaitingConnect.forEach(frame -> context.write(frame, context.voidPromise()));
+            framesAwaitingConnect.clear();
+            context.flush();
+        }
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object frame) {
+            listener.receiveFrame((byte[]) frame);
+        }
+
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) {
+            eventCallback.run();
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            reportClose("the node closed the connection");
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            reportFailure(cause);
+        }
+
+        void connectSocket(String address) {
+            if (closed) {
+                return;
+            }
+            InetSocketAddress remoteAddress = Addresses.parseAddress(address);
+            ChannelFuture connect = new Bootstrap()
+                    .group(eventLoop)
+                    .channel(Transports.getSocketChannelType())
+                    .option(ChannelOption.TCP_NODELAY, true)
+                    .option(ChannelOption.SO_KEEPALIVE, true)
+                    .option(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
+                    .handler(createInitializer(remoteAddress))
+                    .connect(remoteAddress);
+            channel = connect.channel();
+            connect.addListener(future -> {
+                if (!future.isSuccess()) {
+                    reportFailure(future.cause());
+                }
+            });
+        }
+
+        void flushFrames() {
+            unflushed = false;
+            Objects.requireNonNull(channel).flush();
+        }
+
+        private ChannelInitializer<Channel> createInitializer(InetSocketAddress address) {
+            return new ChannelInitializer<>() {
+                @Override
+                protected void initChannel(Channel socket) {
+                    if (tlsContext != null) {
+                        socket.pipeline()
+                                .addLast(tlsContext.newHandler(
+                                        socket.alloc(), address.getHostString(), address.getPort()));
+                    }
+                    socket.pipeline()
+                            .addLast(
+                                    new FrameDecoder(Frames.MAX_NODE_FRAME_BYTES),
+                                    FrameEncoder.INSTANCE,
+                                    SocketConnection.this);
+                }
+            };
+        }
+
+        private void reportFailure(Throwable cause) {
+            reportClose(Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
+        }
+
+        /** A write can fail inside sendFrame, where the listener must not be called. */
+        private void reportClose(String reason) {
+            if (!closed) {
+                eventLoop.execute(() -> {
+                    listener.handleClose(reason);
+                    eventCallback.run();
+                });
+            }
+        }
+    }
+}

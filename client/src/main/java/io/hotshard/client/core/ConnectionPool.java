@@ -1,0 +1,175 @@
+package io.hotshard.client.core;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.Clock;
+import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.Hello;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The connections to nodes, which are opened on demand, and the newest directory that any of them has sent. */
+final class ConnectionPool {
+    private static final Backoff RECONNECT_BACKOFF = new Backoff(MILLISECONDS.toNanos(4), MILLISECONDS.toNanos(250));
+    /** The time between connections to further seed nodes while there is no directory. */
+    private static final long SEED_INTERVAL_NS = MILLISECONDS.toNanos(50);
+
+    private static final int MAX_DESCRIBED_FAILURES = 3;
+
+    /** The events that concern calls. */
+    interface Handler {
+        void handleDirectory(Directory directory);
+
+        void handleReplies(NodeConnection node, byte[] frame);
+
+        void handleDisconnect(NodeConnection node, List<PendingCall<?>> unansweredCalls);
+
+        /** A node refused this client for a reason that a retry cannot fix, and no other node has accepted it. */
+        void handleRefusal(CallError error);
+    }
+
+    private final Map<Integer, String> seedAddresses;
+    private final List<Integer> seedNodeIds;
+    private final byte[] helloFrame;
+    private final Connector connector;
+    private final Clock clock;
+    private final RandomGenerator random;
+    private final Handler handler;
+    private final Map<Integer, NodeConnection> nodesById = new LinkedHashMap<>();
+    private @Nullable Directory directory;
+    private boolean keepAllOpen;
+    private int seedIndex;
+    private long nextSeedTimeNs;
+    /** No timer of the pool or its nodes is earlier. */
+    private long nextCheckTimeNs;
+
+    ConnectionPool(
+            Map<Integer, String> seedAddresses,
+            String token,
+            Connector connector,
+            Clock clock,
+            RandomGenerator random,
+            Handler handler) {
+        this.seedAddresses = Map.copyOf(seedAddresses);
+        this.seedNodeIds = seedAddresses.keySet().stream().sorted().toList();
+        this.helloFrame = new Hello(Frames.NO_NODE, token).encodeFrame();
+        this.connector = connector;
+        this.clock = clock;
+        this.random = random;
+        this.handler = handler;
+        this.seedIndex = random.nextInt(seedNodeIds.size());
+    }
+
+    @Nullable
+    Directory getDirectory() {
+        return directory;
+    }
+
+    NodeConnection getNode(int nodeId) {
+        return nodesById.computeIfAbsent(nodeId, id -> new NodeConnection(this, id));
+    }
+
+    Collection<NodeConnection> getNodes() {
+        return nodesById.values();
+    }
+
+    void keepAllNodesOpen() {
+        keepAllOpen = true;
+        scheduleCheck(0);
+    }
+
+    /** Opens and times out connections. Returns when to call it again. */
+    long poll(long nowNs) {
+        if (nowNs >= nextCheckTimeNs) {
+            nextCheckTimeNs = Long.MAX_VALUE;
+            for (NodeConnection node : List.copyOf(nodesById.values())) {
+                scheduleCheck(node.checkResponseDeadline(nowNs));
+            }
+            if (directory == null) {
+                openNextSeed(nowNs);
+            } else if (keepAllOpen) {
+                for (int nodeId = 0; nodeId < directory.getNodeCount(); nodeId++) {
+                    scheduleCheck(getNode(nodeId).ensureOpen(nowNs));
+                }
+            }
+        }
+        return nextCheckTimeNs;
+    }
+
+    long getNextCheckTimeNs() {
+        return nextCheckTimeNs;
+    }
+
+    /** Returns the latest connection failures among nodes as a suffix for an error message. */
+    String describeFailures(Collection<NodeConnection> nodes) {
+        return nodes.stream()
+                .filter(node -> node.getLastFailure() != null)
+                .limit(MAX_DESCRIBED_FAILURES)
+                .map(node -> "; node " + node.getNodeId() + " at " + getAddress(node.getNodeId()) + ": "
+                        + node.getLastFailure())
+                .collect(Collectors.joining());
+    }
+
+    void scheduleCheck(long timeNs) {
+        nextCheckTimeNs = Math.min(nextCheckTimeNs, timeNs);
+    }
+
+    Connector.Connection openConnection(int nodeId, Connector.Listener listener) {
+        Connector.Connection connection = connector.openConnection(nodeId, getAddress(nodeId), listener);
+        connection.sendFrame(helloFrame);
+        return connection;
+    }
+
+    long drawReconnectTimeNs(int failureCount) {
+        return clock.getMonotonicNs() + RECONNECT_BACKOFF.drawDelayNs(failureCount, random);
+    }
+
+    void handleDirectory(Directory candidate) {
+        if (directory == null || candidate.getVersion() > directory.getVersion()) {
+            directory = candidate;
+            scheduleCheck(0);
+            handler.handleDirectory(candidate);
+        }
+    }
+
+    void handleReplies(NodeConnection node, byte[] frame) {
+        handler.handleReplies(node, frame);
+    }
+
+    void handleDisconnect(NodeConnection node, List<PendingCall<?>> unansweredCalls) {
+        nextSeedTimeNs = 0;
+        scheduleCheck(0);
+        handler.handleDisconnect(node, unansweredCalls);
+    }
+
+    void handleRefusedHello(CallError error) {
+        if (!error.code().isRetryable() && getNodes().stream().noneMatch(NodeConnection::isReady)) {
+            handler.handleRefusal(error);
+        }
+    }
+
+    private void openNextSeed(long nowNs) {
+        if (nowNs >= nextSeedTimeNs) {
+            seedIndex = (seedIndex + 1) % seedNodeIds.size();
+            getNode(seedNodeIds.get(seedIndex)).ensureOpen(nowNs);
+            nextSeedTimeNs = nowNs + SEED_INTERVAL_NS;
+        }
+        scheduleCheck(nextSeedTimeNs);
+    }
+
+    /** A seed address overrides the directory's, because the client may reach the node through address translation. */
+    private String getAddress(int nodeId) {
+        String seedAddress = seedAddresses.get(nodeId);
+        return seedAddress != null
+                ? seedAddress
+                : Objects.requireNonNull(directory).getNodeAddress(nodeId);
+    }
+}

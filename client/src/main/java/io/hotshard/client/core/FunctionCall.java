@@ -1,0 +1,74 @@
+package io.hotshard.client.core;
+
+import io.hotshard.api.Priority;
+import io.hotshard.api.RequestId;
+import io.hotshard.api.Result;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.Clock;
+import io.hotshard.protocol.Directory;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** A call of a transaction function. The constructor encodes the arguments, and can run on any thread. */
+public final class FunctionCall<V extends Record> extends PendingCall<Result<V>> {
+    private final TransactionFunction<?, V> function;
+    private final long partitionHash;
+    private final byte[] encodedArguments;
+    private @Nullable RequestId requestId;
+
+    public <A extends Record> FunctionCall(
+            TransactionFunction<A, V> function,
+            A arguments,
+            @Nullable RequestId requestId,
+            CallCallback<Result<V>> callback) {
+        super(callback);
+        ByteWriter writer = new ByteWriter();
+        function.getArgumentCodec().encode(arguments, writer);
+        this.function = function;
+        this.partitionHash = function.hashHomePartition(arguments);
+        this.encodedArguments = writer.toByteArray();
+        this.requestId = requestId;
+    }
+
+    /** Gives a write that has no request ID a new one. */
+    void ensureRequestId(Clock clock, RandomGenerator random) {
+        if (requestId == null && !function.isReadOnly()) {
+            requestId = RequestId.create(clock.getWallTimeMs(), random);
+        }
+    }
+
+    void writeAttempt(ByteWriter writer) {
+        long highBits = requestId == null ? 0 : requestId.highBits();
+        long lowBits = requestId == null ? 0 : requestId.lowBits();
+        CallFrame.writeCall(writer, callId, function.getId(), highBits, lowBits, encodedArguments);
+    }
+
+    @Override
+    int findShardId(Directory directory) {
+        return directory.findShardId(partitionHash);
+    }
+
+    @Override
+    Priority getPriority() {
+        return function.getPriority();
+    }
+
+    @Override
+    int getArgumentBytes() {
+        return encodedArguments.length;
+    }
+
+    @Override
+    @Nullable
+    RequestId getRequestId() {
+        return requestId;
+    }
+
+    @Override
+    Result<V> decodeResult(ByteReader reader) {
+        return function.getResultCodec().decode(reader);
+    }
+}

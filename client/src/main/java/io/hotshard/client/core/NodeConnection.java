@@ -1,0 +1,180 @@
+package io.hotshard.client.core;
+
+import io.hotshard.api.Priority;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.FrameType;
+import io.hotshard.protocol.Frames;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The successive connections to one node: closed, then open, then ready once the node has answered HELLO. Calls are
+ * sent only when it is ready, so a node that is down or refuses the token never makes an outcome unknown.
+ */
+final class NodeConnection {
+    /** How long a node can leave a HELLO or a probe unanswered, while it sends nothing else. */
+    static final long RESPONSE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
+
+    private static final int PROBE_TIMEOUT_MS = 1_000;
+
+    private final ConnectionPool pool;
+    private final int nodeId;
+    private Connector.@Nullable Connection connection;
+    private Connector.@Nullable Listener listener;
+    private CallTable calls = new CallTable();
+    private boolean ready;
+    private boolean directoryRequested;
+    private int probeCount;
+    private int failureCount;
+    private @Nullable String lastFailure;
+    private long reconnectTimeNs;
+    private long responseDeadlineNs = Long.MAX_VALUE;
+
+    NodeConnection(ConnectionPool pool, int nodeId) {
+        this.pool = pool;
+        this.nodeId = nodeId;
+    }
+
+    int getNodeId() {
+        return nodeId;
+    }
+
+    boolean isOpen() {
+        return connection != null;
+    }
+
+    boolean isReady() {
+        return ready;
+    }
+
+    boolean isWritable() {
+        return ready && Objects.requireNonNull(connection).isWritable();
+    }
+
+    CallTable getCalls() {
+        return calls;
+    }
+
+    /** Returns why the last connection ended, or null if there was none or the node has been ready since. */
+    @Nullable
+    String getLastFailure() {
+        return lastFailure;
+    }
+
+    /** Opens a connection unless there is one. Returns when to try again during a backoff, else Long.MAX_VALUE. */
+    long ensureOpen(long nowNs) {
+        if (connection != null) {
+            return Long.MAX_VALUE;
+        }
+        if (nowNs < reconnectTimeNs) {
+            return reconnectTimeNs;
+        }
+        listener = new ConnectionListener();
+        connection = pool.openConnection(nodeId, listener);
+        expectResponse(nowNs);
+        return Long.MAX_VALUE;
+    }
+
+    void sendFrame(byte[] frame) {
+        Objects.requireNonNull(connection).sendFrame(frame);
+    }
+
+    /** Asks whether the node leads shardId. The reply has a negative call ID. */
+    void sendProbe(int shardId, long nowNs) {
+        ByteWriter writer = new ByteWriter();
+        CallFrame.writeHeader(writer, shardId, Priority.HIGH, PROBE_TIMEOUT_MS);
+        CallFrame.writeCall(writer, probeCount++ | Integer.MIN_VALUE, CallFrame.PROBE_FUNCTION_ID, 0, 0, new byte[0]);
+        sendFrame(writer.toByteArray());
+        expectResponse(nowNs);
+    }
+
+    void requestDirectory() {
+        if (ready && !directoryRequested) {
+            directoryRequested = true;
+            ByteWriter writer = new ByteWriter();
+            Frames.writeHeader(writer, FrameType.DIRECTORY_REQUEST, Frames.NO_SHARD);
+            sendFrame(writer.toByteArray());
+        }
+    }
+
+    /** Closes the connection if a response is overdue. Returns when to check again. */
+    long checkResponseDeadline(long nowNs) {
+        if (nowNs >= responseDeadlineNs) {
+            closeConnection("no response in " + TimeUnit.NANOSECONDS.toMillis(RESPONSE_TIMEOUT_NS) + " ms");
+        }
+        return responseDeadlineNs;
+    }
+
+    void closeConnection(String reason) {
+        if (connection == null) {
+            return;
+        }
+        connection.close();
+        connection = null;
+        listener = null;
+        ready = false;
+        directoryRequested = false;
+        responseDeadlineNs = Long.MAX_VALUE;
+        lastFailure = reason;
+        reconnectTimeNs = pool.drawReconnectTimeNs(++failureCount);
+        CallTable lostCalls = calls;
+        calls = new CallTable();
+        pool.handleDisconnect(this, lostCalls.removeCalls(call -> true));
+    }
+
+    private void expectResponse(long nowNs) {
+        responseDeadlineNs = Math.min(responseDeadlineNs, nowNs + RESPONSE_TIMEOUT_NS);
+        pool.scheduleCheck(responseDeadlineNs);
+    }
+
+    private void handleFrame(byte[] frame) {
+        responseDeadlineNs = Long.MAX_VALUE;
+        FrameType type = Frames.getType(frame);
+        if (type == FrameType.REPLIES && ready) {
+            failureCount = 0;
+            pool.handleReplies(this, frame);
+        } else if (type == FrameType.DIRECTORY) {
+            Directory directory = Directory.decodeFrame(frame);
+            ready = true;
+            directoryRequested = false;
+            lastFailure = null;
+            pool.handleDirectory(directory);
+        } else if (type == FrameType.CONNECTION_ERROR) {
+            CallError error = CallError.decode(Frames.readBody(frame));
+            boolean helloRefused = !ready;
+            closeConnection(error.code() + ": " + error.message());
+            if (helloRefused) {
+                pool.handleRefusedHello(error);
+            }
+        } else {
+            throw new MalformedDataException("unexpected frame type=" + type);
+        }
+    }
+
+    /** Ignores the events of a connection that has been replaced. */
+    private final class ConnectionListener implements Connector.Listener {
+        @Override
+        public void receiveFrame(byte[] frame) {
+            if (listener != this) {
+                return;
+            }
+            try {
+                handleFrame(frame);
+            } catch (MalformedDataException e) {
+                closeConnection("malformed frame: " + e.getMessage());
+            }
+        }
+
+        @Override
+        public void handleClose(String reason) {
+            if (listener == this) {
+                closeConnection(reason);
+            }
+        }
+    }
+}

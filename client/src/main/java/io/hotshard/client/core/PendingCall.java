@@ -1,0 +1,69 @@
+package io.hotshard.client.core;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Outcome;
+import io.hotshard.api.Priority;
+import io.hotshard.api.RequestId;
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.Directory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A call from its submission to its callback. It is in exactly one collection: the calls that wait for the directory,
+ * the calls in backoff, a {@link ShardRoute}'s queue, or a {@link NodeConnection}'s unanswered calls.
+ */
+public abstract sealed class PendingCall<T> permits FunctionCall, ExportCall {
+    final CallCallback<T> callback;
+    long deadlineNs;
+    /** In backoff, the time of the retry; in flight, the time at which the attempt counts as lost. */
+    long retryTimeNs;
+    /** The shard and ID of the latest attempt. */
+    int shardId;
+
+    int callId;
+    int refusalCount;
+    /** UNKNOWN from the first attempt that was sent and not definitely refused. It never changes back. */
+    Outcome outcome = Outcome.NOT_APPLIED;
+
+    PendingCall(CallCallback<T> callback) {
+        this.callback = callback;
+    }
+
+    abstract int findShardId(Directory directory);
+
+    abstract Priority getPriority();
+
+    abstract int getArgumentBytes();
+
+    abstract @Nullable RequestId getRequestId();
+
+    abstract T decodeResult(ByteReader reader);
+
+    /** Fails a call that {@link ClientCore} does not hold, or no longer holds. */
+    public final void reportError(ErrorCode code, String message) {
+        callback.handleError(new CallException(code, outcome, message, getRequestId(), 0));
+    }
+
+    final void reportError(CallError error) {
+        // A shard stores these like results, so they also tell what became of every earlier attempt.
+        boolean stored = error.code() == ErrorCode.FUNCTION_FAILED
+                || error.code() == ErrorCode.INVALID_ARGUMENT
+                || error.code() == ErrorCode.TOO_LARGE;
+        Outcome finalOutcome = stored ? error.outcome() : outcome;
+        callback.handleError(
+                new CallException(error.code(), finalOutcome, error.message(), getRequestId(), error.retryDelayMs()));
+    }
+
+    final void reportResult(ByteReader reader) {
+        T result;
+        try {
+            result = decodeResult(reader);
+        } catch (RuntimeException e) {
+            outcome = Outcome.UNKNOWN;
+            reportError(ErrorCode.FUNCTION_FAILED, "the result does not match the client's declaration: " + e);
+            return;
+        }
+        callback.handleResult(result);
+    }
+}

@@ -1,0 +1,85 @@
+package io.hotshard.client.core;
+
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.protocol.Directory;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The routes to all shards. It polls only those that have calls. */
+final class RoutingTable {
+    private final ClientOptions options;
+    private final ConnectionPool pool;
+    private final ByteWriter frameWriter = new ByteWriter();
+    private final List<ShardRoute> routesByShardId = new ArrayList<>();
+    private final Queue<ShardRoute> activeRoutes = new ArrayDeque<>();
+
+    RoutingTable(ClientOptions options, ConnectionPool pool) {
+        this.options = options;
+        this.pool = pool;
+    }
+
+    /** Returns the route of a call that has been queued. */
+    ShardRoute getRoute(PendingCall<?> call) {
+        return routesByShardId.get(call.shardId);
+    }
+
+    @Nullable
+    ShardRoute findRoute(int shardId) {
+        return shardId >= 0 && shardId < routesByShardId.size() ? routesByShardId.get(shardId) : null;
+    }
+
+    /** Adds new shards, and keeps the known leader of each shard whose replicas are unchanged. */
+    void applyDirectory(Directory directory, long nowNs) {
+        for (int shardId = 0; shardId < directory.getShardCount(); shardId++) {
+            List<NodeConnection> nodes = directory.getReplicaNodeIds(shardId).stream()
+                    .map(pool::getNode)
+                    .toList();
+            ShardRoute route = findRoute(shardId);
+            if (route == null) {
+                routesByShardId.add(
+                        new ShardRoute(shardId, new LeaderTracker(shardId, nodes, nowNs), options, frameWriter));
+            } else if (!route.getTracker().getNodes().equals(nodes)) {
+                route.setTracker(new LeaderTracker(shardId, nodes, nowNs));
+            }
+        }
+    }
+
+    ShardRoute enqueueCall(PendingCall<?> call, Directory directory, long nowNs) {
+        ShardRoute route = routesByShardId.get(call.findShardId(directory));
+        route.enqueueCall(call);
+        if (!route.active) {
+            route.active = true;
+            route.getTracker().restartWait(nowNs);
+            activeRoutes.add(route);
+        }
+        return route;
+    }
+
+    List<PendingCall<?>> removeQueuedCalls(Predicate<PendingCall<?>> filter) {
+        List<PendingCall<?>> removedCalls = new ArrayList<>();
+        activeRoutes.forEach(route -> route.removeQueuedCalls(filter, removedCalls));
+        return removedCalls;
+    }
+
+    void handleDisconnect(NodeConnection node, long nowNs) {
+        routesByShardId.forEach(route -> route.getTracker().handleDisconnect(node, nowNs));
+    }
+
+    /** Returns when to call it again. */
+    long poll(long nowNs) {
+        long wakeTimeNs = Long.MAX_VALUE;
+        for (int remaining = activeRoutes.size(); remaining > 0; remaining--) {
+            ShardRoute route = activeRoutes.remove();
+            route.active = route.hasCalls();
+            if (route.active) {
+                activeRoutes.add(route);
+                wakeTimeNs = Math.min(wakeTimeNs, route.poll(nowNs));
+            }
+        }
+        return wakeTimeNs;
+    }
+}

@@ -1,0 +1,65 @@
+package io.hotshard.server.http;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.HotshardException;
+import io.hotshard.api.Outcome;
+import io.hotshard.client.core.CallException;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.concurrent.CompletionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Maps errors to HTTP statuses and JSON bodies. */
+final class ErrorResponses {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ErrorResponses.class);
+
+    record ErrorBody(String error, String message, Outcome outcome) {}
+
+    private ErrorResponses() {}
+
+    static HttpResponseStatus getStatus(ErrorCode code) {
+        return switch (code) {
+            case INVALID_ARGUMENT, INVALID_REQUEST_ID -> HttpResponseStatus.BAD_REQUEST;
+            case UNAUTHENTICATED -> HttpResponseStatus.UNAUTHORIZED;
+            case PERMISSION_DENIED -> HttpResponseStatus.FORBIDDEN;
+            case UNKNOWN_FUNCTION -> HttpResponseStatus.NOT_FOUND;
+            case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
+            case REQUEST_ID_CONFLICT -> HttpResponseStatus.CONFLICT;
+            case REQUEST_EXPIRED -> HttpResponseStatus.GONE;
+            case OVERLOADED -> HttpResponseStatus.TOO_MANY_REQUESTS;
+            case UNAVAILABLE -> HttpResponseStatus.SERVICE_UNAVAILABLE;
+            case TIMEOUT -> HttpResponseStatus.GATEWAY_TIMEOUT;
+            case FUNCTION_FAILED -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
+        };
+    }
+
+    static ApiResponse createResponse(Throwable failure) {
+        if (failure instanceof CompletionException && failure.getCause() != null) {
+            return createResponse(failure.getCause());
+        }
+        if (!(failure instanceof HotshardException error)) {
+            LOGGER.error("an HTTP route failed", failure);
+            return ApiResponse.createJson(
+                    HttpResponseStatus.INTERNAL_SERVER_ERROR,
+                    new ErrorBody("INTERNAL_ERROR", "the node's log has the cause", Outcome.UNKNOWN));
+        }
+        ErrorCode code = error.getErrorCode();
+        ApiResponse response = ApiResponse.createJson(
+                getStatus(code), new ErrorBody(code.name(), String.valueOf(error.getMessage()), error.getOutcome()));
+        if (code.isRetryable()) {
+            int retryDelayMs = error instanceof CallException callError ? callError.getRetryDelayMs() : 0;
+            return response.withHeader("retry-after", Integer.toString(Math.max(1, Math.ceilDiv(retryDelayMs, 1000))));
+        }
+        return code == ErrorCode.UNAUTHENTICATED ? response.withHeader("www-authenticate", "Bearer") : response;
+    }
+
+    /** Returns the response to a request that reached no route. */
+    static ApiResponse createRefusal(ErrorCode code, String message) {
+        return createResponse(new HotshardException(code, Outcome.NOT_APPLIED, message));
+    }
+
+    /** Returns a refusal that exists only in HTTP, so has no {@link ErrorCode}. */
+    static ApiResponse createRefusal(HttpResponseStatus status, String error, String message) {
+        return ApiResponse.createJson(status, new ErrorBody(error, message, Outcome.NOT_APPLIED));
+    }
+}

@@ -1,0 +1,185 @@
+package io.hotshard.server.http;
+
+import io.hotshard.api.ErrorCode;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.socket.DuplexChannel;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.Future;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves one connection's requests one at a time, so that pipelined writes take effect in order (RFC 9112, 9.3.2).
+ * A request starts once the previous response is in the socket, and reading stops while a request waits for that, so
+ * a peer that does not read holds a bounded amount of memory.
+ */
+// A failed write or close means that the connection is gone, and the stages of the router never fail.
+@SuppressWarnings("FutureReturnValueIgnored")
+final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnectionHandler.class);
+    private static final int LINGER_SECONDS = 2;
+
+    private enum State {
+        IDLE,
+        EXECUTING,
+        WRITING,
+        /** The last response has been written, and input is discarded. */
+        CLOSING
+    }
+
+    private final HttpRouter router;
+    private final Queue<Object> waitingMessages = new ArrayDeque<>();
+    private State state = State.IDLE;
+    private long lastResponseTimeNs;
+    private @Nullable Future<?> idleTimer;
+
+    HttpConnectionHandler(HttpRouter router) {
+        this.router = router;
+    }
+
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        lastResponseTimeNs = context.executor().ticker().nanoTime();
+        closeIfIdle(context);
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        discardInput();
+        if (idleTimer != null) {
+            idleTimer.cancel(false);
+        }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        switch (state) {
+            case IDLE -> serveMessage(context, message);
+            case EXECUTING, WRITING -> {
+                waitingMessages.add(message);
+                context.channel().config().setAutoRead(false);
+            }
+            case CLOSING -> ReferenceCountUtil.release(message);
+        }
+    }
+
+    /** Netty's decoders ask for more input to complete a message even without auto-read, which has no bound. */
+    static final class ReadGate extends ChannelOutboundHandlerAdapter {
+        @Override
+        public void read(ChannelHandlerContext context) {
+            if (context.channel().config().isAutoRead()) {
+                context.read();
+            }
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        LOGGER.debug("closing the HTTP connection from {}", context.channel().remoteAddress(), cause);
+        context.close();
+    }
+
+    private void serveMessage(ChannelHandlerContext context, Object message) {
+        state = State.EXECUTING;
+        if (message instanceof FullHttpRequest request) {
+            serveRequest(context, request);
+            request.release();
+        } else {
+            writeResponse(context, new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+        }
+    }
+
+    private void serveRequest(ChannelHandlerContext context, FullHttpRequest request) {
+        Throwable failure = request.decoderResult().cause();
+        if (failure != null) {
+            ErrorCode code =
+                    failure instanceof TooLongFrameException ? ErrorCode.TOO_LARGE : ErrorCode.INVALID_ARGUMENT;
+            ApiResponse refusal = ErrorResponses.createRefusal(code, "invalid HTTP request: " + failure.getMessage());
+            writeResponse(context, encodeResponse(refusal, HttpVersion.HTTP_1_1, false));
+            return;
+        }
+        HttpVersion version = request.protocolVersion();
+        boolean keepAlive = HttpUtil.isKeepAlive(request);
+        router.routeRequest(request)
+                .thenAcceptAsync(
+                        response -> writeResponse(context, encodeResponse(response, version, keepAlive)),
+                        context.executor());
+    }
+
+    private static FullHttpResponse encodeResponse(ApiResponse source, HttpVersion version, boolean keepAlive) {
+        FullHttpResponse response =
+                new DefaultFullHttpResponse(version, source.status(), Unpooled.wrappedBuffer(source.body()));
+        response.headers()
+                .set(HttpHeaderNames.CONTENT_TYPE, source.contentType())
+                .setInt(HttpHeaderNames.CONTENT_LENGTH, source.body().length)
+                .set("x-content-type-options", "nosniff");
+        source.headers().forEach(response.headers()::set);
+        HttpUtil.setKeepAlive(response, keepAlive);
+        return response;
+    }
+
+    private void writeResponse(ChannelHandlerContext context, FullHttpResponse response) {
+        state = State.WRITING;
+        lastResponseTimeNs = context.executor().ticker().nanoTime();
+        boolean keepAlive = HttpUtil.isKeepAlive(response);
+        ChannelFuture write = context.writeAndFlush(response);
+        write.addListener(_ -> {
+            if (keepAlive && write.isSuccess()) {
+                serveNextMessage(context);
+            } else {
+                closeGracefully(context);
+            }
+        });
+    }
+
+    private void serveNextMessage(ChannelHandlerContext context) {
+        state = State.IDLE;
+        if (!waitingMessages.isEmpty()) {
+            serveMessage(context, waitingMessages.remove());
+        }
+        context.channel().config().setAutoRead(waitingMessages.isEmpty());
+    }
+
+    /** Closing a socket with unread input resets it, and a peer that is still sending would lose the response. */
+    private void closeGracefully(ChannelHandlerContext context) {
+        discardInput();
+        context.channel().config().setAutoRead(true);
+        if (context.channel() instanceof DuplexChannel socket) {
+            socket.shutdownOutput();
+        }
+        context.executor().schedule(() -> context.close(), LINGER_SECONDS, TimeUnit.SECONDS);
+    }
+
+    private void discardInput() {
+        state = State.CLOSING;
+        waitingMessages.forEach(ReferenceCountUtil::release);
+        waitingMessages.clear();
+    }
+
+    /** Measures from the last response and not the last byte, so that a slow peer cannot hold a connection. */
+    private void closeIfIdle(ChannelHandlerContext context) {
+        long idleNs = state == State.EXECUTING ? 0 : context.executor().ticker().nanoTime() - lastResponseTimeNs;
+        long remainingNs = HttpPipeline.IDLE_TIMEOUT.toNanos() - idleNs;
+        if (remainingNs > 0) {
+            idleTimer = context.executor().schedule(() -> closeIfIdle(context), remainingNs, TimeUnit.NANOSECONDS);
+        } else {
+            context.close();
+        }
+    }
+}

@@ -1,0 +1,23 @@
+package io.hotshard.server.http;
+
+import io.netty.channel.ChannelPipeline;
+import io.netty.handler.codec.http.HttpServerCodec;
+import java.time.Duration;
+
+/** Serves a router on HTTP/1.1 connections. */
+public final class HttpPipeline {
+    static final int MAX_BODY_BYTES = 1024 * 1024;
+    /** The time that a peer has to send a complete request, or to read a response. */
+    static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
+
+    private HttpPipeline() {}
+
+    /** Appends the HTTP handlers to the pipeline of a new connection. */
+    public static void installHandlers(ChannelPipeline pipeline, HttpRouter router) {
+        pipeline.addLast(
+                new HttpConnectionHandler.ReadGate(),
+                new HttpServerCodec(),
+                new RequestAggregator(),
+                new HttpConnectionHandler(router));
+    }
+}

@@ -1,0 +1,130 @@
+package io.hotshard.server.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.HotshardException;
+import io.hotshard.api.InvalidArgumentException;
+import io.hotshard.api.Outcome;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.util.List;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Authorizes requests and passes them to routes. Thread-safe. */
+public final class HttpRouter {
+    private static final String BEARER_PREFIX = "Bearer ";
+
+    /** Runs on an event loop, so it must not block. A {@link HotshardException} becomes the matching error response. */
+    @FunctionalInterface
+    public interface Handler {
+        CompletionStage<ApiResponse> handleRequest(ApiRequest request);
+    }
+
+    private record Route(HttpMethod method, String path, Access access, Handler handler) {
+        boolean matchesPath(String requestPath) {
+            return path.length() > 1 && path.endsWith("/") ? requestPath.startsWith(path) : requestPath.equals(path);
+        }
+    }
+
+    private final byte[] applicationToken;
+    private final byte[] adminToken;
+    private final List<Route> routes = new CopyOnWriteArrayList<>();
+
+    public HttpRouter(String applicationToken, String adminToken) {
+        if (applicationToken.isEmpty() || adminToken.isEmpty()) {
+            throw new IllegalArgumentException("applicationToken and adminToken must not be empty");
+        }
+        this.applicationToken = applicationToken.getBytes(StandardCharsets.UTF_8);
+        this.adminToken = adminToken.getBytes(StandardCharsets.UTF_8);
+    }
+
+    /** Adds a route. A path that ends in a slash, other than the root, matches every path that starts with it. */
+    public void addRoute(HttpMethod method, String path, Access access, Handler handler) {
+        routes.add(new Route(method, path, access, handler));
+    }
+
+    /** Returns the response to request, which the caller may release at once. The stage never fails. */
+    CompletionStage<ApiResponse> routeRequest(FullHttpRequest request) {
+        try {
+            return invokeRoute(request).exceptionally(ErrorResponses::createResponse);
+        } catch (RuntimeException e) {
+            return completedFuture(ErrorResponses.createResponse(e));
+        }
+    }
+
+    private CompletionStage<ApiResponse> invokeRoute(FullHttpRequest request) {
+        QueryStringDecoder uri = decodeUri(request.uri());
+        for (Route route : routes) {
+            if (route.method().equals(request.method()) && route.matchesPath(uri.path())) {
+                requireAccess(route.access(), request.headers().get(HttpHeaderNames.AUTHORIZATION));
+                String pathSuffix = uri.path().substring(route.path().length());
+                byte[] body = ByteBufUtil.getBytes(request.content());
+                return route.handler()
+                        .handleRequest(new ApiRequest(pathSuffix, uri.parameters(), request.headers(), body));
+            }
+        }
+        return completedFuture(createUnroutedResponse(request.method(), uri.path()));
+    }
+
+    private static QueryStringDecoder decodeUri(String uri) {
+        try {
+            // The decoder is lazy, and caches both parts.
+            QueryStringDecoder decoder = new QueryStringDecoder(uri);
+            decoder.path();
+            decoder.parameters();
+            return decoder;
+        } catch (IllegalArgumentException e) {
+            throw new InvalidArgumentException("malformed URI: " + e.getMessage());
+        }
+    }
+
+    private ApiResponse createUnroutedResponse(HttpMethod method, String path) {
+        String allowedMethods = routes.stream()
+                .filter(route -> route.matchesPath(path))
+                .map(route -> route.method().name())
+                .collect(Collectors.joining(", "));
+        if (allowedMethods.isEmpty()) {
+            return ErrorResponses.createRefusal(HttpResponseStatus.NOT_FOUND, "NOT_FOUND", "no route has path " + path);
+        }
+        String message = "path " + path + " accepts " + allowedMethods + ", not " + method;
+        return ErrorResponses.createRefusal(HttpResponseStatus.METHOD_NOT_ALLOWED, "METHOD_NOT_ALLOWED", message)
+                .withHeader("allow", allowedMethods);
+    }
+
+    private void requireAccess(Access requiredAccess, @Nullable String authorization) {
+        Access grantedAccess = getGrantedAccess(authorization);
+        if (grantedAccess.compareTo(requiredAccess) >= 0) {
+            return;
+        }
+        if (grantedAccess == Access.PUBLIC) {
+            throw new HotshardException(
+                    ErrorCode.UNAUTHENTICATED,
+                    Outcome.NOT_APPLIED,
+                    "the Authorization header must be 'Bearer TOKEN' with a token of this cluster");
+        }
+        throw new HotshardException(
+                ErrorCode.PERMISSION_DENIED, Outcome.NOT_APPLIED, "this route requires the admin token");
+    }
+
+    private Access getGrantedAccess(@Nullable String authorization) {
+        if (authorization == null || !authorization.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length())) {
+            return Access.PUBLIC;
+        }
+        byte[] token = authorization.substring(BEARER_PREFIX.length()).strip().getBytes(StandardCharsets.UTF_8);
+        // The running time of isEqual depends only on the length of its first argument.
+        if (MessageDigest.isEqual(token, adminToken)) {
+            return Access.ADMIN;
+        }
+        return MessageDigest.isEqual(token, applicationToken) ? Access.APPLICATION : Access.PUBLIC;
+    }
+}
