@@ -2,6 +2,7 @@ package io.hotshard.api;
 
 import io.hotshard.api.codec.Codec;
 import io.hotshard.api.codec.Codecs;
+import io.hotshard.api.codec.RecordSchema;
 import io.hotshard.api.codec.ResultCodec;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -39,6 +40,13 @@ public final class TransactionFunction<A extends Record, V extends Record> {
     private TransactionFunction(Builder<A, V> builder, boolean readOnly, Body<A, V> body) {
         if (builder.homeKind == null || builder.homeSelector == null) {
             throw new IllegalStateException("function " + builder.name + " has no home partition; call homeIn");
+        }
+        for (RecordSchema.Component component :
+                RecordSchema.getSchema(builder.valueType).components()) {
+            if (component.getName().equals("status")) {
+                throw new IllegalArgumentException(
+                        component.getQualifiedName() + " would hide the status of the result in JSON; rename it");
+            }
         }
         this.name = builder.name;
         this.argumentType = builder.argumentType;

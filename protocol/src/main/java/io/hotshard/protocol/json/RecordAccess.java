@@ -1,0 +1,65 @@
+package io.hotshard.protocol.json;
+
+import io.hotshard.api.codec.RecordSchema;
+import java.lang.reflect.Constructor;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Cached reflective access to a record's canonical constructor and accessors. */
+final class RecordAccess {
+    private static final ClassValue<RecordAccess> INSTANCES = new ClassValue<>() {
+        @Override
+        protected RecordAccess computeValue(Class<?> recordType) {
+            return new RecordAccess(RecordSchema.getSchema(recordType));
+        }
+    };
+
+    private final RecordSchema schema;
+    private final Constructor<?> constructor;
+
+    private RecordAccess(RecordSchema schema) {
+        this.schema = schema;
+        try {
+            constructor = schema.recordType().getDeclaredConstructor(schema.getComponentTypes());
+        } catch (NoSuchMethodException e) {
+            throw new IllegalStateException(schema.recordType().getName() + " has no canonical constructor", e);
+        }
+        constructor.setAccessible(true);
+        for (RecordSchema.Component component : schema.components()) {
+            component.declaration().getAccessor().setAccessible(true);
+        }
+    }
+
+    static RecordAccess getAccess(Class<?> recordType) {
+        return INSTANCES.get(recordType);
+    }
+
+    List<RecordSchema.Component> getComponents() {
+        return schema.components();
+    }
+
+    /** Calls the constructor, and rethrows its unchecked exceptions as they are. */
+    Object createRecord(@Nullable Object[] componentValues) {
+        try {
+            return constructor.newInstance(componentValues);
+        } catch (ReflectiveOperationException e) {
+            throw unwrapFailure(e);
+        }
+    }
+
+    @Nullable
+    Object getValue(Object record, RecordSchema.Component component) {
+        try {
+            return component.declaration().getAccessor().invoke(record);
+        } catch (ReflectiveOperationException e) {
+            throw unwrapFailure(e);
+        }
+    }
+
+    private RuntimeException unwrapFailure(ReflectiveOperationException failure) {
+        return failure.getCause() instanceof RuntimeException cause
+                ? cause
+                : new IllegalStateException(
+                        "cannot access " + schema.recordType().getName(), failure);
+    }
+}

@@ -1,0 +1,122 @@
+package io.hotshard.protocol.json;
+
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.hotshard.api.InvalidArgumentException;
+import io.hotshard.api.Result;
+import io.hotshard.api.TransactionFunction;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+
+/**
+ * Converts records and results to and from JSON. Thread-safe.
+ *
+ * <p>A record is an object without its null components. An enum is its name, a byte[] is Base64, and an
+ * {@link io.hotshard.api.OpaqueId} is a string. A long is written as a number and read from a number or a string.
+ * Reading is strict, and its errors are {@link InvalidArgumentException}s that name the field.
+ */
+public final class RecordJson {
+    private static final String STATUS_FIELD = "status";
+    private static final String OK_STATUS = "OK";
+    private static final int MAX_NESTING_DEPTH = 32;
+
+    private static final JsonMapper MAPPER = new JsonMapper(JsonFactory.builder()
+            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNestingDepth(MAX_NESTING_DEPTH)
+                    .build())
+            .build());
+
+    private RecordJson() {}
+
+    public static <R extends Record> R parseRecord(Class<R> recordType, byte[] json) {
+        return fromTree(recordType, parseTree(json));
+    }
+
+    public static <R extends Record> R parseRecord(Class<R> recordType, String json) {
+        return parseRecord(recordType, json.getBytes(StandardCharsets.UTF_8));
+    }
+
+    public static <V extends Record> Result<V> parseResult(TransactionFunction<?, V> function, byte[] json) {
+        return resultFromTree(function, parseTree(json));
+    }
+
+    /** Returns one line of UTF-8 with no line terminator. */
+    public static byte[] formatRecord(Record value) {
+        return formatTree(toTree(value));
+    }
+
+    /** Returns {@code {"status": "OK", ...components}} or {@code {"status": "REJECTION"}}. */
+    public static byte[] formatResult(Result<?> result) {
+        return formatTree(toTree(result));
+    }
+
+    public static <R extends Record> R fromTree(Class<R> recordType, JsonNode tree) {
+        return recordType.cast(TreeReader.readRecord(recordType, tree, ""));
+    }
+
+    public static <V extends Record> Result<V> resultFromTree(TransactionFunction<?, V> function, JsonNode tree) {
+        String status = tree.path(STATUS_FIELD).asText();
+        if (status.equals(OK_STATUS)) {
+            ObjectNode fields = JsonNodeFactory.instance.objectNode().setAll((ObjectNode) tree);
+            return Result.ok(fromTree(function.getValueType(), fields.without(STATUS_FIELD)));
+        }
+        for (Enum<?> rejection : function.getRejections()) {
+            if (rejection.name().equals(status)) {
+                return Result.reject(rejection);
+            }
+        }
+        throw new InvalidArgumentException("status '" + status + "' is not a result of " + function);
+    }
+
+    public static ObjectNode toTree(Record value) {
+        return TreeWriter.writeComponents(value, JsonNodeFactory.instance.objectNode());
+    }
+
+    public static ObjectNode toTree(Result<?> result) {
+        ObjectNode tree = JsonNodeFactory.instance.objectNode().put(STATUS_FIELD, result.getStatus());
+        return result.isOk() ? TreeWriter.writeComponents(result.getValue(), tree) : tree;
+    }
+
+    private static JsonNode parseTree(byte[] json) {
+        try (JsonParser parser = MAPPER.createParser(json)) {
+            return parseSingleValue(parser);
+        } catch (IOException e) {
+            throw new InvalidArgumentException("malformed JSON: " + e.getMessage());
+        }
+    }
+
+    private static JsonNode parseSingleValue(JsonParser parser) throws IOException {
+        try {
+            JsonNode tree = MAPPER.readTree(parser);
+            if (tree == null) {
+                throw new InvalidArgumentException("the JSON text is empty; expected an object");
+            }
+            if (parser.nextToken() != null) {
+                throw new InvalidArgumentException("the JSON text has trailing content after its value");
+            }
+            return tree;
+        } catch (JsonProcessingException e) {
+            String pointer = parser.getParsingContext().pathAsPointer().toString();
+            throw new InvalidArgumentException(
+                    "malformed JSON" + (pointer.isEmpty() ? "" : " at " + TreeReader.abbreviateText(pointer)) + ": "
+                            + e.getOriginalMessage());
+        }
+    }
+
+    private static byte[] formatTree(JsonNode tree) {
+        try {
+            return MAPPER.writeValueAsBytes(tree);
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}
