@@ -76,6 +76,11 @@ final class Leaf {
         return sum;
     }
 
+    /** Calls {@link #prefetchLines} if the partition with this root word is a single leaf. */
+    static int prefetchIfLeaf(long rootWord) {
+        return InlineRow.isInline(rootWord) || EntryTree.isNode(rootWord) ? 0 : prefetchLines(rootWord);
+    }
+
     static int getCapacity(long leaf) {
         return getUnsignedShort(leaf + CAPACITY_OFFSET);
     }

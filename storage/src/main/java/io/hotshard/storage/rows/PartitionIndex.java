@@ -44,11 +44,14 @@ final class PartitionIndex extends EntryTree {
 
     /** Returns the entry that follows entry, or NULL. The index must be unchanged since the search that found entry. */
     long findNext(long entry) {
-        long partitionHash = getHash(entry);
-        if (entry >= getAddress(lastSearchedNode) && entry < getLastEntry(lastSearchedNode)) {
-            return entry + ENTRY_BYTES;
-        }
-        return partitionHash == Long.MAX_VALUE ? NULL : findCeiling(partitionHash + 1);
+        long next = findNextInNode(entry);
+        return next != NULL || getHash(entry) == Long.MAX_VALUE ? next : findCeiling(getHash(entry) + 1);
+    }
+
+    /** Like {@link #findNext}, but returns NULL where that would require a search. */
+    long findNextInNode(long entry) {
+        boolean hasNext = entry >= getAddress(lastSearchedNode) && entry < getLastEntry(lastSearchedNode);
+        return hasNext ? entry + ENTRY_BYTES : NULL;
     }
 
     /** The last search must have been for partitionHash, and have found no entry. */

@@ -67,10 +67,7 @@ final class RowCursor {
             partition.partitionHash = partitionHash;
             partition.version = ++lastVersion;
             partition.rootAddress = rootAddress;
-            long rootWord = getLong(rootAddress);
-            if (!InlineRow.isInline(rootWord) && !EntryTree.isNode(rootWord)) {
-                prefetchSink = Leaf.prefetchLines(rootWord);
-            }
+            prefetchSink = Leaf.prefetchIfLeaf(getLong(rootAddress));
         }
         return rootAddress;
     }

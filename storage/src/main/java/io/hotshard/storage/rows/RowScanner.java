@@ -11,11 +11,16 @@ final class RowScanner {
 
     private static final int BUFFER_BYTES = 256;
     private static final int MAX_BUFFER_BYTES = 64 * 1024;
+    private static final int PREFETCH_PARTITION_COUNT = 16;
     private static final byte[] NO_BUFFER = {};
 
     private final PartitionIndex partitionIndex;
     private final LeafIndex leafIndex;
     private byte[] idleBuffer = NO_BUFFER;
+
+    /** Written so that the compiler keeps the prefetching loads. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSink;
 
     RowScanner(PartitionIndex partitionIndex, LeafIndex leafIndex) {
         this.partitionIndex = partitionIndex;
@@ -24,7 +29,10 @@ final class RowScanner {
 
     void scanAll(long partitionHash, int tableId, long firstKey, long secondKey, RowVisitor visitor) {
         long entry = partitionIndex.findCeiling(partitionHash);
-        while (entry != NULL) {
+        for (int partitionCount = 0; entry != NULL; partitionCount++) {
+            if (partitionCount % PREFETCH_PARTITION_COUNT == 0) {
+                prefetchPartitions(entry);
+            }
             long entryHash = PartitionIndex.getHash(entry);
             boolean shouldContinue = entryHash == partitionHash
                     ? scanTables(entry, tableId, firstKey, secondKey, MAX_TABLE_ID, visitor)
@@ -64,6 +72,15 @@ final class RowScanner {
             }
             leaf = Leaf.getAddress(getLong(leafIndex.findEntryByKeyOf(rootWord, successor)));
             fromIndex = 0;
+        }
+    }
+
+    /** Overlaps the cache misses on the leaves of consecutive small partitions. */
+    private void prefetchPartitions(long firstEntry) {
+        long entry = firstEntry;
+        for (int i = 0; i < PREFETCH_PARTITION_COUNT && entry != NULL; i++) {
+            prefetchSink += Leaf.prefetchIfLeaf(getLong(entry));
+            entry = partitionIndex.findNextInNode(entry);
         }
     }
 

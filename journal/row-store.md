@@ -1,0 +1,82 @@
+# The row store
+
+## Problem
+A paid order makes about 14 row operations, and the target of 2 million orders/s leaves 20 to 30 ns for each. One
+transaction mixes a huge partition (the event), a cold small one (the fan) and a queue-like system table. Scans need key
+order, memory must stay within 1.3 times the encoded rows, and no operation may pause for more than about 100 µs.
+
+## Design
+- One B+tree structure (`EntryTree`) serves both the partition index and the leaf indexes of large partitions. The height
+  and entry count are in the node's reference, and a node's block is the smallest that holds it. Nodes are dense in any
+  insertion order, so there is no merging.
+- The partition index searches by interpolation, with bounds from the parent.
+- A partition is an inline row (key (0, 0), at most 6 value bytes, no block), one leaf of up to 1 KiB, or a tree. A leaf
+  has 20-byte slots and a value heap; values of 255 bytes or more have their own block.
+- `RowCursor` caches 128 partitions and 128 leaves, each leaf with the last row index.
+- Slabs of 64 KiB come from `aligned_alloc` chunks that start at 256 KiB. Empty slabs change size class.
+
+## Options that were only reasoned about
+- **Extendible hashing.** It saves two cached levels, but clustered hashes double its directory without bound, so it
+  needs a second structure for that case. The tree's worst case is a linear scan of 255 entries per level.
+- **Fixed-size nodes and leaves.** Random insertion fills them to about 69%, which by itself exceeds the memory target.
+- **Variable-length keys.** Smaller, but a leaf can no longer be searched by index.
+- **One free list per size class.** Fans grow through the classes together, so each class would keep its peak forever.
+- **`Arena`.** It zeroes each chunk, which is a pause, and closing a shared arena is a handshake with every thread.
+
+## Measurements
+All figures are from a shared 32-core AMD EPYC virtual machine, JDK 25, **while other jobs loaded it**. The same code
+varied by a factor of 2 between runs, so differences under about 20% mean nothing. A dependent load in a C pointer chase
+took 170 to 215 ns in 4 to 32 MiB, and 395 to 515 ns in 512 MiB. The harness was a plain timed loop and is not committed.
+
+The order below is 6 gets, 7 puts and a delete over an event, a fan and a queue. Values have 4 to 24 bytes, and puts
+return the previous value.
+
+| Operation | ns, range over runs |
+|---|---|
+| Hot get; hot put | 24-40; 31-54 |
+| Hot put with a changing length | 47-78 |
+| Append to a huge partition (the high figures are probably page faults) | 68-320 |
+| Queue insertion plus deletion | 115-255 |
+| Cold get: inline wallet among 1 million; wallet of a fan with orders | 385-435; 865-1,000 |
+| Cold get among 10 million rows of one partition | 1,310-1,510 |
+| New partition among 1 million, random order | 430-695 |
+| Order: 4 fans; 1 million fans | 540-1,460; 1,590-2,930 |
+| `scanAll`, per row | 51-75 |
+| Open, put and close | 2,500-3,900 |
+
+Ascending load, in MB/s of encoded rows: 145-167 for wallet-only partitions (12 bytes each), 257-332 with 3 orders each,
+381-528 with 30, and 377-619 for one huge partition.
+
+| Memory / encoded rows | `getUsedBytes` | Resident |
+|---|---|---|
+| 1 million wallet-only partitions | 1.40 | 1.54-1.57 |
+| The same, after 3 million orders | 1.21 | 1.31 |
+| 2 million fans, after 9 million orders | 1.15 | 1.30 |
+
+Longest of 3 million single operations, in three runs: 587-690 µs for a new partition (104-158 over 100 µs), 327-805 µs
+for an append (18-60), and 639-2,804 µs for a fan's order row (42-151). A control of hot gets, which allocates nothing,
+had 114-433 µs (9-35). No operation copies more than a few 4 KiB blocks per level, values aside, so the excess is
+attributed to page faults and scheduling. That was not confirmed.
+
+Class initialization takes 136-163 ms, once per process. It first happened in the first put, and now happens when the
+first store is opened. The first 1,000 orders then take 60-84 ms, and the first 100,000 take 390-440 ms.
+
+## Options measured
+| Change | Result | Kept |
+|---|---|---|
+| Line count in the leaf reference, and all lines loaded at once | Cold get in a huge partition: 970-1,150 to 770-870 ns. No gain for a fan's wallet | Yes |
+| The same for the next 16 partitions in `scanAll` | 82-125 to 51-75 ns per row | Yes |
+| Full-size appended leaves in any partition of 8 or more leaves | Memory ratio 1.35 with 27 key prefixes per partition | No: only after 4 leaves of one prefix |
+| `madvise(MADV_HUGEPAGE)` on chunks of 4 MiB or more | Orders 13-21% faster, but 87 of 3 million over 500 µs instead of 5, and a maximum of 12.7 ms (one run) | No |
+| `Unsafe` instead of the foreign memory API | Hot operations from equal to twice as fast, about 15% between the best runs; needs `--add-opens` | No; only `NativeMemory` would change |
+| Masking addresses to remove the last bounds check | No gain | No |
+| Word copies for values of 8 to 24 bytes | No gain | No |
+| Testing the cached row before the leaf's bounds | No gain | No |
+| Loading the index's neighboring cache lines | No gain | No |
+
+## Wrong guesses, and what remains
+The first guess was that instruction counts would decide. On this machine a fan's two or three cache misses cost more
+than all the hot operations of an order, and none of the instruction-level changes was measurable. The store alone does
+0.35 to 0.65 million orders/s with cold fans, well short of the target. The remaining large gains, both untested, are to
+look up a batch's partitions together before executing it, so that their misses overlap as in `scanAll`, and to fault in
+huge pages on another thread.
