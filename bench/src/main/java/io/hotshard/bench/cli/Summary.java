@@ -1,0 +1,71 @@
+package io.hotshard.bench.cli;
+
+import io.hotshard.bench.measurement.Report;
+import java.util.Formatter;
+import java.util.Locale;
+
+/** The main figures of a report, as text. */
+final class Summary {
+    private Summary() {}
+
+    static String formatReport(Report report) {
+        Formatter text = new Formatter(Locale.ROOT);
+        Report.HotEvent hot = report.hotEvent();
+        text.format("%n%s, event:%d%n", report.workload(), hot.eventId());
+        if (report.search() != null) {
+            for (Report.SearchStep step : report.search()) {
+                text.format(
+                        "  search step   %,d calls/s: p99 %.2f ms, %s%n",
+                        step.rate(), step.p99Ms(), step.passed() ? "passed" : "failed");
+            }
+        }
+        text.format(
+                "  decisions     %,d/s (lowest second %,d); %,d state changes/s%n",
+                hot.decisionsPerSecond(), hot.minWindowDecisionsPerSecond(), hot.stateChangesPerSecond());
+        text.format(
+                "  paid orders   %,d/s (lowest second %,d); %,d in all, %.0f%% cross-shard%n",
+                hot.paidOrdersPerSecond(),
+                hot.minWindowPaidOrdersPerSecond(),
+                hot.paidOrderCount(),
+                100 * hot.crossShardFraction());
+        text.format("  paid          %s%n  rejected      %s%n", hot.paidLatencyMs(), hot.rejectedLatencyMs());
+        Report.Background background = report.background();
+        if (background.transactionsPerSecond() > 0) {
+            text.format("  background    %,d/s; %s%n", background.transactionsPerSecond(), background.latencyMs());
+        }
+        text.format("  send lag      %s%n", report.sendLagMs());
+        formatDisturbances(report, text);
+        Report.AuditCounts audit = report.audit();
+        text.format(
+                "  audit         %s: %,d answers, %,d orders, %,d wallets, %,d retries; %,d hot seats sold%n",
+                report.violations().isEmpty() ? "passed" : "FAILED",
+                audit.callCount(),
+                audit.orderCount(),
+                audit.walletCount(),
+                audit.retryCount(),
+                audit.hotSoldSeatCount());
+        report.violations().forEach(violation -> text.format("  VIOLATION     %s%n", violation));
+        report.invalidReasons().forEach(reason -> text.format("  INVALID RUN   %s%n", reason));
+        return text.toString();
+    }
+
+    private static void formatDisturbances(Report report, Formatter text) {
+        Report.Fault fault = report.fault();
+        if (fault != null) {
+            text.format(
+                    "  fault         no paid order for %,d ms; %,d queued requests answered %,d ms after that%n",
+                    fault.paidOrderGapMs(), fault.queuedRequestCount(), fault.queueAnsweredAfterRecoveryMs());
+            text.format("  paid in fault %s (excluded above)%n", fault.paidLatencyMs());
+        }
+        Report.Overload overload = report.overload();
+        if (overload != null) {
+            text.format(
+                    "  overload      goodput %,d decisions/s (before: %,d); latency normal %s%n",
+                    overload.goodputDecisionsPerSecond(),
+                    overload.baselineDecisionsPerSecond(),
+                    overload.recoverySeconds() < 0
+                            ? "not within the run"
+                            : "after " + overload.recoverySeconds() + " s");
+        }
+    }
+}

@@ -1,0 +1,129 @@
+package io.hotshard.bench.cli;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import io.hotshard.bench.workload.Fault;
+import io.hotshard.bench.workload.Json;
+import io.hotshard.bench.workload.RunPlan;
+import io.hotshard.bench.workload.Workload;
+import io.hotshard.bench.workload.WorkloadFile;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that change a workload. Most of them set one key of its file. */
+final class WorkloadOptions {
+    private final Map<String, Object> valuesByKey = new LinkedHashMap<>();
+
+    @Option(names = "--duration", paramLabel = "SECONDS", description = "Scales the phases to this total.")
+    private @Nullable Integer durationSeconds;
+
+    @Option(names = "--seed", description = "The seed of the schedule and the arguments. Default: random.")
+    private long seed = RandomGenerator.getDefault().nextInt(Integer.MAX_VALUE);
+
+    @Option(names = "--hot-event-id", paramLabel = "ID", description = "The hot event's ID. Default: a fresh one.")
+    private @Nullable Long hotEventId;
+
+    @Option(names = "--set", paramLabel = "KEY=VALUE", description = "Sets any key, such as hot.calls.0.weight=2.")
+    private Map<String, String> assignments = new LinkedHashMap<>();
+
+    @Option(
+            names = "--rate",
+            paramLabel = "N",
+            description = "Hot calls/s. Ends a search, unless --search-steps is given.")
+    void setRate(long rate) {
+        valuesByKey.put("hot.rate", rate);
+        valuesByKey.putIfAbsent("search.maxStepCount", 1);
+    }
+
+    @Option(
+            names = "--search-steps",
+            paramLabel = "N",
+            description = "The most steps of a search for the highest rate.")
+    void setSearchSteps(int stepCount) {
+        valuesByKey.put("search.maxStepCount", stepCount);
+    }
+
+    @Option(names = "--background-rate", paramLabel = "N", description = "Background calls/s.")
+    void setBackgroundRate(long rate) {
+        valuesByKey.put("background.rate", rate);
+    }
+
+    @Option(names = "--fans", paramLabel = "N", description = "The number of wallets.")
+    void setFanCount(int fanCount) {
+        valuesByKey.put("fans.count", fanCount);
+    }
+
+    @Option(names = "--seats", paramLabel = "N", description = "The seats of a hot event.")
+    void setSeatCount(int seatCount) {
+        valuesByKey.put("hot.events.seatCount", seatCount);
+    }
+
+    @Option(names = "--events", paramLabel = "N", description = "The number of background events.")
+    void setEventCount(int eventCount) {
+        valuesByKey.put("background.events.count", eventCount);
+    }
+
+    @Option(names = "--connections", paramLabel = "N", description = "Clients of the hot traffic, over all generators.")
+    void setConnectionCount(int connectionCount) {
+        valuesByKey.put("hot.connections", connectionCount);
+    }
+
+    @Option(
+            names = "--fault",
+            paramLabel = "ACTION",
+            description = "Injects a fault into a local cluster: kill or pause.")
+    void setFaultAction(Fault.Action action) {
+        valuesByKey.put("fault.action", action);
+    }
+
+    @Option(
+            names = "--fault-target",
+            paramLabel = "TARGET",
+            description = "hot_leader (default), wallet_leader or all_nodes.")
+    void setFaultTarget(Fault.Target target) {
+        valuesByKey.put("fault.target", target);
+    }
+
+    @Option(names = "--fault-at", paramLabel = "SECONDS", description = "The time of the fault. Default: 10.")
+    void setFaultTime(double seconds) {
+        valuesByKey.put("fault.atSeconds", seconds);
+    }
+
+    @Option(
+            names = "--queue",
+            paramLabel = "N",
+            description = "First stalls the hot leader until N requests are queued.")
+    void setQueuedRequestCount(int requestCount) {
+        valuesByKey.put("fault.queuedRequestCount", requestCount);
+    }
+
+    Workload createWorkload(String nameOrPath) {
+        WorkloadFile file = WorkloadFile.read(nameOrPath);
+        assignments.forEach((key, text) -> file.setValue(key, parseValue(text)));
+        valuesByKey.forEach(file::setValue);
+        if (durationSeconds != null) {
+            file.setDuration(durationSeconds);
+        }
+        Workload workload = file.parseWorkload();
+        if (hotEventId != null && workload.search().maxStepCount() > 1) {
+            throw new IllegalArgumentException("--hot-event-id needs --rate, since each search step has a new event");
+        }
+        return workload;
+    }
+
+    RunPlan createPlan(Workload workload) {
+        RunPlan plan = RunPlan.createWithFreshIds(workload, seed);
+        return hotEventId == null ? plan : plan.withHotEventId(hotEventId);
+    }
+
+    /** Text that is not JSON is a string, so that names need no quotes. */
+    private static Object parseValue(String text) {
+        try {
+            return Json.MAPPER.readTree(text);
+        } catch (JsonProcessingException _) {
+            return text;
+        }
+    }
+}

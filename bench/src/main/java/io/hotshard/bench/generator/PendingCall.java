@@ -1,0 +1,41 @@
+package io.hotshard.bench.generator;
+
+import io.hotshard.api.Result;
+import io.hotshard.bench.history.CallRecord;
+import io.hotshard.bench.workload.Operation;
+import io.hotshard.bench.workload.Traffic.FollowUp;
+import io.hotshard.client.core.CallCallback;
+import io.hotshard.client.core.CallException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A call from its creation to its result. It is its own callback, which saves an allocation. */
+final class PendingCall extends CallRecord implements CallCallback<Result<?>> {
+    final TrafficSender sender;
+    final List<FollowUp> followUps;
+    long scheduledUs;
+    /** The other call with the same request ID. */
+    @Nullable
+    PendingCall twin;
+
+    boolean isDuplicate;
+    boolean isFollowUp;
+    /** Whether an error has been counted. Later attempts only find out the outcome, for the audit. */
+    boolean hasFailed;
+
+    PendingCall(Operation operation, TrafficSender sender, List<FollowUp> followUps) {
+        super(operation);
+        this.sender = sender;
+        this.followUps = followUps;
+    }
+
+    @Override
+    public void handleResult(Result<?> result) {
+        sender.handleResult(this, result);
+    }
+
+    @Override
+    public void handleError(CallException error) {
+        sender.handleError(this, error);
+    }
+}

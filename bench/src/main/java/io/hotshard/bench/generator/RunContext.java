@@ -1,0 +1,15 @@
+package io.hotshard.bench.generator;
+
+import io.hotshard.bench.history.TicketingCalls;
+import io.hotshard.bench.history.Violations;
+import io.hotshard.bench.measurement.FaultPeriod;
+import io.hotshard.bench.workload.Dataset;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** What the threads of one generator share during a run. */
+record RunContext(
+        Dataset dataset,
+        RunClock clock,
+        TicketingCalls calls,
+        Violations violations,
+        AtomicReference<FaultPeriod> faultPeriod) {}

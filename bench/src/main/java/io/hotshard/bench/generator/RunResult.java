@@ -1,0 +1,60 @@
+package io.hotshard.bench.generator;
+
+import io.hotshard.bench.history.History;
+import io.hotshard.bench.history.Violations;
+import io.hotshard.bench.measurement.FaultPeriod;
+import io.hotshard.bench.measurement.Measurements;
+import io.hotshard.bench.workload.Workload;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+
+/** All that one or more generators observed: the input of the audit and the report. */
+public final class RunResult implements AutoCloseable {
+    private static final int FORMAT_VERSION = 1;
+
+    public final Measurements measurements;
+    public final History history = new History();
+    public final Violations violations = new Violations();
+    public long startWallMs;
+    public FaultPeriod faultPeriod = FaultPeriod.NONE;
+    public int generatorCount;
+    public int threadCount;
+
+    public RunResult(Workload workload) {
+        measurements = new Measurements(workload.getDurationSeconds());
+    }
+
+    public void writeTo(DataOutput output) throws IOException {
+        output.writeInt(FORMAT_VERSION);
+        output.writeLong(startWallMs);
+        output.writeLong(faultPeriod.startUs());
+        output.writeLong(faultPeriod.faultUs());
+        output.writeLong(faultPeriod.queuedRequestCount());
+        output.writeInt(generatorCount);
+        output.writeInt(threadCount);
+        measurements.writeTo(output);
+        violations.writeTo(output);
+        history.writeTo(output);
+    }
+
+    /** Adds a result of the same run that {@link #writeTo} wrote. */
+    public void mergeFrom(DataInput input) throws IOException {
+        int version = input.readInt();
+        if (version != FORMAT_VERSION) {
+            throw new IOException("result version=" + version + " is not the supported version=" + FORMAT_VERSION);
+        }
+        startWallMs = input.readLong();
+        faultPeriod = new FaultPeriod(input.readLong(), input.readLong(), input.readLong());
+        generatorCount += input.readInt();
+        threadCount += input.readInt();
+        measurements.mergeFrom(input);
+        violations.mergeFrom(input);
+        history.mergeFrom(input);
+    }
+
+    @Override
+    public void close() {
+        history.close();
+    }
+}

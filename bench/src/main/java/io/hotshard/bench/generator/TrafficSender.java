@@ -1,0 +1,186 @@
+package io.hotshard.bench.generator;
+
+import io.hotshard.api.Outcome;
+import io.hotshard.api.RequestId;
+import io.hotshard.api.Result;
+import io.hotshard.bench.history.History;
+import io.hotshard.bench.history.Status;
+import io.hotshard.bench.history.Violations;
+import io.hotshard.bench.measurement.Measurements;
+import io.hotshard.bench.workload.Operation;
+import io.hotshard.client.HotshardClient;
+import io.hotshard.client.core.CallException;
+import io.hotshard.protocol.Directory;
+import java.security.SecureRandom;
+import java.util.Comparator;
+import java.util.List;
+import java.util.PriorityQueue;
+import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one thread's share of one class of traffic, and records the answers. Runs on its clients' event loop. */
+final class TrafficSender {
+    private static final long FAILED_CALL_RETRY_DELAY_US = 1_000_000;
+
+    private final RunContext context;
+    private final RunClock clock;
+    private final boolean isHot;
+    private final HotshardClient[] clients;
+    private final Directory directory;
+    private final ArrivalSchedule schedule;
+    private final CallSampler sampler;
+    private final Measurements measurements;
+    private final History history;
+    private final @Nullable RejectionFilter rejectionFilter;
+    /** Not seeded, so that runs with one seed never share a request ID. */
+    private final SplittableRandom requestIdRandom = new SplittableRandom(new SecureRandom().nextLong());
+
+    private final PriorityQueue<PendingCall> delayedCalls =
+            new PriorityQueue<>(Comparator.comparingLong(call -> call.scheduledUs));
+    private int nextClientIndex;
+    private long outstandingCount;
+
+    TrafficSender(
+            RunContext context,
+            boolean isHot,
+            List<HotshardClient> clients,
+            ArrivalSchedule schedule,
+            CallSampler sampler,
+            Measurements measurements,
+            History history) {
+        this.context = context;
+        this.clock = context.clock();
+        this.isHot = isHot;
+        this.clients = clients.toArray(HotshardClient[]::new);
+        this.directory = clients.getFirst().getDirectory();
+        this.schedule = schedule;
+        this.sampler = sampler;
+        this.measurements = measurements;
+        this.history = history;
+        boolean canFreeSeats = context.dataset().getWorkload().getTraffic(isHot).canFreeSeats();
+        rejectionFilter =
+                canFreeSeats ? null : new RejectionFilter(context.dataset().getEventCount());
+    }
+
+    /** Sends up to maxCallCount calls that are due, and returns whether more are due. */
+    boolean sendDueCalls(long nowUs, int maxCallCount, boolean isScheduleOpen) {
+        for (int count = 0; count < maxCallCount; count++) {
+            PendingCall delayedCall = delayedCalls.peek();
+            long arrivalUs = isScheduleOpen ? schedule.getNextArrivalUs() : ArrivalSchedule.FINISHED;
+            if (delayedCall != null && delayedCall.scheduledUs <= Math.min(nowUs, arrivalUs)) {
+                sendCall(delayedCalls.remove(), nowUs);
+            } else if (arrivalUs <= nowUs) {
+                PendingCall call = sampler.drawCall(this);
+                call.scheduledUs = arrivalUs;
+                schedule.advanceArrival();
+                sendCall(call, nowUs);
+            } else {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    long getOutstandingCount() {
+        return outstandingCount;
+    }
+
+    long getIncompleteCount() {
+        return outstandingCount + delayedCalls.size();
+    }
+
+    boolean isHot() {
+        return isHot;
+    }
+
+    private void sendCall(PendingCall call, long nowUs) {
+        if (call.hasFailed) {
+            submitCall(call);
+            return;
+        }
+        measurements.recordSendLag(call.scheduledUs, nowUs);
+        call.sendUs = Math.max(0, nowUs - clock.getUncertaintyUs(nowUs));
+        if (call.operation.isWrite()) {
+            RequestId requestId = RequestId.create(clock.startWallMs() + nowUs / 1_000, requestIdRandom);
+            call.requestIdHigh = requestId.highBits();
+            call.requestIdLow = requestId.lowBits();
+        }
+        PendingCall duplicate = call.twin;
+        if (duplicate != null) {
+            duplicate.copyRequestFrom(call);
+            submitCall(duplicate);
+        }
+        submitCall(call);
+    }
+
+    private void submitCall(PendingCall call) {
+        outstandingCount++;
+        nextClientIndex = nextClientIndex + 1 == clients.length ? 0 : nextClientIndex + 1;
+        context.calls().submitCall(clients[nextClientIndex], call, call);
+    }
+
+    void handleResult(PendingCall call, Result<?> result) {
+        outstandingCount--;
+        long nowUs = clock.getNowUs();
+        call.replyUs = nowUs + clock.getUncertaintyUs(nowUs);
+        context.calls().recordResult(call, result);
+        PendingCall twin = call.twin;
+        if (twin != null && twin.status.isResult() && !twin.hasSameResult(call)) {
+            context.violations().addViolation(Violations.Kind.CHANGED_RETRY_RESULT, call + " differs from " + twin);
+        }
+        if (call.isDuplicate) {
+            return;
+        }
+        if (!call.hasFailed) {
+            measureCall(call, nowUs);
+        }
+        if (rejectionFilter == null
+                || call.operation != Operation.PURCHASE_SEATS
+                || !rejectionFilter.observeAndTestImplied(call)) {
+            history.appendCall(call);
+        }
+        PendingCall followUp = call.isOk() ? sampler.drawFollowUp(call, nowUs) : null;
+        if (followUp != null) {
+            delayedCalls.add(followUp);
+        }
+    }
+
+    void handleError(PendingCall call, CallException error) {
+        outstandingCount--;
+        if (!error.getErrorCode().isRetryable()) {
+            context.violations()
+                    .addViolation(
+                            Violations.Kind.UNEXPECTED_ERROR,
+                            call + " ended with " + error.getErrorCode() + ": " + error.getMessage());
+        }
+        if (call.isDuplicate) {
+            return;
+        }
+        long nowUs = clock.getNowUs();
+        boolean mayBeApplied = error.getOutcome() == Outcome.UNKNOWN || call.twin != null || call.hasFailed;
+        if (!call.hasFailed) {
+            call.status = error.getOutcome() == Outcome.UNKNOWN ? Status.UNANSWERED : Status.REFUSED;
+            measureCall(call, nowUs);
+        }
+        // The audit needs the outcome of every write, and a follow-up that is dropped would leak its seats.
+        if (error.getErrorCode().isRetryable() && call.operation.isWrite() && (mayBeApplied || call.isFollowUp)) {
+            call.hasFailed = true;
+            call.scheduledUs = nowUs + FAILED_CALL_RETRY_DELAY_US;
+            delayedCalls.add(call);
+        }
+    }
+
+    private void measureCall(PendingCall call, long nowUs) {
+        boolean isCrossShard = isHot
+                && call.isOk()
+                && call.operation.createsOrder()
+                && context.calls().isCrossShard(call, directory);
+        measurements.recordCall(
+                call,
+                isHot,
+                isCrossShard,
+                call.scheduledUs,
+                nowUs,
+                context.faultPeriod().get());
+    }
+}

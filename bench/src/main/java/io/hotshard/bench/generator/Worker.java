@@ -1,0 +1,110 @@
+package io.hotshard.bench.generator;
+
+import io.hotshard.bench.history.History;
+import io.hotshard.bench.history.Violations;
+import io.hotshard.bench.measurement.Measurements;
+import io.hotshard.bench.workload.Dataset;
+import io.hotshard.bench.workload.Traffic;
+import io.hotshard.bench.workload.Workload;
+import io.hotshard.client.HotshardClient;
+import io.netty.channel.EventLoop;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+
+/** One generator thread. It runs on the event loop of its clients, so a call crosses no thread on its way. */
+final class Worker {
+    /** The time between a call's scheduled and actual send is up to this, and counts toward its latency. */
+    private static final long TICK_US = 150;
+    /** Bounds the time for which sending keeps the event loop from reading replies. */
+    private static final int MAX_CALLS_PER_TICK = 512;
+    /** A generator that is this far behind at the end of the run abandons the rest of its schedule. */
+    private static final long MAX_SCHEDULE_OVERRUN_US = 1_000_000;
+
+    private static final long DRAIN_TIMEOUT_US = 120_000_000;
+
+    final Measurements measurements;
+    final History history = new History();
+    final CompletableFuture<Void> completion = new CompletableFuture<>();
+
+    private final EventLoop eventLoop;
+    private final long durationUs;
+    private final List<Function<RunContext, TrafficSender>> senderFactories = new ArrayList<>();
+    private List<TrafficSender> senders = List.of();
+
+    /** Prepares all that is slow to build, so that {@link #startSending} is quick. */
+    Worker(
+            Dataset dataset,
+            ClientGroup.Loop loop,
+            double rateShare,
+            Distributions distributions,
+            SplittableRandom random) {
+        Workload workload = dataset.getWorkload();
+        eventLoop = loop.eventLoop();
+        durationUs = workload.getDurationSeconds() * 1_000_000L;
+        measurements = new Measurements(workload.getDurationSeconds());
+        for (boolean isHot : new boolean[] {true, false}) {
+            Traffic traffic = workload.getTraffic(isHot);
+            if (traffic.rate() > 0) {
+                ArrivalSchedule schedule =
+                        new ArrivalSchedule(workload.phases(), isHot, traffic.rate() * rateShare, random.split());
+                CallSampler sampler = new CallSampler(dataset, isHot, distributions, random.split());
+                List<HotshardClient> senderClients = isHot ? loop.hotClients() : loop.backgroundClients();
+                senderFactories.add(context ->
+                        new TrafficSender(context, isHot, senderClients, schedule, sampler, measurements, history));
+            }
+        }
+    }
+
+    void startSending(RunContext context) {
+        senders =
+                senderFactories.stream().map(factory -> factory.apply(context)).toList();
+        scheduleTick(context, 0);
+    }
+
+    /** Returns once the event loop has finished all that it began before this call. */
+    long countOutstandingHotCalls() {
+        return CompletableFuture.supplyAsync(
+                        () -> senders.stream()
+                                .filter(TrafficSender::isHot)
+                                .mapToLong(TrafficSender::getOutstandingCount)
+                                .sum(),
+                        eventLoop)
+                .join();
+    }
+
+    /** Unlike a submitted task, a scheduled one with no delay lets the event loop do its I/O first. */
+    private void scheduleTick(RunContext context, long delayUs) {
+        var _ = eventLoop.schedule(() -> runTick(context), delayUs, TimeUnit.MICROSECONDS);
+    }
+
+    private void runTick(RunContext context) {
+        try {
+            long nowUs = context.clock().getNowUs();
+            boolean isScheduleOpen = nowUs < durationUs + MAX_SCHEDULE_OVERRUN_US;
+            boolean isBehind = false;
+            long incompleteCount = 0;
+            for (TrafficSender sender : senders) {
+                isBehind |= sender.sendDueCalls(nowUs, MAX_CALLS_PER_TICK, isScheduleOpen);
+                incompleteCount += sender.getIncompleteCount();
+            }
+            if (nowUs >= durationUs && !isBehind && incompleteCount == 0) {
+                completion.complete(null);
+            } else if (nowUs >= durationUs + DRAIN_TIMEOUT_US) {
+                context.violations()
+                        .addViolation(
+                                Violations.Kind.UNEXPECTED_ERROR,
+                                incompleteCount + " calls had no result " + DRAIN_TIMEOUT_US / 1_000_000
+                                        + " s after the run, so the audit cannot account for them");
+                completion.complete(null);
+            } else {
+                scheduleTick(context, isBehind ? 0 : TICK_US);
+            }
+        } catch (RuntimeException | OutOfMemoryError error) {
+            completion.completeExceptionally(error);
+        }
+    }
+}

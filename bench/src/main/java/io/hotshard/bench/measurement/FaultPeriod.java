@@ -1,0 +1,24 @@
+package io.hotshard.bench.measurement;
+
+/**
+ * The times of a run's injected fault, in microseconds from the start of the run. The period lasts from the start of
+ * the stall until 2 s after the fault. The injector replaces the value as the fault proceeds.
+ *
+ * @param queuedRequestCount the hot calls that were unanswered at faultUs
+ */
+public record FaultPeriod(long startUs, long faultUs, long queuedRequestCount) {
+    /** Later than any time of a run, and safe to add to. */
+    public static final long NEVER = Long.MAX_VALUE / 2;
+
+    public static final FaultPeriod NONE = new FaultPeriod(NEVER, NEVER, 0);
+
+    static final long RECOVERY_US = 2_000_000;
+
+    public boolean hasOccurred() {
+        return faultUs != NEVER;
+    }
+
+    public boolean overlaps(long fromUs, long toUs) {
+        return toUs >= startUs && fromUs <= faultUs + RECOVERY_US;
+    }
+}

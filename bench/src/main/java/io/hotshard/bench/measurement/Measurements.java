@@ -1,0 +1,151 @@
+package io.hotshard.bench.measurement;
+
+import io.hotshard.bench.history.CallRecord;
+import io.hotshard.bench.history.Status;
+import io.hotshard.bench.measurement.Tally.Counter;
+import io.hotshard.bench.measurement.Tally.Latency;
+import io.hotshard.bench.workload.Operation;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** The counts and latencies of one generator thread, or the sum of several. Recording allocates nothing. */
+public final class Measurements {
+    private static final int OPERATION_COUNT = Operation.values().length;
+
+    private final List<Tally> allTallies = new ArrayList<>();
+    /** By the second in which a call ended. The last window takes the calls that ended after the run's duration. */
+    private final Tally[] windows;
+
+    private final Tally[] functionTallies = new Tally[2 * OPERATION_COUNT];
+    private final Tally steadyTally = addTally(Tally.createPeriodTally());
+    private final Tally faultTally = addTally(Tally.createPeriodTally());
+    /** The milliseconds in which a paid order of the hot traffic was acknowledged. */
+    private final BitSet paidMilliseconds;
+    /** The milliseconds in which a hot call that was scheduled before the fault got its result after it. */
+    private final BitSet backlogMilliseconds;
+
+    public Measurements(int durationSeconds) {
+        windows = new Tally[durationSeconds + 1];
+        for (int second = 0; second < windows.length; second++) {
+            windows[second] = addTally(Tally.createPeriodTally());
+        }
+        for (int index = 0; index < functionTallies.length; index++) {
+            functionTallies[index] = addTally(new Tally(Status.values().length, 1));
+        }
+        paidMilliseconds = new BitSet(windows.length * 1_000);
+        backlogMilliseconds = new BitSet(windows.length * 1_000);
+    }
+
+    public void recordSendLag(long scheduledUs, long nowUs) {
+        getWindowAt(nowUs).recordLatency(Latency.SEND_LAG, nowUs - scheduledUs);
+    }
+
+    /** Records a call that was scheduled at scheduledUs and ended at nowUs. */
+    public void recordCall(
+            CallRecord call, boolean isHot, boolean isCrossShard, long scheduledUs, long nowUs, FaultPeriod fault) {
+        Tally window = getWindowAt(nowUs);
+        Tally function = getFunctionTally(isHot, call.operation);
+        function.incrementIf(true, call.status);
+        if (!call.status.isResult()) {
+            window.incrementIf(true, isHot ? Counter.HOT_ERRORS : Counter.BACKGROUND_ERRORS);
+            return;
+        }
+        long latencyUs = nowUs - scheduledUs;
+        boolean isDuringFault = fault.overlaps(scheduledUs, nowUs);
+        Tally period = isDuringFault ? faultTally : steadyTally;
+        if (!isDuringFault) {
+            function.recordLatency(Latency.RESULT, latencyUs);
+        }
+        boolean isWrite = call.operation.isWrite();
+        if (!isHot) {
+            window.incrementIf(true, Counter.BACKGROUND_RESULTS);
+            window.incrementIf(isWrite, Counter.BACKGROUND_WRITES);
+            window.incrementIf(isWrite && call.isOk(), Counter.BACKGROUND_OK_WRITES);
+            recordLatency(window, period, Latency.BACKGROUND, latencyUs);
+            return;
+        }
+        window.incrementIf(true, Counter.HOT_RESULTS);
+        window.incrementIf(isWrite, Counter.DECISIONS);
+        window.incrementIf(isWrite && call.isOk(), Counter.STATE_CHANGES);
+        recordLatency(window, period, Latency.RESULT, latencyUs);
+        if (!call.isOk()) {
+            recordLatency(window, period, Latency.REJECTED, latencyUs);
+        } else if (call.operation.createsOrder()) {
+            window.incrementIf(true, Counter.PAID_ORDERS);
+            window.incrementIf(isCrossShard, Counter.CROSS_SHARD_ORDERS);
+            recordLatency(window, period, Latency.PAID, latencyUs);
+            paidMilliseconds.set((int) (nowUs / 1_000));
+        }
+        if (scheduledUs <= fault.faultUs() && nowUs > fault.faultUs()) {
+            backlogMilliseconds.set((int) (nowUs / 1_000));
+        }
+    }
+
+    public Tally getWindow(int second) {
+        return windows[second];
+    }
+
+    Tally getFunctionTally(boolean isHot, Operation operation) {
+        return functionTallies[(isHot ? 0 : OPERATION_COUNT) + operation.ordinal()];
+    }
+
+    Tally getPeriodTally(boolean isDuringFault) {
+        return isDuringFault ? faultTally : steadyTally;
+    }
+
+    BitSet getPaidMilliseconds() {
+        return paidMilliseconds;
+    }
+
+    BitSet getBacklogMilliseconds() {
+        return backlogMilliseconds;
+    }
+
+    public void mergeFrom(Measurements other) {
+        for (int index = 0; index < allTallies.size(); index++) {
+            allTallies.get(index).mergeFrom(other.allTallies.get(index));
+        }
+        paidMilliseconds.or(other.paidMilliseconds);
+        backlogMilliseconds.or(other.backlogMilliseconds);
+    }
+
+    public void writeTo(DataOutput output) throws IOException {
+        for (Tally tally : allTallies) {
+            tally.writeTo(output);
+        }
+        for (BitSet bits : List.of(paidMilliseconds, backlogMilliseconds)) {
+            byte[] bytes = bits.toByteArray();
+            output.writeInt(bytes.length);
+            output.write(bytes);
+        }
+    }
+
+    public void mergeFrom(DataInput input) throws IOException {
+        for (Tally tally : allTallies) {
+            tally.mergeFrom(input);
+        }
+        for (BitSet bits : List.of(paidMilliseconds, backlogMilliseconds)) {
+            byte[] bytes = new byte[input.readInt()];
+            input.readFully(bytes);
+            bits.or(BitSet.valueOf(bytes));
+        }
+    }
+
+    private Tally addTally(Tally tally) {
+        allTallies.add(tally);
+        return tally;
+    }
+
+    private Tally getWindowAt(long timeUs) {
+        return windows[(int) Math.min(timeUs / 1_000_000, windows.length - 1)];
+    }
+
+    private static void recordLatency(Tally window, Tally period, Latency latency, long latencyUs) {
+        window.recordLatency(latency, latencyUs);
+        period.recordLatency(latency, latencyUs);
+    }
+}

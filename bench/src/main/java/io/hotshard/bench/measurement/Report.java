@@ -1,0 +1,118 @@
+package io.hotshard.bench.measurement;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
+import io.hotshard.bench.history.Status;
+import io.hotshard.bench.workload.RunPlan;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The JSON report of a run. docs/benchmarks.md describes each key. */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record Report(
+        int version,
+        String workload,
+        boolean valid,
+        List<String> violations,
+        List<String> invalidReasons,
+        HotEvent hotEvent,
+        Background background,
+        LatencyMs sendLagMs,
+        AuditCounts audit,
+        @Nullable Fault fault,
+        @Nullable Overload overload,
+        @Nullable List<SearchStep> search,
+        List<Function> functions,
+        List<Window> timeline,
+        Configuration configuration) {
+    public static final int VERSION = 1;
+
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    public record LatencyMs(
+            double p50,
+            double p99,
+            double p999,
+            double max,
+            @Nullable Double worstWindowP99) {
+        @Override
+        public String toString() {
+            return String.format(Locale.ROOT, "p50 %.2f, p99 %.2f, p99.9 %.2f, max %.2f ms", p50, p99, p999, max);
+        }
+    }
+
+    public record HotEvent(
+            long eventId,
+            long decisionsPerSecond,
+            long stateChangesPerSecond,
+            long paidOrdersPerSecond,
+            long minWindowDecisionsPerSecond,
+            long minWindowPaidOrdersPerSecond,
+            long paidOrderCount,
+            double crossShardFraction,
+            double refusedFraction,
+            long maxSuccessGapMs,
+            LatencyMs latencyMs,
+            LatencyMs paidLatencyMs,
+            LatencyMs rejectedLatencyMs) {}
+
+    public record Background(
+            long transactionsPerSecond, double writeSuccessFraction, double refusedFraction, LatencyMs latencyMs) {}
+
+    public record AuditCounts(
+            long callCount, long orderCount, long walletCount, long retryCount, long hotSoldSeatCount) {}
+
+    public record Fault(
+            long startMs,
+            long faultAtMs,
+            long queuedRequestCount,
+            long paidOrderGapMs,
+            long queueAnsweredAfterFaultMs,
+            long queueAnsweredAfterRecoveryMs,
+            long lastPaidOrderAtMs,
+            LatencyMs paidLatencyMs,
+            LatencyMs backgroundLatencyMs) {}
+
+    /** recoverySeconds is -1 if latency did not return to normal. */
+    public record Overload(
+            long baselineDecisionsPerSecond,
+            long goodputDecisionsPerSecond,
+            long goodputPaidOrdersPerSecond,
+            double normalP99Ms,
+            int recoverySeconds) {}
+
+    public record SearchStep(long rate, long decisionsPerSecond, double p99Ms, boolean passed) {}
+
+    public record Function(String traffic, String function, Map<Status, Long> counts, LatencyMs latencyMs) {}
+
+    public record Configuration(RunPlan plan, Environment environment) {}
+
+    /** processorCount, operatingSystem and javaVersion describe the machine of the process that wrote the report. */
+    public record Environment(
+            int nodeCount,
+            int shardCount,
+            int generatorCount,
+            int threadCount,
+            int processorCount,
+            String operatingSystem,
+            String javaVersion) {}
+
+    public Report withSearch(List<SearchStep> steps, List<String> searchViolations, List<String> searchReasons) {
+        return new Report(
+                version,
+                workload,
+                searchViolations.isEmpty() && searchReasons.isEmpty(),
+                searchViolations,
+                searchReasons,
+                hotEvent,
+                background,
+                sendLagMs,
+                audit,
+                fault,
+                overload,
+                steps,
+                functions,
+                timeline,
+                configuration);
+    }
+}

@@ -1,0 +1,214 @@
+package io.hotshard.bench.measurement;
+
+import io.hotshard.bench.history.Status;
+import io.hotshard.bench.measurement.Report.LatencyMs;
+import io.hotshard.bench.measurement.Tally.Counter;
+import io.hotshard.bench.measurement.Tally.Latency;
+import io.hotshard.bench.workload.Operation;
+import io.hotshard.bench.workload.RunPlan;
+import io.hotshard.bench.workload.Workload;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Computes a run's report. Rates and latencies exclude the fault period, which has its own figures. */
+public final class ReportBuilder {
+    private final RunPlan plan;
+    private final Workload workload;
+    private final Measurements measurements;
+    private final FaultPeriod fault;
+    private final int durationSeconds;
+    /** The seconds of the run's duration that do not overlap the fault period. */
+    private final int[] steadySeconds;
+
+    private final Tally total = Tally.createPeriodTally();
+
+    public ReportBuilder(RunPlan plan, Measurements measurements, FaultPeriod fault) {
+        this.plan = plan;
+        this.workload = plan.workload();
+        this.measurements = measurements;
+        this.fault = fault;
+        durationSeconds = workload.getDurationSeconds();
+        steadySeconds = IntStream.range(0, durationSeconds)
+                .filter(second -> !overlapsFault(second))
+                .toArray();
+        IntStream.rangeClosed(0, durationSeconds).forEach(second -> total.mergeFrom(measurements.getWindow(second)));
+    }
+
+    public Report buildReport(List<String> violations, Report.AuditCounts audit, Report.Environment environment) {
+        List<String> invalidReasons = findInvalidReasons();
+        List<Window> timeline = IntStream.rangeClosed(0, durationSeconds)
+                .mapToObj(second -> Window.summarizeTally(second, measurements.getWindow(second)))
+                .toList();
+        return new Report(
+                Report.VERSION,
+                workload.name(),
+                violations.isEmpty() && invalidReasons.isEmpty(),
+                violations,
+                invalidReasons,
+                summarizeHotEvent(),
+                summarizeBackground(),
+                summarizeLatency(total, Latency.SEND_LAG, findWorstP99(Latency.SEND_LAG, false)),
+                audit,
+                summarizeFault(),
+                workload.allowRefusals() ? OverloadAnalysis.summarizeOverload(workload.phases(), timeline) : null,
+                null,
+                summarizeFunctions(),
+                timeline,
+                new Report.Configuration(plan, environment));
+    }
+
+    private List<String> findInvalidReasons() {
+        List<String> reasons = new ArrayList<>();
+        long errorCount = total.getCount(Counter.HOT_ERRORS) + total.getCount(Counter.BACKGROUND_ERRORS);
+        if (errorCount > 0 && !workload.allowRefusals()) {
+            reasons.add(errorCount + " requests were shed or unanswered");
+        }
+        double sendLagMs = total.getPercentileMs(Latency.SEND_LAG, 99);
+        if (sendLagMs > workload.maxSendLagMs()) {
+            reasons.add("the generator fell behind: p99 send lag of " + sendLagMs + " ms exceeds maxSendLagMs="
+                    + workload.maxSendLagMs());
+        }
+        return reasons;
+    }
+
+    private Report.HotEvent summarizeHotEvent() {
+        return new Report.HotEvent(
+                plan.hotEventId(),
+                computeRate(Counter.DECISIONS),
+                computeRate(Counter.STATE_CHANGES),
+                computeRate(Counter.PAID_ORDERS),
+                findMinRate(Counter.DECISIONS),
+                findMinRate(Counter.PAID_ORDERS),
+                total.getCount(Counter.PAID_ORDERS),
+                divideCounts(total.getCount(Counter.CROSS_SHARD_ORDERS), total.getCount(Counter.PAID_ORDERS)),
+                computeErrorFraction(Counter.HOT_ERRORS, Counter.HOT_RESULTS),
+                findLongestGap(measurements.getPaidMilliseconds().nextSetBit(0), Integer.MAX_VALUE)
+                        .getLengthMs(),
+                summarizePeriod(Latency.RESULT, false),
+                summarizePeriod(Latency.PAID, false),
+                summarizePeriod(Latency.REJECTED, false));
+    }
+
+    private Report.Background summarizeBackground() {
+        return new Report.Background(
+                computeRate(Counter.BACKGROUND_RESULTS),
+                divideCounts(total.getCount(Counter.BACKGROUND_OK_WRITES), total.getCount(Counter.BACKGROUND_WRITES)),
+                computeErrorFraction(Counter.BACKGROUND_ERRORS, Counter.BACKGROUND_RESULTS),
+                summarizePeriod(Latency.BACKGROUND, false));
+    }
+
+    private Report.@Nullable Fault summarizeFault() {
+        if (!fault.hasOccurred()) {
+            return null;
+        }
+        int faultMs = (int) (fault.faultUs() / 1_000);
+        int lastBacklogMs =
+                Math.max(faultMs, measurements.getBacklogMilliseconds().length() - 1);
+        // Replies that were in flight can arrive after the fault, so the outage is the longest gap and not the first.
+        Gap outage = findLongestGap(faultMs, faultMs + (int) (FaultPeriod.RECOVERY_US / 1_000));
+        return new Report.Fault(
+                fault.startUs() / 1_000,
+                faultMs,
+                fault.queuedRequestCount(),
+                outage.getLengthMs(),
+                lastBacklogMs - faultMs,
+                Math.max(0, lastBacklogMs - outage.endMs()),
+                measurements.getPaidMilliseconds().length() - 1,
+                summarizePeriod(Latency.PAID, true),
+                summarizePeriod(Latency.BACKGROUND, true));
+    }
+
+    private List<Report.Function> summarizeFunctions() {
+        List<Report.Function> functions = new ArrayList<>();
+        for (boolean isHot : new boolean[] {true, false}) {
+            for (Operation operation : Operation.values()) {
+                Tally tally = measurements.getFunctionTally(isHot, operation);
+                Map<Status, Long> counts = new EnumMap<>(Status.class);
+                for (Status status : Status.values()) {
+                    counts.put(status, tally.getCount(status));
+                }
+                counts.values().removeIf(count -> count == 0);
+                if (!counts.isEmpty()) {
+                    functions.add(new Report.Function(
+                            isHot ? "hot" : "background",
+                            operation.getFunctionName(),
+                            counts,
+                            summarizeLatency(tally, Latency.RESULT, null)));
+                }
+            }
+        }
+        return functions;
+    }
+
+    private record Gap(int startMs, int endMs) {
+        int getLengthMs() {
+            return endMs - startMs;
+        }
+    }
+
+    /** Returns the longest time without a paid order that starts in fromMs..toMs and ends with a paid order. */
+    private Gap findLongestGap(int fromMs, int toMs) {
+        BitSet paid = measurements.getPaidMilliseconds();
+        Gap longest = new Gap(fromMs, fromMs);
+        for (int startMs = fromMs; startMs >= 0 && startMs <= toMs; ) {
+            Gap gap = new Gap(startMs, paid.nextSetBit(startMs + 1));
+            longest = gap.getLengthMs() > longest.getLengthMs() ? gap : longest;
+            startMs = gap.endMs();
+        }
+        return longest;
+    }
+
+    private LatencyMs summarizePeriod(Latency latency, boolean isDuringFault) {
+        return summarizeLatency(
+                measurements.getPeriodTally(isDuringFault), latency, findWorstP99(latency, isDuringFault));
+    }
+
+    private static LatencyMs summarizeLatency(Tally tally, Latency latency, @Nullable Double worstWindowP99) {
+        return new LatencyMs(
+                tally.getPercentileMs(latency, 50),
+                tally.getPercentileMs(latency, 99),
+                tally.getPercentileMs(latency, 99.9),
+                tally.getPercentileMs(latency, 100),
+                worstWindowP99);
+    }
+
+    private double findWorstP99(Latency latency, boolean isDuringFault) {
+        return IntStream.rangeClosed(0, durationSeconds)
+                .filter(second -> overlapsFault(second) == isDuringFault)
+                .mapToDouble(second -> measurements.getWindow(second).getPercentileMs(latency, 99))
+                .max()
+                .orElse(0);
+    }
+
+    /** Results that arrived after the run's duration do not count, so a backlog lowers the rate. */
+    private long computeRate(Counter counter) {
+        return Math.round(IntStream.of(steadySeconds)
+                .mapToLong(second -> measurements.getWindow(second).getCount(counter))
+                .average()
+                .orElse(0));
+    }
+
+    private long findMinRate(Counter counter) {
+        return IntStream.of(steadySeconds)
+                .mapToLong(second -> measurements.getWindow(second).getCount(counter))
+                .min()
+                .orElse(0);
+    }
+
+    private double computeErrorFraction(Counter errors, Counter results) {
+        return divideCounts(total.getCount(errors), total.getCount(errors) + total.getCount(results));
+    }
+
+    private boolean overlapsFault(int second) {
+        return fault.overlaps(second * 1_000_000L, (second + 1) * 1_000_000L - 1);
+    }
+
+    private static double divideCounts(long numerator, long denominator) {
+        return denominator == 0 ? 0 : (double) numerator / denominator;
+    }
+}

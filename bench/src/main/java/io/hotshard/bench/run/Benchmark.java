@@ -1,0 +1,199 @@
+package io.hotshard.bench.run;
+
+import io.hotshard.bench.audit.Audit;
+import io.hotshard.bench.generator.Generator;
+import io.hotshard.bench.generator.GeneratorShare;
+import io.hotshard.bench.generator.LocalGenerator;
+import io.hotshard.bench.generator.RunClock;
+import io.hotshard.bench.generator.RunResult;
+import io.hotshard.bench.measurement.Report;
+import io.hotshard.bench.measurement.ReportBuilder;
+import io.hotshard.bench.measurement.Tally;
+import io.hotshard.bench.measurement.Window;
+import io.hotshard.bench.workload.Dataset;
+import io.hotshard.bench.workload.RunPlan;
+import io.hotshard.bench.workload.Workload;
+import io.hotshard.client.ClusterFile;
+import io.hotshard.client.HotshardClient;
+import io.hotshard.client.core.ClientOptions;
+import io.hotshard.protocol.Directory;
+import io.hotshard.server.local.LocalCluster;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import org.jspecify.annotations.Nullable;
+
+/** The three steps of a benchmark against one cluster: load, run and audit. */
+public final class Benchmark {
+    private static final ClientOptions BULK_OPTIONS = ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(60));
+    private static final long START_DELAY_MS = 300;
+    /** The coordinator sends the start time to one generator after another. */
+    private static final long START_DELAY_PER_GENERATOR_MS = 20;
+
+    private final ClusterFile cluster;
+    private final @Nullable LocalCluster localCluster;
+    private final @Nullable Coordinator coordinator;
+    private final int requestedThreadCount;
+    private final PrintStream log;
+    private boolean isWarm;
+
+    /**
+     * Creates a benchmark.
+     *
+     * @param localCluster the cluster's processes if they run on this machine, which restarts and faults need
+     * @param coordinator the generator processes, or null to generate the load in this process
+     * @param requestedThreadCount the threads of this process's generator, or 0 for the default
+     */
+    public Benchmark(
+            ClusterFile cluster,
+            @Nullable LocalCluster localCluster,
+            @Nullable Coordinator coordinator,
+            int requestedThreadCount,
+            PrintStream log) {
+        this.cluster = cluster;
+        this.localCluster = localCluster;
+        this.coordinator = coordinator;
+        this.requestedThreadCount = requestedThreadCount;
+        this.log = log;
+    }
+
+    public Report executeAllSteps(RunPlan plan) throws IOException, InterruptedException {
+        loadData(plan);
+        try (RunResult result = runWorkload(plan)) {
+            return auditRun(plan, result);
+        }
+    }
+
+    public void loadData(RunPlan plan) throws IOException {
+        Dataset dataset = new Dataset(plan);
+        long startNs = System.nanoTime();
+        log.printf(
+                Locale.ROOT,
+                "Loading %,d wallets and %,d events; the hot event is event:%d; seed=%d%n",
+                dataset.getFanCount(),
+                dataset.getEventCount(),
+                plan.hotEventId(),
+                plan.seed());
+        try (HotshardClient client = HotshardClient.connect(cluster, BULK_OPTIONS)) {
+            new Loader(client, dataset).loadDataset();
+        }
+        logDuration("Loaded", startNs);
+    }
+
+    public RunResult runWorkload(RunPlan plan) throws IOException, InterruptedException {
+        if (coordinator != null) {
+            restartNodesIfRequired(plan.workload());
+            List<Generator> generators = coordinator.sendPlan(plan);
+            return collectRun(plan.workload(), generators, startGenerators(generators));
+        }
+        GeneratorShare share = GeneratorShare.create(plan.workload(), 0, 1, requestedThreadCount);
+        if (!isWarm) {
+            log.println("Warming up the generator against a stub");
+            LocalGenerator.warmUp(plan, share);
+            isWarm = true;
+        }
+        restartNodesIfRequired(plan.workload());
+        try (LocalGenerator generator = new LocalGenerator(cluster, plan, share)) {
+            RunClock clock = startGenerators(List.of(generator));
+            return plan.workload().fault().isEnabled()
+                    ? collectRunWithFault(plan, generator, clock)
+                    : collectRun(plan.workload(), List.of(generator), clock);
+        }
+    }
+
+    public Report auditRun(RunPlan plan, RunResult result) throws InterruptedException {
+        long startNs = System.nanoTime();
+        log.println("Auditing");
+        try (HotshardClient client = HotshardClient.connect(cluster, BULK_OPTIONS)) {
+            Report.AuditCounts counts = new Audit(new Dataset(plan), result.history, result.violations)
+                    .auditCluster(client, result.startWallMs);
+            logDuration("Audited", startNs);
+            Directory directory = client.getDirectory();
+            Report.Environment environment = new Report.Environment(
+                    directory.getNodeCount(),
+                    directory.getShardCount(),
+                    result.generatorCount,
+                    result.threadCount,
+                    Runtime.getRuntime().availableProcessors(),
+                    System.getProperty("os.name") + " " + System.getProperty("os.arch"),
+                    Runtime.version().toString());
+            return new ReportBuilder(plan, result.measurements, result.faultPeriod)
+                    .buildReport(result.violations.describeViolations(), counts, environment);
+        }
+    }
+
+    private void restartNodesIfRequired(Workload workload) throws IOException {
+        if (workload.restartAfterLoad() && localCluster == null) {
+            log.println("The cluster is not local, so its nodes are not restarted; restart them between the steps");
+        } else if (workload.restartAfterLoad() && localCluster != null) {
+            long startNs = System.nanoTime();
+            localCluster.restartAllNodes();
+            logDuration("Restarted the nodes", startNs);
+        }
+    }
+
+    private static RunClock startGenerators(List<Generator> generators) throws IOException {
+        for (Generator generator : generators) {
+            generator.waitUntilReady();
+        }
+        RunClock clock = RunClock.startAfter(START_DELAY_MS + START_DELAY_PER_GENERATOR_MS * generators.size());
+        for (Generator generator : generators) {
+            generator.startRun(clock);
+        }
+        return clock;
+    }
+
+    private RunResult collectRunWithFault(RunPlan plan, LocalGenerator generator, RunClock clock)
+            throws IOException, InterruptedException {
+        LocalCluster nodes = Objects.requireNonNull(localCluster, "a fault needs a local cluster");
+        FutureTask<@Nullable Void> injection = new FutureTask<>(() -> {
+            new FaultInjector(nodes, plan, generator, log).injectFault(clock);
+            return null;
+        });
+        Thread.ofPlatform().name("fault-injector").daemon().start(injection);
+        RunResult result = collectRun(plan.workload(), List.of(generator), clock);
+        try {
+            injection.get();
+        } catch (ExecutionException exception) {
+            result.close();
+            throw new IOException("fault injection failed: " + exception.getCause(), exception);
+        }
+        nodes.startAllNodes();
+        return result;
+    }
+
+    private RunResult collectRun(Workload workload, List<Generator> generators, RunClock clock)
+            throws IOException, InterruptedException {
+        RunResult result = new RunResult(workload);
+        log.printf(
+                Locale.ROOT,
+                "Running %s at %,.0f hot and %,.0f background calls/s for %d s, from %s%n%s%n",
+                workload.name(),
+                workload.hot().rate(),
+                workload.background().rate(),
+                workload.getDurationSeconds(),
+                Instant.ofEpochMilli(clock.startWallMs()),
+                Window.PROGRESS_HEADER);
+        for (int second = 0; second < workload.getDurationSeconds(); second++) {
+            Tally window = Tally.createPeriodTally();
+            for (Generator generator : generators) {
+                generator.collectWindow(second, window);
+            }
+            log.println(Window.summarizeTally(second, window).formatProgress());
+        }
+        for (Generator generator : generators) {
+            generator.collectResult(result);
+        }
+        return result;
+    }
+
+    private void logDuration(String action, long startNs) {
+        log.printf(Locale.ROOT, "%s in %.1f s%n", action, (System.nanoTime() - startNs) / 1e9);
+    }
+}

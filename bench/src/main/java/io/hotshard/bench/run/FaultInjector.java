@@ -1,0 +1,134 @@
+package io.hotshard.bench.run;
+
+import io.hotshard.bench.generator.LocalGenerator;
+import io.hotshard.bench.generator.RunClock;
+import io.hotshard.bench.measurement.FaultPeriod;
+import io.hotshard.bench.workload.Fault;
+import io.hotshard.bench.workload.RunPlan;
+import io.hotshard.server.admin.ClusterStatus.ShardSummary;
+import io.hotshard.server.admin.Location;
+import io.hotshard.server.local.LocalCluster;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.stream.IntStream;
+
+/** Injects a workload's fault into a local cluster during a run. */
+final class FaultInjector {
+    /** The targets are looked up this long before the fault, so that the lookup does not delay it. */
+    private static final long LOOKUP_LEAD_US = 500_000;
+
+    private static final Duration QUEUE_POLL_INTERVAL = Duration.ofMillis(1);
+    private static final Duration STALL_MARGIN = Duration.ofMillis(500);
+
+    private final LocalCluster cluster;
+    private final RunPlan plan;
+    private final Fault fault;
+    private final LocalGenerator generator;
+    private final PrintStream log;
+
+    FaultInjector(LocalCluster cluster, RunPlan plan, LocalGenerator generator, PrintStream log) {
+        this.cluster = cluster;
+        this.plan = plan;
+        this.fault = plan.workload().fault();
+        this.generator = generator;
+        this.log = log;
+    }
+
+    /** Blocks until the fault is over. A single killed node stays down. */
+    void injectFault(RunClock clock) throws IOException, InterruptedException {
+        long scheduledUs = (long) (fault.atSeconds() * 1e6);
+        clock.sleepUntil(scheduledUs - LOOKUP_LEAD_US);
+        Location hotShard = cluster.getAdminClient().locatePartition("event:" + plan.hotEventId());
+        if (hotShard.leaderNodeId() == null) {
+            throw new IOException("the hot event's shardId=" + hotShard.shardId() + " has no leader before the fault");
+        }
+        int hotLeaderId = hotShard.leaderNodeId();
+        List<Integer> nodeIds = selectNodes(hotLeaderId);
+        List<ProcessHandle> processes = nodeIds.stream()
+                .flatMap(nodeId -> cluster.findProcess(nodeId).stream())
+                .toList();
+        if (processes.size() < nodeIds.size()) {
+            throw new IOException("not all of nodeIds=" + nodeIds + " are running before the fault");
+        }
+        clock.sleepUntil(scheduledUs);
+        long startUs = clock.getNowUs();
+        generator.setFaultPeriod(new FaultPeriod(startUs, FaultPeriod.NEVER, 0));
+        if (fault.queuedRequestCount() > 0) {
+            stallUntilQueued(hotLeaderId, hotShard.shardId());
+        }
+        long queuedCount = generator.countOutstandingHotCalls();
+        FaultPeriod period = new FaultPeriod(startUs, clock.getNowUs(), queuedCount);
+        generator.setFaultPeriod(period);
+        if (fault.action() == Fault.Action.KILL) {
+            processes.forEach(ProcessHandle::destroyForcibly);
+            logFault("Killed", nodeIds, period);
+            if (fault.target() == Fault.Target.ALL_NODES) {
+                cluster.killAllNodes();
+                cluster.startAllNodes();
+            }
+        } else {
+            pauseProcesses(processes, () -> logFault("Paused", nodeIds, period));
+        }
+    }
+
+    private List<Integer> selectNodes(int hotLeaderId) throws IOException {
+        return switch (fault.target()) {
+            case HOT_LEADER -> List.of(hotLeaderId);
+            case ALL_NODES -> IntStream.range(0, cluster.getNodeCount()).boxed().toList();
+            // Fans are spread by hash, so every shard holds wallets.
+            case WALLET_LEADER ->
+                List.of(cluster.getAdminClient().getClusterStatus().shards().stream()
+                        .map(ShardSummary::leaderNodeId)
+                        .filter(Objects::nonNull)
+                        .filter(nodeId -> nodeId != hotLeaderId)
+                        .findFirst()
+                        .orElseThrow(
+                                () -> new IOException("the hot leader nodeId=" + hotLeaderId + " leads every shard")));
+        };
+    }
+
+    /** Counts at the clients, because calls also queue there and in sockets when the leader's queue is full. */
+    private void stallUntilQueued(int nodeId, int shardId) throws IOException, InterruptedException {
+        double expectedSeconds =
+                fault.queuedRequestCount() / Math.max(1, plan.workload().hot().rate());
+        Duration stall = Duration.ofMillis((long) (expectedSeconds * 1_000)).plus(STALL_MARGIN);
+        long deadlineNs = System.nanoTime() + stall.toNanos();
+        cluster.getAdminClient().stallExecutor(nodeId, shardId, stall);
+        while (generator.countOutstandingHotCalls() < fault.queuedRequestCount()) {
+            if (System.nanoTime() - deadlineNs > 0) {
+                throw new IOException("fewer than fault.queuedRequestCount=" + fault.queuedRequestCount()
+                        + " calls were queued after a stall of " + stall.toMillis() + " ms");
+            }
+            Thread.sleep(QUEUE_POLL_INTERVAL);
+        }
+    }
+
+    /** The resumption runs in the same shell as the pause, so it also happens if this process ends first. */
+    private void pauseProcesses(List<ProcessHandle> processes, Runnable onPause)
+            throws IOException, InterruptedException {
+        String pids = String.join(
+                " ", processes.stream().map(process -> "" + process.pid()).toList());
+        String script = "trap '' INT; kill -STOP $0 && sleep $1; kill -CONT $0";
+        String seconds = String.format(Locale.ROOT, "%.3f", fault.pauseMs() / 1e3);
+        Process shell = new ProcessBuilder("sh", "-c", script, pids, seconds).start();
+        onPause.run();
+        if (shell.waitFor() != 0) {
+            throw new IOException("pausing pids=" + pids + " failed with exit code " + shell.exitValue());
+        }
+    }
+
+    private void logFault(String action, List<Integer> nodeIds, FaultPeriod period) {
+        log.printf(
+                Locale.ROOT,
+                "%s %s (nodeIds=%s) at %.3f s with %,d hot requests unanswered%n",
+                action,
+                fault.target(),
+                nodeIds,
+                period.faultUs() / 1e6,
+                period.queuedRequestCount());
+    }
+}

@@ -1,0 +1,93 @@
+package io.hotshard.bench.run;
+
+import io.hotshard.bench.generator.GeneratorShare;
+import io.hotshard.bench.generator.LocalGenerator;
+import io.hotshard.bench.generator.RunClock;
+import io.hotshard.bench.generator.RunResult;
+import io.hotshard.bench.measurement.Tally;
+import io.hotshard.bench.workload.Json;
+import io.hotshard.bench.workload.RunPlan;
+import io.hotshard.client.ClusterFile;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.time.Duration;
+
+/** A generator process: it sends its share of each run that its coordinator plans, and returns what it observed. */
+public final class GeneratorAgent {
+    private static final Duration CONNECT_RETRY_INTERVAL = Duration.ofMillis(200);
+
+    private final ClusterFile cluster;
+    private final int requestedThreadCount;
+    private final PrintStream log;
+    private boolean isWarm;
+
+    public GeneratorAgent(ClusterFile cluster, int requestedThreadCount, PrintStream log) {
+        this.cluster = cluster;
+        this.requestedThreadCount = requestedThreadCount;
+        this.log = log;
+    }
+
+    /** Serves runs until the coordinator has no more. The coordinator can start after this process. */
+    public void serveCoordinator(InetSocketAddress address) throws IOException, InterruptedException {
+        try (GeneratorConnection connection =
+                new GeneratorConnection(connectSocket(address), cluster.token(), GeneratorConnection.Role.GENERATOR)) {
+            while (connection.input.readBoolean()) {
+                serveRun(connection);
+            }
+        } catch (EOFException exception) {
+            throw new IOException("the coordinator at " + address + " closed the connection", exception);
+        }
+    }
+
+    private void serveRun(GeneratorConnection connection) throws IOException, InterruptedException {
+        RunPlan plan = Json.MAPPER.readValue(connection.input.readNBytes(connection.input.readInt()), RunPlan.class);
+        GeneratorShare share = GeneratorShare.create(
+                plan.workload(), connection.input.readInt(), connection.input.readInt(), requestedThreadCount);
+        log.println("Running " + plan.workload().name() + " as " + share);
+        if (!isWarm) {
+            LocalGenerator.warmUp(plan, share);
+            isWarm = true;
+        }
+        try (LocalGenerator generator = new LocalGenerator(cluster, plan, share);
+                RunResult result = new RunResult(plan.workload())) {
+            connection.sendBoolean(true);
+            generator.startRun(receiveClock(connection));
+            for (int second = 0; second < plan.workload().getDurationSeconds(); second++) {
+                Tally window = Tally.createPeriodTally();
+                generator.collectWindow(second, window);
+                window.writeTo(connection.output);
+                connection.output.flush();
+            }
+            generator.collectResult(result);
+            result.writeTo(connection.output);
+            connection.output.flush();
+        }
+    }
+
+    private static RunClock receiveClock(GeneratorConnection connection) throws IOException {
+        long coordinatorNowUs = connection.input.readLong();
+        long startNanoTime = System.nanoTime() - coordinatorNowUs * 1_000;
+        connection.sendBoolean(true);
+        long roundTripUs = connection.input.readLong();
+        return new RunClock(startNanoTime, connection.input.readLong(), roundTripUs);
+    }
+
+    private static Socket connectSocket(InetSocketAddress address) throws IOException, InterruptedException {
+        long deadlineNs = System.nanoTime() + Coordinator.JOIN_TIMEOUT.toNanos();
+        while (true) {
+            try {
+                return new Socket(address.getHostString(), address.getPort());
+            } catch (ConnectException exception) {
+                if (System.nanoTime() - deadlineNs > 0) {
+                    throw new IOException(
+                            "no coordinator at " + address + " after " + Coordinator.JOIN_TIMEOUT, exception);
+                }
+                Thread.sleep(CONNECT_RETRY_INTERVAL);
+            }
+        }
+    }
+}

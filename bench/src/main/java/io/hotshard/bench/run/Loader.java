@@ -1,0 +1,78 @@
+package io.hotshard.bench.run;
+
+import io.hotshard.api.RequestId;
+import io.hotshard.api.Result;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.bench.history.CallPipeline;
+import io.hotshard.bench.workload.Dataset;
+import io.hotshard.client.HotshardClient;
+import io.hotshard.ticketing.AddSectionRequest;
+import io.hotshard.ticketing.CreateEventRequest;
+import io.hotshard.ticketing.DepositRequest;
+import io.hotshard.ticketing.Functions;
+import io.hotshard.ticketing.SectionSpec;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** Creates a run's events and wallets through the public functions. */
+final class Loader {
+    /** The seats of these sections fit in one createEvent call. */
+    private static final int MAX_INITIAL_SECTIONS = 4;
+
+    private final HotshardClient client;
+    private final Dataset dataset;
+    private final CallPipeline pipeline;
+    private final RandomGenerator random = RandomGenerator.getDefault();
+
+    Loader(HotshardClient client, Dataset dataset) {
+        this.client = client;
+        this.dataset = dataset;
+        pipeline = new CallPipeline(client);
+    }
+
+    /** Throws IllegalArgumentException, before it creates any wallet, if an event exists already. */
+    void loadDataset() {
+        for (int eventIndex = 0; eventIndex < dataset.getEventCount(); eventIndex++) {
+            loadEvent(eventIndex);
+            if (eventIndex == 0) {
+                pipeline.waitUntilDrained();
+            }
+        }
+        pipeline.waitUntilDrained();
+        for (int fanIndex = 0; fanIndex < dataset.getFanCount(); fanIndex++) {
+            submitCall(
+                    Functions.DEPOSIT_FUNDS,
+                    new DepositRequest(dataset.getFanId(fanIndex), dataset.getInitialBalanceCents(fanIndex)));
+        }
+        pipeline.waitUntilDrained();
+    }
+
+    private void loadEvent(int eventIndex) {
+        long eventId = dataset.getEventId(eventIndex);
+        List<SectionSpec> sections = dataset.createSections(eventIndex);
+        int initialCount = Math.min(sections.size(), MAX_INITIAL_SECTIONS);
+        long holdTimeoutMs = dataset.getEventSettings(eventIndex).holdTimeoutMs();
+        submitCall(
+                Functions.CREATE_EVENT,
+                new CreateEventRequest(eventId, sections.subList(0, initialCount), null, null, holdTimeoutMs));
+        for (SectionSpec section : sections.subList(initialCount, sections.size())) {
+            // The order of the sections determines the seat numbers.
+            pipeline.waitUntilDrained();
+            submitCall(Functions.ADD_SECTION, new AddSectionRequest(eventId, section));
+        }
+    }
+
+    private <A extends Record, V extends Record> void submitCall(TransactionFunction<A, V> function, A arguments) {
+        RequestId requestId = RequestId.create(System.currentTimeMillis(), random);
+        pipeline.<Result<V>>submitCall(
+                callback -> client.submitCall(function, arguments, requestId, callback), result -> {
+                    if (!result.isOk()) {
+                        String subject = arguments instanceof CreateEventRequest event
+                                ? "eventId=" + event.eventId()
+                                : "" + arguments;
+                        throw new IllegalArgumentException(
+                                "loading failed: " + function + " of " + subject + " returned " + result);
+                    }
+                });
+    }
+}

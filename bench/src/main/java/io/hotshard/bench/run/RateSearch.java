@@ -1,0 +1,53 @@
+package io.hotshard.bench.run;
+
+import io.hotshard.bench.measurement.Report;
+import io.hotshard.bench.measurement.Report.SearchStep;
+import io.hotshard.bench.workload.Workload;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Finds the highest hot rate at which a run is valid and meets its p99 limit: doubles the rate, then bisects. */
+public final class RateSearch {
+    /** Loads, runs and audits one step. */
+    @FunctionalInterface
+    public interface StepRunner {
+        Report runStep(long rate) throws IOException, InterruptedException;
+    }
+
+    /** The search ends when the lowest failed rate is within this factor of the highest passed one. */
+    private static final double RESOLUTION = 1.1;
+
+    private RateSearch() {}
+
+    /** Returns the report of the highest step that passed, or else of the last, with the violations of all steps. */
+    public static Report findHighestRate(Workload workload, StepRunner runner)
+            throws IOException, InterruptedException {
+        Workload.Search search = workload.search();
+        List<SearchStep> steps = new ArrayList<>();
+        double passedRate = 0;
+        double failedRate = Double.POSITIVE_INFINITY;
+        long rate = Math.round(workload.hot().rate());
+        Report best = null;
+        Report last;
+        do {
+            last = runner.runStep(rate);
+            double p99Ms = last.hotEvent().latencyMs().p99();
+            boolean passed = last.valid() && p99Ms <= search.maxP99Ms();
+            steps.add(new SearchStep(rate, last.hotEvent().decisionsPerSecond(), p99Ms, passed));
+            if (passed) {
+                best = last;
+                passedRate = (double) rate;
+            } else {
+                failedRate = (double) rate;
+            }
+            rate = Math.round(Double.isInfinite(failedRate) ? 2 * passedRate : (passedRate + failedRate) / 2);
+        } while (steps.size() < search.maxStepCount()
+                && last.violations().isEmpty()
+                && failedRate > RESOLUTION * passedRate);
+        List<String> reasons =
+                best != null ? List.of() : List.of("no step was valid with p99 <= " + search.maxP99Ms() + " ms");
+        return Objects.requireNonNullElse(best, last).withSearch(steps, last.violations(), reasons);
+    }
+}

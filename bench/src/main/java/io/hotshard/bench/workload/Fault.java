@@ -1,0 +1,34 @@
+package io.hotshard.bench.workload;
+
+import static io.hotshard.bench.workload.Ranges.requireRange;
+
+/**
+ * A fault that the benchmark injects into a local cluster.
+ *
+ * @param queuedRequestCount if positive, the hot leader's executor is stalled until this many calls wait for it
+ * @param pauseMs the duration of a PAUSE
+ */
+public record Fault(Action action, Target target, double atSeconds, int queuedRequestCount, int pauseMs) {
+    public enum Action {
+        NONE,
+        KILL,
+        PAUSE
+    }
+
+    public enum Target {
+        HOT_LEADER,
+        /** The leader of a shard that holds wallets, on another node than the hot leader. */
+        WALLET_LEADER,
+        /** Every node. Killed nodes are restarted at once. */
+        ALL_NODES
+    }
+
+    public Fault {
+        requireRange("queuedRequestCount", queuedRequestCount, 0, 10_000_000);
+        requireRange("pauseMs", pauseMs, 1, 60_000);
+    }
+
+    public boolean isEnabled() {
+        return action != Action.NONE;
+    }
+}

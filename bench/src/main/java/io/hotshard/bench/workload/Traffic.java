@@ -1,0 +1,107 @@
+package io.hotshard.bench.workload;
+
+import static io.hotshard.bench.workload.Ranges.requireRange;
+
+import io.hotshard.ticketing.TicketingLimits;
+import java.util.List;
+
+/** One class of traffic, hot or background: its events, its rate of scheduled calls per second, and its mix. */
+public record Traffic(double rate, int connections, Events events, List<CallType> calls) {
+    public static final int MAX_QUANTITY = 16;
+
+    public Traffic {
+        requireRange("rate", rate, 0, 1e9);
+        requireRange("connections", connections, 1, 50_000);
+        if (rate > 0) {
+            requireRange("events.count", events.count(), 1, Integer.MAX_VALUE);
+            requireRange("number of calls", calls.size(), 1, 1_000);
+        }
+        for (CallType call : calls) {
+            requireRange("calls[].maxQuantity", call.maxQuantity(), 1, events.seatsPerRow());
+        }
+    }
+
+    /** Returns whether a seat that has been taken can become free again. */
+    public boolean canFreeSeats() {
+        return calls.stream().anyMatch(call -> freesSeats(call.function(), call.followUps()));
+    }
+
+    /** Returns the share of the scheduled calls that are of type call. */
+    public double getShare(CallType call) {
+        return call.weight() / calls.stream().mapToDouble(CallType::weight).sum();
+    }
+
+    private static boolean freesSeats(Operation function, List<FollowUp> followUps) {
+        return function == Operation.HOLD_SEATS
+                || function == Operation.REFUND_ORDER
+                || followUps.stream().anyMatch(followUp -> freesSeats(followUp.function(), followUp.followUps()));
+    }
+
+    /** Events chosen with Zipf exponent skew. A seatCount of 0 sizes each event so that it cannot sell out. */
+    public record Events(int count, double skew, int seatCount, int seatsPerRow, long priceCents, int holdTimeoutMs) {
+        public Events {
+            requireRange("count", count, 0, 10_000_000);
+            requireRange("skew", skew, 0, 10);
+            requireRange("seatCount", seatCount, 0, TicketingLimits.MAX_SEATS_PER_EVENT);
+            requireRange("seatsPerRow", seatsPerRow, 1, 1_000);
+            requireRange("priceCents", (double) priceCents, 2, 1_000_000);
+            requireRange("holdTimeoutMs", holdTimeoutMs, 1, 3_600_000);
+            if (seatCount % seatsPerRow != 0) {
+                throw new IllegalArgumentException(
+                        "seatCount=" + seatCount + " is not a multiple of seatsPerRow=" + seatsPerRow);
+            }
+        }
+    }
+
+    /** A call made after an OK result, on top of the rate. At most one of a list is drawn. */
+    public record FollowUp(
+            Operation function, double probability, int minDelayMs, int maxDelayMs, List<FollowUp> followUps) {
+        public FollowUp {
+            requireRange("probability", probability, 0, 1);
+            requireRange("minDelayMs", minDelayMs, 0, 60_000);
+            requireRange("maxDelayMs", maxDelayMs, minDelayMs, 60_000);
+            validateFollowUps(function, followUps);
+        }
+    }
+
+    /** One component of the mix. A fanCount or recipientCount of 0 stands for all fans. */
+    public record CallType(
+            Operation function,
+            double weight,
+            boolean namedSeats,
+            double seatSkew,
+            int minQuantity,
+            int maxQuantity,
+            int fanCount,
+            double fanSkew,
+            int recipientCount,
+            boolean homeAtRecipient,
+            int amountCents,
+            double duplicateFraction,
+            List<FollowUp> followUps) {
+        public CallType {
+            requireRange("weight", weight, 1e-9, 1e9);
+            requireRange("seatSkew", seatSkew, 0, 10);
+            requireRange("minQuantity", minQuantity, 1, MAX_QUANTITY);
+            requireRange("maxQuantity", maxQuantity, minQuantity, MAX_QUANTITY);
+            requireRange("fanCount", fanCount, 0, Integer.MAX_VALUE);
+            requireRange("fanSkew", fanSkew, 0, 10);
+            requireRange("recipientCount", recipientCount, 0, Integer.MAX_VALUE);
+            requireRange("amountCents", amountCents, 1, Integer.MAX_VALUE);
+            requireRange("duplicateFraction", duplicateFraction, 0, function.isWrite() ? 1 : 0);
+            validateFollowUps(function, followUps);
+        }
+    }
+
+    private static void validateFollowUps(Operation function, List<FollowUp> followUps) {
+        double probability =
+                followUps.stream().mapToDouble(FollowUp::probability).sum();
+        requireRange("sum of followUps[].probability", probability, 0, 1);
+        for (FollowUp followUp : followUps) {
+            if (!function.canPrecede(followUp.function())) {
+                throw new IllegalArgumentException("followUps[].function="
+                        + followUp.function().getFunctionName() + " cannot follow " + function.getFunctionName());
+            }
+        }
+    }
+}
