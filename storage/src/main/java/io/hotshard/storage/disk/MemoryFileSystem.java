@@ -24,6 +24,13 @@ public final class MemoryFileSystem implements FileSystem {
         }
     }
 
+    /** An injected fsync error, or a write beyond the capacity. */
+    public static final class DeviceException extends IOException {
+        DeviceException(String message) {
+            super(message);
+        }
+    }
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private final SplittableRandom random;
@@ -251,7 +258,7 @@ public final class MemoryFileSystem implements FileSystem {
             if (excessBytes < source.remaining()) {
                 file.write((int) position, source.slice(source.position(), source.remaining() - (int) excessBytes));
             }
-            throw new IOException("No space left on device: " + name);
+            throw new DeviceException("No space left on device: " + name);
         }
 
         @Override
@@ -274,7 +281,7 @@ public final class MemoryFileSystem implements FileSystem {
             if (random.nextInt(4) == 0) {
                 file.dropCache();
             }
-            throw new IOException("Input/output error in fsync: " + name);
+            throw new DeviceException("Input/output error in fsync: " + name);
         }
 
         @Override

@@ -1,0 +1,42 @@
+package io.hotshard.testkit;
+
+import io.hotshard.cluster.ShardOptions;
+import java.util.random.RandomGenerator;
+
+/**
+ * The shape and settings of a simulated cluster.
+ *
+ * @param maxLatencyMs the longest one-way delay of a frame without faults
+ */
+public record ClusterOptions(
+        int nodeCount,
+        int shardCount,
+        int replicaCount,
+        int clientCount,
+        double maxLatencyMs,
+        ShardOptions shardOptions) {
+    private static final int KIB = 1024;
+    private static final long DAY_MS = 24 * 3_600_000L;
+
+    /** Draws settings so small that a few hundred requests cause rollovers, checkpoints, result files and refusals. */
+    public static ClusterOptions drawOptions(RandomGenerator random) {
+        int replicaCount = random.nextInt(4) == 0 ? 5 : 3;
+        ShardOptions shardOptions = new ShardOptions(
+                EventQueue.START_WALL_TIME_MS,
+                random.nextInt(5) == 0 ? random.nextLong(3000, 10_000) : DAY_MS,
+                1024L * KIB * KIB,
+                4L * KIB << random.nextInt(6),
+                4L * KIB << random.nextInt(8),
+                random.nextBoolean() ? 0 : 32 * KIB,
+                KIB << random.nextInt(5),
+                (long) KIB << random.nextInt(8),
+                100 << random.nextInt(2));
+        return new ClusterOptions(
+                replicaCount + random.nextInt(3),
+                random.nextInt(1, 5),
+                replicaCount,
+                random.nextInt(2, 5),
+                0.1 * (1 << random.nextInt(7)),
+                shardOptions);
+    }
+}

@@ -1,0 +1,35 @@
+package io.hotshard.testkit;
+
+/** The faults that a simulation can inject. */
+public enum Fault {
+    /** A process is killed. Its connections close, and its unsynced writes stay in the page cache. */
+    PROCESS_CRASH,
+    /** A machine stops silently, and loses or tears its unsynced writes. */
+    POWER_LOSS,
+    /** All machines lose power at once. */
+    CLUSTER_POWER_LOSS,
+    /** A crash or power loss between two file operations of one disk task. */
+    CRASH_IN_DISK_TASK,
+    /** A node hands its leaderships over and restarts. */
+    GRACEFUL_RESTART,
+    PAUSE,
+    EXECUTOR_STALL,
+    CLOCK_JUMP,
+    /** Nodes and clients are divided into two sides. */
+    PARTITION,
+    /** One node can only send, or only receive. */
+    ONE_WAY_PARTITION,
+    /** A random set of one-way links fails. */
+    LINK_FAILURES,
+    /** Frames between nodes are lost, duplicated, delayed and reordered. */
+    UNRELIABLE_FRAMES,
+    /** The connections of a running node close. */
+    DISCONNECT,
+    SLOW_DISK,
+    FULL_DISK,
+    FSYNC_ERROR,
+    BIT_FLIP,
+    EMPTY_DISK,
+    /** A node restarts with an earlier copy of a replica's directory. */
+    ROLLED_BACK_DISK
+}

@@ -1,0 +1,182 @@
+package io.hotshard.testkit;
+
+import io.hotshard.cluster.ShardReplica;
+import io.hotshard.testkit.SimulatedNetwork.FrameFaults;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/** Injects faults at random times, half of them into leaders, and ends each after a while. Faults overlap. */
+final class FaultInjector {
+    private static final int MAX_FAULT_DURATION_MS = 2000;
+    private static final int MAX_FULL_DISK_SPARE_BYTES = 48 * 1024;
+    private static final long MAX_LARGE_CLOCK_JUMP_MS = 48 * 3_600_000L;
+    private static final long MAX_SMALL_CLOCK_JUMP_MS = 1000;
+
+    private final SimulatedCluster cluster;
+    private final EventQueue events;
+    private final SimulatedNetwork network;
+    private final RandomGenerator random;
+    private final List<Fault> enabledFaults;
+    private final double maxGapMs;
+
+    /** Logged time follows a majority of clocks and never goes back, so only one clock may be far off. */
+    private final SimulatedNode wrongClockNode;
+
+    private final List<Runnable> pendingRepairs = new ArrayList<>();
+    private boolean stopped;
+    private int faultCount;
+
+    FaultInjector(SimulatedCluster cluster, RandomGenerator random, List<Fault> enabledFaults) {
+        this.cluster = cluster;
+        this.events = cluster.getEvents();
+        this.network = cluster.getNetwork();
+        this.random = random;
+        this.enabledFaults = enabledFaults;
+        maxGapMs = 250 << random.nextInt(4);
+        wrongClockNode = pickElement(cluster.getNodes());
+    }
+
+    int getFaultCount() {
+        return faultCount;
+    }
+
+    void scheduleNextFault() {
+        events.schedule(events.drawDurationNs(maxGapMs / 50, maxGapMs), () -> {
+            if (!stopped && !enabledFaults.isEmpty()) {
+                SimulatedShard shard = pickElement(cluster.getShards());
+                ReplicaHost leader = random.nextBoolean() ? shard.findLeader() : null;
+                injectFault(pickElement(enabledFaults), shard, leader == null ? pickElement(shard.getHosts()) : leader);
+                scheduleNextFault();
+            }
+        });
+    }
+
+    /** Ends all faults, and injects no more. */
+    void stopFaults() {
+        stopped = true;
+        while (!pendingRepairs.isEmpty()) {
+            pendingRepairs.removeFirst().run();
+        }
+    }
+
+    private void injectFault(Fault fault, SimulatedShard shard, ReplicaHost host) {
+        events.trace("{} hits {}", fault, host);
+        faultCount++;
+        SimulatedNode node = host.getNode();
+        switch (fault) {
+            case PROCESS_CRASH -> crashNode(node, false);
+            case POWER_LOSS -> crashNode(node, true);
+            case CLUSTER_POWER_LOSS -> cluster.getNodes().forEach(each -> crashNode(each, true));
+            case CRASH_IN_DISK_TASK -> {
+                node.armCrash(host, () -> crashNode(node, random.nextBoolean()));
+                scheduleRepair(node::completeArmedCrash);
+            }
+            case GRACEFUL_RESTART -> {
+                node.execute(() -> node.getHosts().forEach(each -> each.deliverInput(ShardReplica::startDraining)));
+                scheduleRepair(() -> crashNode(node, false));
+            }
+            case PAUSE -> {
+                node.pauseProcess();
+                scheduleRepair(node::resumeProcess);
+            }
+            case EXECUTOR_STALL -> {
+                long durationMs = events.drawDurationNs(10, MAX_FAULT_DURATION_MS) / EventQueue.MS;
+                node.execute(() -> host.deliverInput(replica -> replica.stallExecutor(durationMs)));
+            }
+            case CLOCK_JUMP -> {
+                long maxJumpMs = node == wrongClockNode ? MAX_LARGE_CLOCK_JUMP_MS : MAX_SMALL_CLOCK_JUMP_MS;
+                node.setWallOffsetMs(random.nextLong(-maxJumpMs, maxJumpMs));
+                scheduleRepair(() -> node.setWallOffsetMs(0));
+            }
+            case PARTITION, ONE_WAY_PARTITION, LINK_FAILURES -> blockLinks(fault, node.getNodeId());
+            case UNRELIABLE_FRAMES -> {
+                network.setFrameFaults(new FrameFaults(drawFaultRate(), drawFaultRate(), drawFaultRate()));
+                scheduleRepair(() -> network.setFrameFaults(FrameFaults.NONE));
+            }
+            case DISCONNECT -> network.closeConnections(node);
+            case SLOW_DISK -> {
+                host.setDiskSlowdown(10 << random.nextInt(8));
+                scheduleRepair(() -> host.setDiskSlowdown(1));
+            }
+            case FULL_DISK -> {
+                host.getFiles().setCapacityBytes(host.getFiles().getUsedBytes() + drawSpareBytes());
+                scheduleRepair(() -> host.getFiles().setCapacityBytes(Long.MAX_VALUE));
+            }
+            case FSYNC_ERROR -> {
+                host.getFiles().failSyncAfter(random.nextInt(5));
+                scheduleRepair(host.getFiles()::cancelSyncFailure);
+            }
+            case BIT_FLIP -> flipBit(shard, host);
+            case EMPTY_DISK -> replaceFiles(shard, host, Map.of());
+            case ROLLED_BACK_DISK -> {
+                Map<String, byte[]> backup = host.getFiles().copyFiles();
+                scheduleRepair(() -> replaceFiles(shard, host, backup));
+            }
+        }
+    }
+
+    private void crashNode(SimulatedNode node, boolean powerLoss) {
+        node.crashProcess(powerLoss);
+        scheduleRepair(node::startProcess);
+    }
+
+    private void blockLinks(Fault fault, int nodeId) {
+        // Bit i is set if endpoint i is on the side of nodeId.
+        long side = 1L << nodeId | (fault == Fault.PARTITION ? random.nextLong() & random.nextLong() : 0);
+        boolean blocksOutgoing = fault == Fault.PARTITION || random.nextBoolean();
+        boolean blocksIncoming = fault == Fault.PARTITION || !blocksOutgoing;
+        for (int sender = 0; sender < network.getEndpointCount(); sender++) {
+            for (int receiver = 0; receiver < network.getEndpointCount(); receiver++) {
+                boolean senderInside = (side >> sender & 1) == 1;
+                boolean crossesSides = senderInside != ((side >> receiver & 1) == 1);
+                if (fault == Fault.LINK_FAILURES
+                        ? random.nextInt(4) == 0
+                        : crossesSides && (senderInside ? blocksOutgoing : blocksIncoming)) {
+                    network.blockLink(sender, receiver);
+                }
+            }
+        }
+        scheduleRepair(network::unblockAllLinks);
+    }
+
+    private void flipBit(SimulatedShard shard, ReplicaHost host) {
+        if (shard.canDamageDisk(host)) {
+            shard.recordDiskDamage(host);
+            host.flipRandomBit();
+            // The running replica may read the damage first; the restart makes sure that something does.
+            scheduleRepair(() -> crashNode(host.getNode(), false));
+        }
+    }
+
+    private void replaceFiles(SimulatedShard shard, ReplicaHost host, Map<String, byte[]> contents) {
+        if (shard.canDamageDisk(host)) {
+            events.trace("{} gets the files {}", host, contents.keySet());
+            shard.recordDiskDamage(host);
+            crashNode(host.getNode(), random.nextBoolean());
+            host.getFiles().restoreFiles(contents);
+        }
+    }
+
+    private void scheduleRepair(Runnable repair) {
+        pendingRepairs.add(repair);
+        events.schedule(events.drawDurationNs(10, MAX_FAULT_DURATION_MS), () -> {
+            if (pendingRepairs.remove(repair)) {
+                repair.run();
+            }
+        });
+    }
+
+    private double drawFaultRate() {
+        return random.nextBoolean() ? 0 : random.nextDouble(0.4);
+    }
+
+    private int drawSpareBytes() {
+        return random.nextInt(MAX_FULL_DISK_SPARE_BYTES) >> random.nextInt(6);
+    }
+
+    private <T> T pickElement(List<T> elements) {
+        return elements.get(random.nextInt(elements.size()));
+    }
+}

@@ -1,0 +1,139 @@
+package io.hotshard.testkit;
+
+import io.hotshard.cluster.ShardEnvironment;
+import io.hotshard.cluster.ShardReplica;
+import io.hotshard.cluster.ShardStatus;
+import io.hotshard.storage.disk.MemoryFileSystem;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Holds one replica's files across restarts, and drives the replica as a server does. */
+final class ReplicaHost {
+    private final SimulatedCluster cluster;
+    private final SimulatedNode node;
+    private final int shardId;
+    private final EventQueue events;
+    private final SplittableRandom random;
+    private final MemoryFileSystem files;
+    private final PollTimer pollTimer;
+    private @Nullable ShardReplica replica;
+    private @Nullable SimulatedDisk disk;
+    private double diskSlowdown = 1;
+    private boolean everCorrupted;
+    private int openCount;
+
+    ReplicaHost(SimulatedCluster cluster, SimulatedNode node, int shardId, SplittableRandom random) {
+        this.cluster = cluster;
+        this.node = node;
+        this.shardId = shardId;
+        this.events = cluster.getEvents();
+        this.random = random;
+        files = new MemoryFileSystem(random.nextLong());
+        pollTimer = new PollTimer(events, random, node::execute, this::pollReplica);
+        try {
+            ShardReplica.format(files);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    SimulatedNode getNode() {
+        return node;
+    }
+
+    int getShardId() {
+        return shardId;
+    }
+
+    MemoryFileSystem getFiles() {
+        return files;
+    }
+
+    int getOpenCount() {
+        return openCount;
+    }
+
+    @Nullable ShardReplica findReplica() {
+        return replica;
+    }
+
+    @Nullable ShardStatus findStatus() {
+        return replica == null ? null : replica.getStatus();
+    }
+
+    void setDiskSlowdown(double factor) {
+        diskSlowdown = factor;
+    }
+
+    long drawDiskDelayNs() {
+        return (long) (diskSlowdown * events.drawDurationNs(0.02, 1));
+    }
+
+    void flipRandomBit() {
+        everCorrupted = true;
+        files.flipRandomBit();
+    }
+
+    void openReplica() {
+        if (replica != null) {
+            return;
+        }
+        disk = new SimulatedDisk(events, this);
+        ShardEnvironment environment = new ShardEnvironment(node, disk, node, random.split());
+        try {
+            replica = ShardReplica.open(
+                    node.getNodeId(),
+                    shardId,
+                    cluster.getDirectory(),
+                    cluster.getCatalog(),
+                    cluster.getOptions().shardOptions(),
+                    environment);
+            openCount++;
+            pollTimer.requestPoll();
+        } catch (IOException e) {
+            handleDiskError(e);
+        }
+    }
+
+    void closeReplica() {
+        if (disk != null) {
+            disk.stop();
+        }
+        if (replica != null) {
+            replica.close();
+            replica = null;
+        }
+    }
+
+    /** Passes the replica to input and then polls it, unless it is closed. */
+    void deliverInput(Consumer<ShardReplica> input) {
+        if (replica != null) {
+            input.accept(replica);
+            pollTimer.requestPoll();
+        }
+    }
+
+    void handleDiskError(IOException error) {
+        events.trace("{} stops: {}", this, error);
+        if (error instanceof MemoryFileSystem.CrashException) {
+            node.completeArmedCrash();
+        } else if (error instanceof MemoryFileSystem.DeviceException || everCorrupted) {
+            closeReplica();
+            node.schedule(events.drawDurationNs(20, 500), this::openReplica);
+        } else {
+            throw new AssertionError(this + " failed without an injected fault", error);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return "shard " + shardId + " on " + node;
+    }
+
+    private long pollReplica() {
+        return replica == null ? Long.MAX_VALUE : node.toSimulatedTimeNs(replica.poll());
+    }
+}

@@ -1,0 +1,149 @@
+package io.hotshard.testkit;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.HotshardException;
+import io.hotshard.api.Outcome;
+import io.hotshard.api.RequestId;
+import io.hotshard.api.Result;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.client.core.CallCallback;
+import io.hotshard.client.core.CallException;
+import io.hotshard.api.codec.ByteWriter;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Sends a workload's requests as a web tier would: through any client, with retries that keep the request ID. */
+public final class Requests {
+    private static final int MAX_TIMEOUT_MS = 5000;
+    private static final int MAX_RETRY_DELAY_MS = 200;
+    private static final int MAX_DUPLICATE_DELAY_MS = 4000;
+    private static final Set<ErrorCode> FINAL_ERRORS =
+            Set.of(ErrorCode.FUNCTION_FAILED, ErrorCode.INVALID_ARGUMENT, ErrorCode.TOO_LARGE);
+
+    private final EventQueue events;
+    private final List<SimulatedClient> clients;
+    private final RandomGenerator random;
+    private int pendingCallCount;
+    private int resultCount;
+
+    Requests(EventQueue events, List<SimulatedClient> clients, RandomGenerator random) {
+        this.events = events;
+        this.clients = clients;
+        this.random = random;
+    }
+
+    /**
+     * Starts a request, and passes the outcome of each of its calls to listener. It is retried until it has a result,
+     * expires, or is abandoned after NOT_APPLIED. Some requests are sent again, during or long after the first call.
+     */
+    public <A extends Record, V extends Record> void submitRequest(
+            TransactionFunction<A, V> function, A arguments, Consumer<CallOutcome<V>> listener) {
+        Request<A, V> request = new Request<>(function, arguments, listener);
+        request.scheduleCall(0);
+        if (!function.isReadOnly() && random.nextInt(5) == 0) {
+            request.scheduleCall(events.drawDurationNs(1, MAX_DUPLICATE_DELAY_MS));
+        }
+    }
+
+    /** Makes one call and runs the simulation until it ends, which must be with a result. */
+    public <A extends Record, V extends Record> CallOutcome<V> executeRequest(
+            TransactionFunction<A, V> function, A arguments) {
+        List<CallOutcome<V>> outcomes = new ArrayList<>();
+        startCall(function, arguments, createRequestId(function), 2 * MAX_TIMEOUT_MS * EventQueue.MS, outcomes::add);
+        events.runUntil(() -> !outcomes.isEmpty(), 4 * MAX_TIMEOUT_MS, () -> "the client never ended " + function);
+        outcomes.getFirst().requireResult();
+        return outcomes.getFirst();
+    }
+
+    int getPendingCallCount() {
+        return pendingCallCount;
+    }
+
+    int getResultCount() {
+        return resultCount;
+    }
+
+    private @Nullable RequestId createRequestId(TransactionFunction<?, ?> function) {
+        return function.isReadOnly() ? null : RequestId.create(events.getWallTimeMs(), random);
+    }
+
+    private <A extends Record, V extends Record> void startCall(
+            TransactionFunction<A, V> function,
+            A arguments,
+            @Nullable RequestId requestId,
+            long timeoutNs,
+            Consumer<CallOutcome<V>> listener) {
+        long startNs = events.getMonotonicNs();
+        CallCallback<Result<V>> callback = new CallCallback<>() {
+            @Override
+            public void handleResult(Result<V> result) {
+                resultCount++;
+                listener.accept(new CallOutcome<>(requestId, startNs, events.getMonotonicNs(), result, null));
+            }
+
+            @Override
+            public void handleError(CallException error) {
+                listener.accept(new CallOutcome<>(requestId, startNs, events.getMonotonicNs(), null, error));
+            }
+        };
+        clients.get(random.nextInt(clients.size())).submitCall(function, arguments, requestId, timeoutNs, callback);
+    }
+
+    private final class Request<A extends Record, V extends Record> {
+        private final TransactionFunction<A, V> function;
+        private final A arguments;
+        private final Consumer<CallOutcome<V>> listener;
+        private final @Nullable RequestId requestId;
+        private @Nullable Object firstAnswer;
+
+        Request(TransactionFunction<A, V> function, A arguments, Consumer<CallOutcome<V>> listener) {
+            this.function = function;
+            this.arguments = arguments;
+            this.listener = listener;
+            this.requestId = createRequestId(function);
+        }
+
+        void scheduleCall(long delayNs) {
+            pendingCallCount++;
+            long timeoutNs = events.drawDurationNs(20, MAX_TIMEOUT_MS);
+            events.schedule(delayNs, () -> startCall(function, arguments, requestId, timeoutNs, this::handleOutcome));
+        }
+
+        private void handleOutcome(CallOutcome<V> outcome) {
+            pendingCallCount--;
+            events.trace("{}({}) ended: {}", function, arguments, outcome);
+            listener.accept(outcome);
+            HotshardException error = outcome.error();
+            if (error == null) {
+                checkAnswer(encodeResult(outcome.requireResult()));
+            } else if (FINAL_ERRORS.contains(error.getErrorCode())) {
+                checkAnswer(error.getErrorCode());
+            } else if (error.getErrorCode().isRetryable()) {
+                if (error.getOutcome() == Outcome.UNKNOWN || random.nextInt(4) > 0) {
+                    scheduleCall(events.drawDurationNs(1, MAX_RETRY_DELAY_MS));
+                }
+            } else if (error.getErrorCode() != ErrorCode.REQUEST_EXPIRED) {
+                throw new AssertionError(function + " ended with errorCode=" + error.getErrorCode(), error);
+            }
+        }
+
+        private void checkAnswer(Object answer) {
+            if (firstAnswer != null && !firstAnswer.equals(answer)) {
+                throw new AssertionError("requestId=" + requestId + " of " + function + " got two different results");
+            }
+            firstAnswer = answer;
+        }
+
+        /** A result with an array component does not equal its copy, but its encoding does. */
+        private ByteBuffer encodeResult(Result<V> result) {
+            ByteWriter writer = new ByteWriter();
+            function.getResultCodec().encode(result, writer);
+            return ByteBuffer.wrap(writer.toByteArray());
+        }
+    }
+}

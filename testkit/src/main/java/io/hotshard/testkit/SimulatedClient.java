@@ -1,0 +1,62 @@
+package io.hotshard.testkit;
+
+import io.hotshard.api.RequestId;
+import io.hotshard.api.Result;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.client.core.CallCallback;
+import io.hotshard.client.core.ClientCore;
+import io.hotshard.client.core.ClientOptions;
+import io.hotshard.client.core.Connector;
+import io.hotshard.protocol.Directory;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the production client on the simulated network. */
+final class SimulatedClient implements Connector {
+    private final SimulatedNetwork network;
+    private final int endpoint;
+    private final ClientCore core;
+    private final PollTimer pollTimer;
+
+    SimulatedClient(SimulatedCluster cluster, int endpoint, RandomGenerator random) {
+        this.network = cluster.getNetwork();
+        this.endpoint = endpoint;
+        Directory directory = cluster.getDirectory();
+        Map<Integer, String> addresses = new TreeMap<>();
+        for (int nodeId = 0; nodeId < directory.getNodeCount(); nodeId++) {
+            addresses.put(nodeId, directory.getNodeAddress(nodeId));
+        }
+        ClientOptions options = ClientOptions.DEFAULT.withMaxCallsPerFrame(1 << random.nextInt(8));
+        core = new ClientCore(addresses, "token", options, this, cluster.getEvents(), random);
+        pollTimer = new PollTimer(cluster.getEvents(), random, Runnable::run, core::poll);
+    }
+
+    <A extends Record, V extends Record> void submitCall(
+            TransactionFunction<A, V> function,
+            A arguments,
+            @Nullable RequestId requestId,
+            long timeoutNs,
+            CallCallback<Result<V>> callback) {
+        core.submitCall(function, arguments, requestId, timeoutNs, callback);
+        pollTimer.requestPoll();
+    }
+
+    @Override
+    public Connection openConnection(int nodeId, String address, Listener listener) {
+        return network.openConnection(endpoint, nodeId, new Listener() {
+            @Override
+            public void receiveFrame(byte[] frame) {
+                listener.receiveFrame(frame);
+                pollTimer.requestPoll();
+            }
+
+            @Override
+            public void handleClose(String reason) {
+                listener.handleClose(reason);
+                pollTimer.requestPoll();
+            }
+        });
+    }
+}

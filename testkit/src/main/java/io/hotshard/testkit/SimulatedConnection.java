@@ -1,0 +1,141 @@
+package io.hotshard.testkit;
+
+import io.hotshard.client.core.Connector;
+import io.hotshard.engine.ClientConnection;
+import java.util.ArrayDeque;
+
+/** A TCP connection from a client to one process of a node: ordered, and stalled but not lossy during a partition. */
+final class SimulatedConnection implements Connector.Connection {
+    private static final long RETRANSMISSION_DELAY_NS = 100 * EventQueue.MS;
+
+    private final EventQueue events;
+    private final SimulatedNetwork network;
+    private final SimulatedNode node;
+    private final int nodeStartCount;
+    private final Connector.Listener listener;
+    private final Stream toNode;
+    private final Stream toClient;
+    private boolean closedByClient;
+    private boolean closedByNode;
+
+    private final ClientConnection nodeSide = new ClientConnection() {
+        @Override
+        public void sendFrame(byte[] frame) {
+            events.addToDigest(frame);
+            if (!closedByNode) {
+                sendToClient(() -> listener.receiveFrame(frame));
+            }
+        }
+
+        @Override
+        public boolean isWritable() {
+            return !closedByNode;
+        }
+    };
+
+    SimulatedConnection(
+            EventQueue events,
+            SimulatedNetwork network,
+            int clientEndpoint,
+            SimulatedNode node,
+            Connector.Listener listener) {
+        this.events = events;
+        this.network = network;
+        this.node = node;
+        this.nodeStartCount = node.getStartCount();
+        this.listener = listener;
+        toNode = new Stream(clientEndpoint, node.getNodeId());
+        toClient = new Stream(node.getNodeId(), clientEndpoint);
+        if (!node.isRunning()) {
+            reset();
+        }
+    }
+
+    SimulatedNode getNode() {
+        return node;
+    }
+
+    boolean isClosed() {
+        return closedByClient && closedByNode;
+    }
+
+    /** Frames sent before {@link #close} still arrive, possibly long after the client has retried elsewhere. */
+    @Override
+    public void sendFrame(byte[] frame) {
+        events.addToDigest(frame);
+        if (!closedByClient) {
+            toNode.send(() -> {
+                if (node.getStartCount() != nodeStartCount) {
+                    reset();
+                } else if (!closedByNode) {
+                    node.receiveClientFrame(nodeSide, frame);
+                }
+            });
+        }
+    }
+
+    @Override
+    public boolean isWritable() {
+        return !closedByClient;
+    }
+
+    @Override
+    public void close() {
+        closedByClient = true;
+        toNode.send(() -> closedByNode = true);
+    }
+
+    /** Closes the node's end. */
+    void reset() {
+        closedByNode = true;
+        sendToClient(() -> {
+            closedByClient = true;
+            listener.handleClose("connection reset");
+        });
+    }
+
+    private void sendToClient(Runnable delivery) {
+        toClient.send(() -> {
+            if (!closedByClient) {
+                delivery.run();
+            }
+        });
+    }
+
+    /** One direction of the connection. */
+    private final class Stream {
+        private record Delivery(long arrivalNs, Runnable action) {}
+
+        private final int sender;
+        private final int receiver;
+        private final ArrayDeque<Delivery> deliveries = new ArrayDeque<>();
+
+        Stream(int sender, int receiver) {
+            this.sender = sender;
+            this.receiver = receiver;
+        }
+
+        void send(Runnable action) {
+            deliveries.add(new Delivery(events.getMonotonicNs() + network.drawLatencyNs(), action));
+            if (deliveries.size() == 1) {
+                scheduleDelivery();
+            }
+        }
+
+        private void scheduleDelivery() {
+            events.schedule(Math.max(0, deliveries.getFirst().arrivalNs - events.getMonotonicNs()), this::deliverFirst);
+        }
+
+        private void deliverFirst() {
+            if (network.isBlocked(sender, receiver)) {
+                events.schedule(RETRANSMISSION_DELAY_NS, this::deliverFirst);
+                return;
+            }
+            Delivery delivery = deliveries.removeFirst();
+            if (!deliveries.isEmpty()) {
+                scheduleDelivery();
+            }
+            delivery.action.run();
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package io.hotshard.testkit;
+
+import io.hotshard.storage.disk.Disk;
+import io.hotshard.storage.disk.FileSystem;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The disk of one opening of a replica. A task runs after a delay, and its callback after another. */
+final class SimulatedDisk implements Disk {
+    private final EventQueue events;
+    private final ReplicaHost host;
+    private final Map<Queue, ArrayDeque<Runnable>> tasksByQueue = new EnumMap<>(Queue.class);
+    private boolean stopped;
+
+    SimulatedDisk(EventQueue events, ReplicaHost host) {
+        this.events = events;
+        this.host = host;
+    }
+
+    @Override
+    public FileSystem getFileSystem() {
+        return host.getFiles();
+    }
+
+    @Override
+    public <T> void submit(Queue queue, Task<T> task, Consumer<T> onCompleted) {
+        ArrayDeque<Runnable> tasks = tasksByQueue.computeIfAbsent(queue, _ -> new ArrayDeque<>());
+        tasks.add(() -> {
+            try {
+                T result = task.run(host.getFiles());
+                scheduleStep(() -> {
+                    tasks.removeFirst();
+                    startNextTask(tasks);
+                    host.deliverInput(_ -> onCompleted.accept(result));
+                });
+            } catch (IOException e) {
+                host.handleDiskError(e);
+            }
+        });
+        if (tasks.size() == 1) {
+            startNextTask(tasks);
+        }
+    }
+
+    void stop() {
+        stopped = true;
+    }
+
+    private void startNextTask(ArrayDeque<Runnable> tasks) {
+        if (!tasks.isEmpty()) {
+            scheduleStep(tasks.getFirst());
+        }
+    }
+
+    private void scheduleStep(Runnable step) {
+        events.schedule(host.drawDiskDelayNs(), () -> host.getNode().execute(() -> {
+            if (!stopped) {
+                step.run();
+            }
+        }));
+    }
+}

@@ -1,0 +1,193 @@
+package io.hotshard.testkit;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Outcome;
+import io.hotshard.engine.ClientConnection;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.Clock;
+import io.hotshard.protocol.FrameType;
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.PeerNetwork;
+import io.hotshard.protocol.ReplyFrame;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** One machine and its server process: a clock, and the replicas of some shards. */
+final class SimulatedNode implements Clock, PeerNetwork {
+    private final SimulatedCluster cluster;
+    private final EventQueue events;
+    private final int nodeId;
+    private final SplittableRandom random;
+    private final SortedMap<Integer, ReplicaHost> hostsByShardId = new TreeMap<>();
+    private final List<Runnable> deferredActions = new ArrayList<>();
+    private boolean running;
+    private boolean paused;
+    private int startCount;
+    private long monotonicOffsetNs;
+    private long wallOffsetMs;
+    private @Nullable Runnable armedCrash;
+
+    SimulatedNode(SimulatedCluster cluster, int nodeId, SplittableRandom random) {
+        this.cluster = cluster;
+        this.events = cluster.getEvents();
+        this.nodeId = nodeId;
+        this.random = random;
+    }
+
+    ReplicaHost addReplica(int shardId) {
+        ReplicaHost host = new ReplicaHost(cluster, this, shardId, random.split());
+        hostsByShardId.put(shardId, host);
+        return host;
+    }
+
+    int getNodeId() {
+        return nodeId;
+    }
+
+    Collection<ReplicaHost> getHosts() {
+        return hostsByShardId.values();
+    }
+
+    boolean isRunning() {
+        return running;
+    }
+
+    /** Identifies the current process. */
+    int getStartCount() {
+        return startCount;
+    }
+
+    @Override
+    public long getMonotonicNs() {
+        return events.getMonotonicNs() + monotonicOffsetNs;
+    }
+
+    @Override
+    public long getWallTimeMs() {
+        return events.getWallTimeMs() + wallOffsetMs;
+    }
+
+    long toSimulatedTimeNs(long monotonicNs) {
+        return monotonicNs == Long.MAX_VALUE ? monotonicNs : Math.max(0, monotonicNs) - monotonicOffsetNs;
+    }
+
+    void setWallOffsetMs(long offsetMs) {
+        wallOffsetMs = offsetMs;
+    }
+
+    @Override
+    public void sendFrame(int receiverNodeId, byte[] frame) {
+        cluster.getNetwork().sendPeerFrame(this, cluster.getNodes().get(receiverNodeId), frame);
+    }
+
+    void startProcess() {
+        if (running) {
+            return;
+        }
+        events.trace("{} starts", this);
+        running = true;
+        startCount++;
+        // The origin of the monotonic clock is arbitrary, and may be recent.
+        monotonicOffsetNs = events.drawDurationNs(1, 1e9) - events.getMonotonicNs();
+        getHosts().forEach(host -> schedule(events.drawDurationNs(0.1, 20), host::openReplica));
+    }
+
+    /** Kills the process. A power loss also drops unsynced writes, and closes no connection. */
+    void crashProcess(boolean powerLoss) {
+        events.trace("{} crashes, powerLoss={}", this, powerLoss);
+        if (running && !powerLoss) {
+            cluster.getNetwork().closeConnections(this);
+        }
+        running = false;
+        paused = false;
+        armedCrash = null;
+        deferredActions.clear();
+        for (ReplicaHost host : getHosts()) {
+            host.closeReplica();
+            if (powerLoss) {
+                host.getFiles().losePower();
+            } else {
+                host.getFiles().restartProcess();
+            }
+        }
+    }
+
+    /** Makes crash run within one of the next few file operations of host, or at {@link #completeArmedCrash}. */
+    void armCrash(ReplicaHost host, Runnable crash) {
+        armedCrash = crash;
+        host.getFiles().crashAfterOperations(random.nextInt(12));
+    }
+
+    void completeArmedCrash() {
+        if (armedCrash != null) {
+            armedCrash.run();
+        }
+    }
+
+    void pauseProcess() {
+        paused = running;
+    }
+
+    void resumeProcess() {
+        paused = false;
+        List<Runnable> actions = List.copyOf(deferredActions);
+        deferredActions.clear();
+        actions.forEach(this::execute);
+    }
+
+    /** Runs action in the process: now, when it resumes, or never if it is not running. */
+    void execute(Runnable action) {
+        if (paused) {
+            deferredActions.add(action);
+        } else if (running) {
+            action.run();
+        }
+    }
+
+    /** Executes action after delayNs, unless the process has ended by then. */
+    void schedule(long delayNs, Runnable action) {
+        int expectedStartCount = startCount;
+        events.schedule(delayNs, () -> {
+            if (startCount == expectedStartCount) {
+                execute(action);
+            }
+        });
+    }
+
+    void receivePeerFrame(int senderNodeId, byte[] frame) {
+        ReplicaHost host = hostsByShardId.get(Frames.getShardId(frame));
+        if (host == null) {
+            throw new AssertionError(this + " got a frame for shardId=" + Frames.getShardId(frame));
+        }
+        execute(() -> host.deliverInput(replica -> replica.receivePeerFrame(senderNodeId, frame)));
+    }
+
+    void handlePeerDisconnect(int peerNodeId) {
+        execute(() -> getHosts().forEach(host -> host.deliverInput(replica -> replica.handlePeerDisconnect(peerNodeId))));
+    }
+
+    void receiveClientFrame(ClientConnection connection, byte[] frame) {
+        execute(() -> {
+            FrameType type = Frames.getType(frame);
+            ReplicaHost host = hostsByShardId.get(Frames.getShardId(frame));
+            if (type == FrameType.HELLO || type == FrameType.DIRECTORY_REQUEST) {
+                connection.sendFrame(cluster.getDirectory().encodeFrame());
+            } else if (host != null && host.findReplica() != null) {
+                host.deliverInput(replica -> replica.receiveClientFrame(connection, frame));
+            } else {
+                CallError error = new CallError(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, "the replica is not open");
+                connection.sendFrame(ReplyFrame.refuseFrame(frame, error));
+            }
+        });
+    }
+
+    @Override
+    public String toString() {
+        return "node " + nodeId;
+    }
+}

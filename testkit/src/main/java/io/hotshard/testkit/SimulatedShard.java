@@ -1,0 +1,147 @@
+package io.hotshard.testkit;
+
+import io.hotshard.cluster.ShardReplica;
+import io.hotshard.cluster.ShardStatus;
+import io.hotshard.engine.EngineStatistics;
+import io.hotshard.replication.ReplicaStatus;
+import io.hotshard.replication.ReplicaStatus.Role;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** An outside view of all replicas of one shard. */
+final class SimulatedShard {
+    private final List<ReplicaHost> hosts;
+    private final Map<Long, Integer> leaderNodeIdsByTerm = new HashMap<>();
+    private @Nullable ReplicaHost damagedHost;
+    private int openCountAtDamage;
+
+    SimulatedShard(List<ReplicaHost> hosts) {
+        this.hosts = hosts;
+    }
+
+    List<ReplicaHost> getHosts() {
+        return hosts;
+    }
+
+    /** Returns a replica that regards itself as the leader, or null. */
+    @Nullable ReplicaHost findLeader() {
+        for (ReplicaHost host : hosts) {
+            ShardStatus status = host.findStatus();
+            if (status != null && status.replica().role() == Role.LEADER) {
+                return host;
+            }
+        }
+        return null;
+    }
+
+    boolean isHealthy() {
+        List<ShardStatus> statuses = collectStatuses();
+        return statuses.size() == hosts.size()
+                && statuses.stream().allMatch(status -> status.replica().verified())
+                && statuses.stream().anyMatch(SimulatedShard::leadsHealthyFollowers);
+    }
+
+    boolean isIdle() {
+        List<ShardStatus> statuses = collectStatuses();
+        return isHealthy()
+                && statuses.stream()
+                        .allMatch(status -> status.replica().appliedIndex()
+                                        == statuses.getFirst().replica().lastIndex()
+                                && countUnfinishedWork(status.engine()) == 0);
+    }
+
+    /** Returns whether host may lose synced data: every acknowledged write must keep an intact copy. */
+    boolean canDamageDisk(ReplicaHost host) {
+        return damagedHost == null
+                || damagedHost == host
+                || (damagedHost.getOpenCount() > openCountAtDamage && isHealthy());
+    }
+
+    void recordDiskDamage(ReplicaHost host) {
+        damagedHost = host;
+        openCountAtDamage = host.getOpenCount();
+    }
+
+    /**
+     * Does what an operator must do if one replica lost its disk while too many others restarted: by design, such a
+     * shard waits. Only one disk is ever damaged, so the others hold every acknowledged write. Returns whether it acted.
+     */
+    boolean recoverIfBlocked() {
+        List<ReplicaStatus> statuses = collectStatuses().stream().map(ShardStatus::replica).toList();
+        if (statuses.size() < hosts.size()
+                || statuses.stream().noneMatch(status -> status.role() == Role.REJOINING)
+                || statuses.stream().filter(ReplicaStatus::verified).count() > hosts.size() / 2) {
+            return false;
+        }
+        for (int index = 0; index < hosts.size(); index++) {
+            if (statuses.get(index).role() != Role.REJOINING) {
+                hosts.get(index).deliverInput(ShardReplica::forceVerification);
+            }
+        }
+        return true;
+    }
+
+    void checkSingleLeaderPerTerm() {
+        for (ShardStatus status : collectStatuses()) {
+            if (status.serving()
+                    && leaderNodeIdsByTerm.computeIfAbsent(status.replica().term(), _ -> status.nodeId())
+                            != status.nodeId()) {
+                throw new AssertionError("term=" + status.replica().term() + " has two leaders:" + describeReplicas());
+            }
+        }
+    }
+
+    /** Compares the replicas' rows. The shard must be idle. */
+    void checkEqualRows() {
+        List<Long> digests = hosts.stream()
+                .map(host -> Objects.requireNonNull(host.findReplica()).computeRowDigest())
+                .toList();
+        if (digests.stream().distinct().count() != 1) {
+            throw new AssertionError("the replicas have different rowDigests=" + digests + describeReplicas());
+        }
+    }
+
+    String describeReplicas() {
+        StringBuilder description = new StringBuilder();
+        for (ReplicaHost host : hosts) {
+            ShardStatus status = host.findStatus();
+            description.append("\n  ").append(host).append(": ").append(status == null ? "closed" : describeStatus(status));
+        }
+        return description.toString();
+    }
+
+    private List<ShardStatus> collectStatuses() {
+        return hosts.stream().map(ReplicaHost::findStatus).filter(Objects::nonNull).toList();
+    }
+
+    private static boolean leadsHealthyFollowers(ShardStatus status) {
+        return status.serving()
+                && status.replica().followers().stream()
+                        .allMatch(follower -> follower.reachable() && follower.verified() && follower.caughtUp());
+    }
+
+    private static int countUnfinishedWork(EngineStatistics engine) {
+        return engine.queuedCallCount()
+                + engine.parkedCallCount()
+                + engine.lentRowCount()
+                + engine.borrowedRowCount()
+                + engine.unacknowledgedReturnCount();
+    }
+
+    private static String describeStatus(ShardStatus status) {
+        EngineStatistics engine = status.engine();
+        return "%s serving=%s writeRefusal=%s queued=%d parked=%d lent=%d borrowed=%d unacknowledgedReturns=%d"
+                .formatted(
+                        status.replica(),
+                        status.serving(),
+                        status.writeRefusal(),
+                        engine.queuedCallCount(),
+                        engine.parkedCallCount(),
+                        engine.lentRowCount(),
+                        engine.borrowedRowCount(),
+                        engine.unacknowledgedReturnCount());
+    }
+}

@@ -1,0 +1,121 @@
+package io.hotshard.testkit;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+
+/**
+ * One run of a workload on a cluster whose shape, settings and faults are drawn from a seed. In the safety phase
+ * faults overlap with requests. In the liveness phase the faults have ended, and the cluster must recover.
+ */
+public final class Simulation {
+    /** How far ahead a workload may schedule calls that it expects to have run. */
+    public static final int SCHEDULED_CALL_HORIZON_MS = 500;
+
+    private static final int RECOVERY_TIMEOUT_MS = 30_000;
+    private static final int CHECK_INTERVAL_MS = 100;
+    private static final int OPERATOR_DELAY_MS = 2500;
+    private static final int MAX_PENDING_CALLS = 200;
+
+    /**
+     * What a successful run did.
+     *
+     * @param digest a hash of all event times and frames, which is equal for all runs of one seed
+     * @param forcedRecoveryCount how often a shard needed the operator's recover command
+     */
+    public record Summary(long digest, long eventCount, int resultCount, int faultCount, int forcedRecoveryCount) {}
+
+    private final SplittableRandom random;
+    private final Workload workload;
+    private final SimulatedCluster cluster;
+    private final EventQueue events;
+    private final Requests requests;
+    private boolean trafficEnabled = true;
+    private int forcedRecoveryCount;
+
+    private Simulation(SplittableRandom random, Workload workload, SimulatedCluster cluster) {
+        this.random = random;
+        this.workload = workload;
+        this.cluster = cluster;
+        this.events = cluster.getEvents();
+        this.requests = cluster.getRequests();
+    }
+
+    /** Runs one seed. A violated invariant throws AssertionError, and any exception of a replica propagates. */
+    public static Summary runSeed(long seed, Function<RandomGenerator, Workload> workloadFactory) {
+        SplittableRandom random = new SplittableRandom(seed);
+        Workload workload = workloadFactory.apply(random.split());
+        ClusterOptions options = ClusterOptions.drawOptions(random);
+        try (SimulatedCluster cluster = new SimulatedCluster(random.nextLong(), workload.getApplication(), options)) {
+            return new Simulation(random, workload, cluster).runPhases();
+        }
+    }
+
+    private Summary runPhases() {
+        // With few kinds of fault, each is frequent enough to hit the rare states that the others would mask.
+        double faultProbability = random.nextDouble(0.1, 0.7);
+        List<Fault> faults = Arrays.stream(Fault.values())
+                .filter(_ -> random.nextDouble() < faultProbability)
+                .toList();
+        events.trace("{} with faults={}", cluster.getOptions(), faults);
+        cluster.waitUntilHealthy(RECOVERY_TIMEOUT_MS);
+        workload.loadData(requests);
+        FaultInjector injector = new FaultInjector(cluster, random.split(), faults);
+        injector.scheduleNextFault();
+        scheduleTraffic(1 << random.nextInt(5));
+        runWithChecks(random.nextInt(2000, 6000));
+        events.trace("the faults end");
+        injector.stopFaults();
+        runLivenessPhase();
+        return new Summary(
+                events.getDigest(),
+                events.getEventCount(),
+                requests.getResultCount(),
+                injector.getFaultCount(),
+                forcedRecoveryCount);
+    }
+
+    /** Submits bursts of requests, at a mean rate of about 80 per second whatever their size. */
+    private void scheduleTraffic(int maxBurstSize) {
+        events.schedule(events.drawDurationNs(0.05, 40.0 * maxBurstSize), () -> {
+            if (trafficEnabled) {
+                for (int remaining = random.nextInt(maxBurstSize); remaining >= 0; remaining--) {
+                    if (requests.getPendingCallCount() < MAX_PENDING_CALLS) {
+                        workload.submitRequest(requests);
+                    }
+                }
+                scheduleTraffic(maxBurstSize);
+            }
+        });
+    }
+
+    private void runWithChecks(int durationMs) {
+        for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += CHECK_INTERVAL_MS) {
+            events.runFor(CHECK_INTERVAL_MS);
+            cluster.getShards().forEach(SimulatedShard::checkSingleLeaderPerTerm);
+            if (events.isTracing()) {
+                events.trace("status:{}", cluster.describeShards());
+            }
+        }
+    }
+
+    private void runLivenessPhase() {
+        runWithChecks(random.nextInt(1000));
+        trafficEnabled = false;
+        // By then every delayed frame has arrived, and every replica is open.
+        runWithChecks(OPERATOR_DELAY_MS);
+        forcedRecoveryCount = (int) cluster.getShards().stream().filter(SimulatedShard::recoverIfBlocked).count();
+        cluster.waitUntilHealthy(RECOVERY_TIMEOUT_MS);
+        events.runUntil(
+                () -> requests.getPendingCallCount() == 0,
+                RECOVERY_TIMEOUT_MS,
+                () -> requests.getPendingCallCount() + " requests have no result:" + cluster.describeShards());
+        runWithChecks(2 * SCHEDULED_CALL_HORIZON_MS);
+        cluster.waitUntilIdle(RECOVERY_TIMEOUT_MS);
+        workload.checkInvariants(requests);
+        cluster.waitUntilIdle(RECOVERY_TIMEOUT_MS);
+        cluster.getShards().forEach(SimulatedShard::checkEqualRows);
+    }
+}

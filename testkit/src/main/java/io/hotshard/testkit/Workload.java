@@ -1,0 +1,20 @@
+package io.hotshard.testkit;
+
+import io.hotshard.api.Application;
+
+/** The requests and invariants of one simulation. A workload knows nothing about faults. */
+public interface Workload {
+    Application getApplication();
+
+    /** Creates the initial data, before any fault. */
+    default void loadData(Requests requests) {}
+
+    /** Submits the next request. */
+    void submitRequest(Requests requests);
+
+    /**
+     * Throws AssertionError if an invariant is violated. The faults have ended, all requests have completed, and the
+     * calls scheduled up to {@link Simulation#SCHEDULED_CALL_HORIZON_MS} ahead have run.
+     */
+    void checkInvariants(Requests requests);
+}

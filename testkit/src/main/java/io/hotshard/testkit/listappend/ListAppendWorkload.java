@@ -1,0 +1,74 @@
+package io.hotshard.testkit.listappend;
+
+import io.hotshard.api.Application;
+import io.hotshard.api.Result;
+import io.hotshard.testkit.CallOutcome;
+import io.hotshard.testkit.Requests;
+import io.hotshard.testkit.Workload;
+import io.hotshard.testkit.history.Attempt;
+import io.hotshard.testkit.history.Attempt.Status;
+import io.hotshard.testkit.history.HistoryChecker;
+import io.hotshard.testkit.history.Transaction;
+import io.hotshard.testkit.listappend.ListAppendApplication.Observations;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/** Runs random list-append transactions in a simulation, and checks their history. */
+public final class ListAppendWorkload implements Workload {
+    private final TransactionGenerator generator;
+    private final List<Attempt> history = new ArrayList<>();
+    private final Set<Long> scheduledElements = new HashSet<>();
+    private final Set<Long> observedElements = new HashSet<>();
+
+    public ListAppendWorkload(RandomGenerator random) {
+        generator = new TransactionGenerator(random, random.nextInt(2, 9), random.nextInt(1, 5));
+    }
+
+    @Override
+    public Application getApplication() {
+        return new ListAppendApplication();
+    }
+
+    @Override
+    public void submitRequest(Requests requests) {
+        Transaction transaction = generator.generateTransaction();
+        requests.submitRequest(
+                ListAppendApplication.selectFunction(transaction),
+                transaction,
+                outcome -> recordAttempt(transaction, outcome));
+    }
+
+    @Override
+    public void checkInvariants(Requests requests) {
+        for (Transaction read : generator.generateFinalReads()) {
+            recordAttempt(read, requests.executeRequest(ListAppendApplication.READ_LISTS, read));
+        }
+        List<String> violations = HistoryChecker.findViolations(history);
+        if (!violations.isEmpty()) {
+            throw new AssertionError(violations.size() + " violations; the first: " + violations.getFirst());
+        }
+        scheduledElements.removeAll(observedElements);
+        if (!scheduledElements.isEmpty()) {
+            throw new AssertionError("acknowledged scheduled calls never appended elements=" + scheduledElements);
+        }
+    }
+
+    private void recordAttempt(Transaction transaction, CallOutcome<Observations> outcome) {
+        Result<Observations> result = outcome.result();
+        Status status = result == null
+                ? ListAppendApplication.classifyError(Objects.requireNonNull(outcome.error()))
+                : Status.valueOf(result.getStatus());
+        List<List<Long>> observedLists = List.of();
+        if (result != null && result.isOk()) {
+            observedLists = result.getValue().lists();
+            observedLists.forEach(observedElements::addAll);
+            transaction.scheduledOperations().forEach(append -> scheduledElements.add(append.value()));
+        }
+        String requestId = outcome.requestId() == null ? null : outcome.requestId().toString();
+        history.add(new Attempt(requestId, transaction, outcome.startNs(), outcome.endNs(), status, observedLists));
+    }
+}
