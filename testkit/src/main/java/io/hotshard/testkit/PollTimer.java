@@ -1,7 +1,7 @@
 package io.hotshard.testkit;
 
-import java.util.function.LongSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** Calls a poll method as an event loop would: soon after each group of inputs, and at the deadline that it returns. */

@@ -56,11 +56,13 @@ final class ReplicaHost {
         return openCount;
     }
 
-    @Nullable ShardReplica findReplica() {
+    @Nullable
+    ShardReplica findReplica() {
         return replica;
     }
 
-    @Nullable ShardStatus findStatus() {
+    @Nullable
+    ShardStatus findStatus() {
         return replica == null ? null : replica.getStatus();
     }
 

@@ -83,7 +83,8 @@ public final class SimulatedCluster implements AutoCloseable {
     }
 
     String describeShards() {
-        return String.join("", shards.stream().map(SimulatedShard::describeReplicas).toList());
+        return String.join(
+                "", shards.stream().map(SimulatedShard::describeReplicas).toList());
     }
 
     ClusterOptions getOptions() {

@@ -56,10 +56,12 @@ final class SimulatedDisk implements Disk {
     }
 
     private void scheduleStep(Runnable step) {
-        events.schedule(host.drawDiskDelayNs(), () -> host.getNode().execute(() -> {
-            if (!stopped) {
-                step.run();
-            }
-        }));
+        events.schedule(
+                host.drawDiskDelayNs(),
+                () -> host.getNode().execute(() -> {
+                    if (!stopped) {
+                        step.run();
+                    }
+                }));
     }
 }

@@ -168,7 +168,8 @@ final class SimulatedNode implements Clock, PeerNetwork {
     }
 
     void handlePeerDisconnect(int peerNodeId) {
-        execute(() -> getHosts().forEach(host -> host.deliverInput(replica -> replica.handlePeerDisconnect(peerNodeId))));
+        execute(() ->
+                getHosts().forEach(host -> host.deliverInput(replica -> replica.handlePeerDisconnect(peerNodeId))));
     }
 
     void receiveClientFrame(ClientConnection connection, byte[] frame) {

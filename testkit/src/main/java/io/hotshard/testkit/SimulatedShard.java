@@ -27,7 +27,8 @@ final class SimulatedShard {
     }
 
     /** Returns a replica that regards itself as the leader, or null. */
-    @Nullable ReplicaHost findLeader() {
+    @Nullable
+    ReplicaHost findLeader() {
         for (ReplicaHost host : hosts) {
             ShardStatus status = host.findStatus();
             if (status != null && status.replica().role() == Role.LEADER) {
@@ -70,7 +71,8 @@ final class SimulatedShard {
      * shard waits. Only one disk is ever damaged, so the others hold every acknowledged write. Returns whether it acted.
      */
     boolean recoverIfBlocked() {
-        List<ReplicaStatus> statuses = collectStatuses().stream().map(ShardStatus::replica).toList();
+        List<ReplicaStatus> statuses =
+                collectStatuses().stream().map(ShardStatus::replica).toList();
         if (statuses.size() < hosts.size()
                 || statuses.stream().noneMatch(status -> status.role() == Role.REJOINING)
                 || statuses.stream().filter(ReplicaStatus::verified).count() > hosts.size() / 2) {
@@ -108,13 +110,20 @@ final class SimulatedShard {
         StringBuilder description = new StringBuilder();
         for (ReplicaHost host : hosts) {
             ShardStatus status = host.findStatus();
-            description.append("\n  ").append(host).append(": ").append(status == null ? "closed" : describeStatus(status));
+            description
+                    .append("\n  ")
+                    .append(host)
+                    .append(": ")
+                    .append(status == null ? "closed" : describeStatus(status));
         }
         return description.toString();
     }
 
     private List<ShardStatus> collectStatuses() {
-        return hosts.stream().map(ReplicaHost::findStatus).filter(Objects::nonNull).toList();
+        return hosts.stream()
+                .map(ReplicaHost::findStatus)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     private static boolean leadsHealthyFollowers(ShardStatus status) {

@@ -106,7 +106,9 @@ public final class Simulation {
         trafficEnabled = false;
         // By then every delayed frame has arrived, and every replica is open.
         runWithChecks(OPERATOR_DELAY_MS);
-        forcedRecoveryCount = (int) cluster.getShards().stream().filter(SimulatedShard::recoverIfBlocked).count();
+        forcedRecoveryCount = (int) cluster.getShards().stream()
+                .filter(SimulatedShard::recoverIfBlocked)
+                .count();
         cluster.waitUntilHealthy(RECOVERY_TIMEOUT_MS);
         events.runUntil(
                 () -> requests.getPendingCallCount() == 0,

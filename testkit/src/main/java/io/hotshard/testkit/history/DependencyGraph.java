@@ -3,9 +3,9 @@ package io.hotshard.testkit.history;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.LinkedHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Constraints of the form "this precedes that in the serial order". A serial order exists if they have no cycle. */
@@ -42,9 +42,11 @@ final class DependencyGraph {
     }
 
     /** Returns a description of one short cycle, or null if there is none. Call it once. */
-    @Nullable String findCycle() {
+    @Nullable
+    String findCycle() {
         removeOrderableNodes();
-        Node node = nodes.stream().filter(DependencyGraph::isUnordered).findFirst().orElse(null);
+        Node node =
+                nodes.stream().filter(DependencyGraph::isUnordered).findFirst().orElse(null);
         if (node == null) {
             return null;
         }
@@ -59,16 +61,16 @@ final class DependencyGraph {
         StringBuilder description = new StringBuilder();
         for (Edge edge : findShortestCycle(node)) {
             if (edge.from.subject != null) {
-                description.append("\n  %s\n    precedes the next: %s %s".formatted(
-                        edge.from.subject, edge.reason, edge.detail));
+                description.append(
+                        "\n  %s\n    precedes the next: %s %s".formatted(edge.from.subject, edge.reason, edge.detail));
             }
         }
         return description.toString();
     }
 
     private void removeOrderableNodes() {
-        ArrayDeque<Node> orderable =
-                new ArrayDeque<>(nodes.stream().filter(node -> !isUnordered(node)).toList());
+        ArrayDeque<Node> orderable = new ArrayDeque<>(
+                nodes.stream().filter(node -> !isUnordered(node)).toList());
         while (!orderable.isEmpty()) {
             for (Edge edge : orderable.removeFirst().outgoingEdges) {
                 if (--edge.to.unorderedPredecessorCount == 0) {

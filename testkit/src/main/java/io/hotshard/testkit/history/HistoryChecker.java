@@ -64,7 +64,8 @@ public final class HistoryChecker {
         for (Attempt attempt : attempts) {
             Request request = attempt.requestId() == null
                     ? addRequest("read", attempt.transaction(), null)
-                    : requestsById.computeIfAbsent(attempt.requestId(), id -> addRequest(id, attempt.transaction(), null));
+                    : requestsById.computeIfAbsent(
+                            attempt.requestId(), id -> addRequest(id, attempt.transaction(), null));
             request.addAttempt(attempt, violations);
         }
     }
@@ -133,7 +134,9 @@ public final class HistoryChecker {
     private void checkVersions() {
         for (Observation observation : observations) {
             longestVersions.merge(
-                    observation.list, observation.elements, (left, right) -> left.size() >= right.size() ? left : right);
+                    observation.list,
+                    observation.elements,
+                    (left, right) -> left.size() >= right.size() ? left : right);
         }
         for (Observation observation : observations) {
             List<Long> longest = longestVersions.getOrDefault(observation.list, List.of());
@@ -191,7 +194,8 @@ public final class HistoryChecker {
     private void requireAtLeast(Request request, ListKey list, int length) {
         List<Node> writers = getWriterOrder(list).nodes;
         if (length > 0) {
-            graph.addEdge(writers.get(Math.min(length, writers.size()) - 1), request.node, "that saw its append to", list);
+            graph.addEdge(
+                    writers.get(Math.min(length, writers.size()) - 1), request.node, "that saw its append to", list);
         }
     }
 

@@ -30,7 +30,8 @@ public final class HistoryFile {
             if (!HEADER.equals(reader.readLine())) {
                 throw new IOException(path + " does not start with the line " + HEADER);
             }
-            try (MappingIterator<Attempt> attempts = MAPPER.readerFor(Attempt.class).readValues(reader)) {
+            try (MappingIterator<Attempt> attempts =
+                    MAPPER.readerFor(Attempt.class).readValues(reader)) {
                 return attempts.readAll();
             }
         }

@@ -15,7 +15,8 @@ final class Request {
     long startNs = Long.MAX_VALUE;
 
     /** The first attempt to end with a result. */
-    @Nullable Attempt result;
+    @Nullable
+    Attempt result;
 
     /** Whether the request returned OK, or a client observed its effects. */
     boolean committed;
@@ -35,7 +36,8 @@ final class Request {
             return;
         }
         if (result != null
-                && (result.status() != attempt.status() || !result.observedLists().equals(attempt.observedLists()))) {
+                && (result.status() != attempt.status()
+                        || !result.observedLists().equals(attempt.observedLists()))) {
             violations.add("a retry returned a different result: " + result + " and " + attempt);
         }
         if (result == null || attempt.endNs() < result.endNs()) {

@@ -25,7 +25,11 @@ import java.util.List;
  * and inserts the other. That exercises deletes and absent rows, and yet every version of a list stays distinct.
  */
 public final class ListAppendApplication implements Application {
-    public record ListRow(@PartitionId long partitionId, @Key long key, @Key long slot, List<Long> elements) {}
+    public record ListRow(
+            @PartitionId long partitionId,
+            @Key long key,
+            @Key long slot,
+            List<Long> elements) {}
 
     public record Observations(List<List<Long>> lists) {}
 

@@ -68,7 +68,8 @@ public final class ListAppendWorkload implements Workload {
             observedLists.forEach(observedElements::addAll);
             transaction.scheduledOperations().forEach(append -> scheduledElements.add(append.value()));
         }
-        String requestId = outcome.requestId() == null ? null : outcome.requestId().toString();
+        String requestId =
+                outcome.requestId() == null ? null : outcome.requestId().toString();
         history.add(new Attempt(requestId, transaction, outcome.startNs(), outcome.endNs(), status, observedLists));
     }
 }
