@@ -1,0 +1,177 @@
+package io.hotshard.client;
+
+import static io.hotshard.client.EchoApplication.ENTRIES;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Outcome;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.client.EchoApplication.Entry;
+import io.hotshard.client.net.FrameDecoder;
+import io.hotshard.client.net.FrameEncoder;
+import io.hotshard.client.net.Transports;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.ExportFrame;
+import io.hotshard.protocol.FrameType;
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.Hello;
+import io.hotshard.protocol.ReplyFrame;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.NetUtil;
+import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** A node on a loopback socket that leads two shards. It echoes calls, and exports one row per page. */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class MockNode implements AutoCloseable {
+    static final String TOKEN = "application-token";
+    static final String ADMIN_TOKEN = "admin-token";
+    static final int ROWS_PER_SHARD = 50;
+
+    final AtomicInteger exportedPageCount = new AtomicInteger();
+    final AtomicInteger callFrameCount = new AtomicInteger();
+    final AtomicBoolean closeOnNextCall = new AtomicBoolean();
+
+    private final EventLoopGroup group = Transports.createEventLoopGroup(1, "mock-node");
+    private final String address;
+
+    /** Listens with TLS unless tlsContext is null. */
+    MockNode(SslContext tlsContext) {
+        ServerBootstrap bootstrap = new ServerBootstrap()
+                .group(group)
+                .channel(Transports.getServerChannelType())
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        if (tlsContext != null) {
+                            channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()));
+                        }
+                        channel.pipeline()
+                                .addLast(
+                                        new FrameDecoder(Frames.MAX_CLIENT_FRAME_BYTES),
+                                        FrameEncoder.INSTANCE,
+                                        new Session());
+                    }
+                });
+        address = "127.0.0.1:" + bindFreePort(bootstrap);
+    }
+
+    ClusterFile createClusterFile(String token, String adminToken, String caCertificate) {
+        return new ClusterFile(
+                token, adminToken, caCertificate, List.of(new ClusterFile.Node(0, address, "unused", null, null)));
+    }
+
+    @Override
+    public void close() {
+        group.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+
+    /** Stays below the ephemeral range. */
+    private static int bindFreePort(ServerBootstrap bootstrap) {
+        for (int attempt = 0; attempt < 100; attempt++) {
+            int port = ThreadLocalRandom.current().nextInt(10_000, 20_000);
+            if (bootstrap.bind(NetUtil.LOCALHOST4, port).awaitUninterruptibly().isSuccess()) {
+                return port;
+            }
+        }
+        throw new IllegalStateException("no free port in 100 attempts");
+    }
+
+    private final class Session extends SimpleChannelInboundHandler<byte[]> {
+        private String token;
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, byte[] frame) {
+            FrameType type = Frames.getType(frame);
+            if (type == FrameType.HELLO) {
+                token = Hello.decodeFrame(frame).token();
+                context.write(answerHello());
+            } else if (type == FrameType.EXPORT) {
+                context.write(exportPage(frame));
+            } else if (closeOnNextCall.getAndSet(false)) {
+                context.close();
+            } else {
+                context.write(echoCalls(frame));
+            }
+        }
+
+        @Override
+        public void channelReadComplete(ChannelHandlerContext context) {
+            context.flush();
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            context.close();
+        }
+
+        private byte[] answerHello() {
+            if (token.equals(TOKEN) || token.equals(ADMIN_TOKEN)) {
+                List<Directory.HashRange> ranges =
+                        List.of(new Directory.HashRange(Long.MIN_VALUE, 0), new Directory.HashRange(0, 1));
+                return new Directory(1, List.of(address), List.of(List.of(0), List.of(0)), ranges).encodeFrame();
+            }
+            ByteWriter writer = new ByteWriter();
+            Frames.writeHeader(writer, FrameType.CONNECTION_ERROR, Frames.NO_SHARD);
+            new CallError(ErrorCode.UNAUTHENTICATED, Outcome.NOT_APPLIED, "unknown token").encode(writer);
+            return writer.toByteArray();
+        }
+
+        private byte[] echoCalls(byte[] frame) {
+            callFrameCount.incrementAndGet();
+            ByteWriter writer = new ByteWriter();
+            ReplyFrame.writeHeader(writer, Frames.getShardId(frame));
+            for (CallFrame calls = new CallFrame(frame); calls.hasNextCall(); ) {
+                calls.readNextCall();
+                if (calls.getFunctionId() == CallFrame.PROBE_FUNCTION_ID) {
+                    return ReplyFrame.refuseFrame(
+                            frame, new CallError(ErrorCode.UNKNOWN_FUNCTION, Outcome.NOT_APPLIED, ""));
+                }
+                byte[] reply = EchoApplication.encodeReply(EchoApplication.decodeMessage(calls));
+                ReplyFrame.writeReply(writer, calls.getCallId(), reply, reply.length);
+            }
+            return writer.toByteArray();
+        }
+
+        private byte[] exportPage(byte[] frame) {
+            if (!token.equals(ADMIN_TOKEN)) {
+                return ReplyFrame.refuseFrame(
+                        frame, new CallError(ErrorCode.PERMISSION_DENIED, Outcome.NOT_APPLIED, ""));
+            }
+            exportedPageCount.incrementAndGet();
+            ExportFrame request = ExportFrame.decodeFrame(frame);
+            int shardId = Frames.getShardId(frame);
+            Entry row = new Entry(shardId, Math.max(0, request.firstKey()), "text");
+            ByteWriter value = new ByteWriter();
+            ENTRIES.getRowCodec().encodeValue(row, value);
+            ByteWriter reply = new ByteWriter();
+            reply.writeByte(ReplyFrame.RESULT);
+            writeKey(reply, row.accountId(), row.entryId());
+            reply.writeSizedBytes(value.toByteArray());
+            reply.writeBoolean(false);
+            if (row.entryId() + 1 < ROWS_PER_SHARD) {
+                writeKey(reply, row.accountId(), row.entryId() + 1);
+            } else {
+                reply.writeBoolean(false);
+            }
+            return EchoApplication.encodeReplyFrame(shardId, request.callId(), reply.toByteArray());
+        }
+
+        private static void writeKey(ByteWriter writer, long accountId, long entryId) {
+            writer.writeBoolean(true);
+            writer.writeLong(EchoApplication.ACCOUNT.hashPartition(accountId));
+            writer.writeLong(entryId);
+            writer.writeLong(0);
+        }
+    }
+}

@@ -1,0 +1,166 @@
+package io.hotshard.client.core;
+
+import static io.hotshard.client.EchoApplication.ECHO;
+import static io.hotshard.client.core.FakeCluster.ONE_WAY_DELAY_NS;
+import static io.hotshard.client.core.FakeCluster.encodeError;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Outcome;
+import io.hotshard.client.EchoApplication.Message;
+import io.hotshard.client.core.FakeCluster.Attempt;
+import io.hotshard.client.core.FakeCluster.Completion;
+import io.hotshard.client.core.FakeCluster.NodeState;
+import io.hotshard.protocol.Directory.HashRange;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FailoverTest {
+    private final FakeCluster cluster = FakeCluster.startConnected(ClientOptions.DEFAULT);
+
+    @Test
+    void followsLeaderHintWithoutProbing() {
+        cluster.setLeader(2);
+        Completion call = cluster.submitCall(1);
+        cluster.advanceNs(4 * ONE_WAY_DELAY_NS);
+        assertNotNull(call.result);
+        assertEquals(0, cluster.probeCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 19, 20, 21, 22, 40})
+    void reachesNewLeaderWithin5MsOfElectionAfterCrash(int electionMs) {
+        List<Completion> calls = cluster.submitCalls(10_000);
+        cluster.killNode(0);
+        cluster.advanceMs(electionMs);
+        cluster.setLeader(1);
+        cluster.advanceMs(5);
+        assertAllSentOnceTo(1, calls);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 207, 214, 250, 300, 400})
+    void reachesNewLeaderWithin30MsOfElectionAfterSilence(int electionMs) {
+        cluster.nodeStates[0] = NodeState.SILENT;
+        List<Completion> calls = cluster.submitCalls(10_000);
+        cluster.advanceMs(electionMs);
+        cluster.setLeader(2);
+        cluster.advanceMs(30);
+        assertAllSentOnceTo(2, calls);
+        assertTrue(cluster.probeCount <= electionMs / 8, "probeCount=" + cluster.probeCount);
+    }
+
+    @Test
+    void resendsNothingWhileSlowLeaderStillLeads() {
+        cluster.leaderScript = attempt -> null;
+        cluster.leaderViews[1] = 2;
+        cluster.submitCalls(100);
+        cluster.advanceMs(2_000);
+        assertEquals(100, cluster.attempts.size());
+    }
+
+    @Test
+    void takesBackCallsFromDeposedLeaderThatFallsSilent() {
+        cluster.leaderScript = attempt -> null;
+        Completion parkedCall = cluster.submitCall(1);
+        cluster.advanceMs(1);
+        cluster.leaderScript = Attempt::encodeEcho;
+        cluster.setLeader(1);
+        cluster.submitCall(2);
+        cluster.advanceMs(30);
+        assertEquals(1, parkedCall.result.accountId());
+    }
+
+    @Test
+    void failsOverWithExhaustedRetryBudget() {
+        cluster.leaderScript = attempt -> encodeError(ErrorCode.OVERLOADED, Outcome.NOT_APPLIED);
+        cluster.submitCalls(3 * RetryBudget.BURST_RETRIES);
+        cluster.advanceMs(20);
+        cluster.leaderScript = Attempt::encodeEcho;
+        cluster.setLeader(1);
+        List<Completion> calls = cluster.submitCalls(10_000);
+        cluster.advanceMs(2);
+        assertTrue(calls.stream().allMatch(call -> call.result != null));
+    }
+
+    @Test
+    void replacesHalfOpenConnection() {
+        cluster.connections.forEach(connection -> connection.closed = connection.nodeId == 0);
+        Completion call = cluster.submitCall(1);
+        cluster.advanceMs(3_100);
+        assertNotNull(call.result);
+    }
+
+    @Test
+    void replacesConnectionAfterMalformedFrame() {
+        cluster.leaderScript = attempt -> cluster.attempts.size() == 1 ? new byte[] {1, 99} : attempt.encodeEcho();
+        Completion call = cluster.submitCall(1);
+        cluster.advanceMs(10);
+        assertNotNull(call.result);
+        assertTrue(cluster.attempts.get(0).connection().closed);
+    }
+
+    @Test
+    void refreshesStaleDirectory() {
+        cluster.directory = FakeCluster.createDirectory(2, new HashRange(Long.MIN_VALUE, 1));
+        Completion call = cluster.submitCall(1);
+        cluster.advanceMs(5);
+        assertNotNull(call.result);
+        assertEquals(
+                List.of(0, 1), cluster.attempts.stream().map(Attempt::shardId).toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    void startsWithDeadAndSilentSeeds(long seed) {
+        FakeCluster degraded = new FakeCluster(ClientOptions.DEFAULT, seed);
+        degraded.nodeStates[0] = NodeState.SILENT;
+        degraded.nodeStates[1] = NodeState.DOWN;
+        degraded.setLeader(2);
+        Completion call = degraded.submitCall(1);
+        degraded.advanceMs(100);
+        assertNotNull(call.result);
+    }
+
+    @Test
+    void completesEveryCallOnceUnderRandomFaults() {
+        Random random = new Random(1);
+        List<Completion> calls = new ArrayList<>();
+        cluster.leaderScript = attempt -> switch (random.nextInt(20)) {
+            case 0 -> null;
+            case 1 -> encodeError(ErrorCode.OVERLOADED, Outcome.NOT_APPLIED);
+            case 2 -> encodeError(ErrorCode.UNAVAILABLE, Outcome.UNKNOWN);
+            default -> attempt.encodeEcho();
+        };
+        while (calls.size() < 20_000) {
+            calls.add(cluster.submitCall(ECHO, new Message(calls.size(), ""), 1 + random.nextInt(5_000)));
+            int nodeId = random.nextInt(3);
+            switch (random.nextInt(200)) {
+                case 0 -> cluster.killNode(nodeId);
+                case 1 -> cluster.nodeStates[nodeId] = NodeState.SILENT;
+                case 2, 3, 4, 5 -> cluster.nodeStates[nodeId] = NodeState.UP;
+                case 6 -> cluster.leaderViews[nodeId] = random.nextInt(4) - 1;
+                case 7 -> cluster.setLeader(nodeId);
+                default -> cluster.advanceNs(random.nextInt(2_000_000));
+            }
+        }
+        cluster.advanceMs(5_020);
+        assertEquals(0, cluster.client.getPendingCallCount());
+        for (int index = 0; index < calls.size(); index++) {
+            Completion call = calls.get(index);
+            assertTrue(call.error != null || call.result.accountId() == index, "result of call " + index);
+        }
+    }
+
+    private void assertAllSentOnceTo(int nodeId, List<Completion> calls) {
+        assertTrue(calls.stream().allMatch(call -> call.result != null));
+        assertEquals(calls.size(), cluster.attempts.size());
+        assertTrue(cluster.attempts.stream().allMatch(attempt -> attempt.connection().nodeId == nodeId));
+    }
+}

@@ -1,0 +1,190 @@
+package io.hotshard.client.core;
+
+import static io.hotshard.client.EchoApplication.ECHO;
+import static io.hotshard.client.core.FakeCluster.ONE_WAY_DELAY_NS;
+import static io.hotshard.client.core.FakeCluster.encodeError;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Limits;
+import io.hotshard.api.Outcome;
+import io.hotshard.client.EchoApplication.Message;
+import io.hotshard.client.core.FakeCluster.Attempt;
+import io.hotshard.client.core.FakeCluster.Completion;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.Frames;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class RetryTest {
+    private final FakeCluster cluster = FakeCluster.startConnected(ClientOptions.DEFAULT);
+
+    @Test
+    void retriesWithSameRequestIdAfterRequestedDelay() {
+        byte[] refusal =
+                new CallError(ErrorCode.OVERLOADED, Outcome.NOT_APPLIED, "", 50, Frames.NO_NODE, 0).encodeReply();
+        cluster.leaderScript = attempt -> cluster.attempts.size() == 1 ? refusal : attempt.encodeEcho();
+        Completion call = cluster.submitCall(1);
+        cluster.advanceMs(60);
+        assertNotNull(call.result);
+        Attempt first = cluster.attempts.get(0);
+        Attempt second = cluster.attempts.get(1);
+        assertEquals(first.requestId(), second.requestId());
+        assertTrue(second.timeNs() - first.timeNs() >= MILLISECONDS.toNanos(50));
+    }
+
+    @ParameterizedTest
+    @EnumSource(ErrorCode.class)
+    void reportsNotAppliedIfEveryAttemptWasRefused(ErrorCode code) {
+        cluster.leaderScript = attempt -> encodeError(code, Outcome.NOT_APPLIED);
+        Completion call = cluster.submitCall(1);
+        cluster.advanceMs(FakeCluster.TIMEOUT_MS);
+        assertError(code, Outcome.NOT_APPLIED, call);
+        assertEquals(code.isRetryable(), cluster.attempts.size() > 1);
+        assertTrue(cluster.attempts.size() < 50, "attempt count=" + cluster.attempts.size());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "OVERLOADED,UNKNOWN",
+        "UNAVAILABLE,UNKNOWN",
+        "TIMEOUT,UNKNOWN",
+        "REQUEST_ID_CONFLICT,UNKNOWN",
+        "UNKNOWN_FUNCTION,UNKNOWN",
+        "INVALID_REQUEST_ID,UNKNOWN",
+        "PERMISSION_DENIED,UNKNOWN",
+        "FUNCTION_FAILED,NOT_APPLIED",
+        "INVALID_ARGUMENT,NOT_APPLIED",
+        "TOO_LARGE,NOT_APPLIED"
+    })
+    void staysUnknownAfterUnknownAttemptUnlessErrorIsStored(ErrorCode code, Outcome expectedOutcome) {
+        cluster.leaderScript = attempt -> cluster.attempts.size() == 1
+                ? encodeError(ErrorCode.UNAVAILABLE, Outcome.UNKNOWN)
+                : encodeError(code, Outcome.NOT_APPLIED);
+        Completion call = cluster.submitCall(1);
+        cluster.advanceMs(FakeCluster.TIMEOUT_MS);
+        assertError(code, expectedOutcome, call);
+        assertEquals(cluster.attempts.get(0).requestId(), call.error.getRequestId());
+    }
+
+    @Test
+    void reportsUnknownOnlyForCallsSentBeforeConnectionClosed() {
+        cluster.leaderScript = attempt -> null;
+        Completion sentCall = cluster.submitCall(1);
+        cluster.advanceMs(1);
+        cluster.killNode(0);
+        cluster.advanceMs(1);
+        Completion unsentCall = cluster.submitCall(2);
+        cluster.advanceMs(FakeCluster.TIMEOUT_MS + 10);
+        assertError(ErrorCode.UNAVAILABLE, Outcome.UNKNOWN, sentCall);
+        assertError(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, unsentCall);
+        assertTrue(unsentCall.error.getMessage().contains("node 0 at node0:1: connection refused"));
+    }
+
+    @Test
+    void timesOutEachCallAtItsOwnDeadlineAndIgnoresLateReply() {
+        cluster.leaderScript = attempt -> null;
+        Completion longCall = cluster.submitCall(1);
+        Completion shortCall = cluster.submitCall(ECHO, new Message(2, ""), 100);
+        cluster.advanceMs(99);
+        assertNull(shortCall.error);
+        cluster.advanceMs(1);
+        assertError(ErrorCode.TIMEOUT, Outcome.UNKNOWN, shortCall);
+
+        List<Completion> laterCalls = cluster.submitCalls(100);
+        cluster.advanceMs(1);
+        cluster.attempts.subList(0, 2).forEach(attempt -> attempt.sendReply(attempt.encodeEcho()));
+        cluster.advanceMs(1);
+        assertEquals(1, longCall.result.accountId());
+        assertTrue(laterCalls.stream().allMatch(call -> call.result == null));
+    }
+
+    @Test
+    void repeatsAttemptThatLeaderLost() {
+        cluster.leaderScript = attempt -> cluster.attempts.size() == 1 ? null : attempt.encodeEcho();
+        Completion call = cluster.submitCall(1);
+        cluster.advanceMs(3_020);
+        assertNotNull(call.result);
+    }
+
+    @Test
+    void limitsRetriesAtTenfoldOverloadAndRecovers() {
+        cluster.leaderScript = attempt -> cluster.attempts.size() % 10 == 0
+                ? attempt.encodeEcho()
+                : encodeError(ErrorCode.OVERLOADED, Outcome.NOT_APPLIED);
+        int callCount = 100_000;
+        for (int submitted = 0; submitted < callCount; submitted += 100) {
+            cluster.submitCalls(100);
+            cluster.advanceMs(1);
+        }
+        assertTrue(cluster.attempts.size() < 1.25 * callCount, "attempt count=" + cluster.attempts.size());
+        cluster.leaderScript = Attempt::encodeEcho;
+        cluster.advanceMs(501);
+        assertEquals(0, cluster.client.getPendingCallCount());
+    }
+
+    @Test
+    void refusesCallsOverLocalLimitsUntilCapacityReturns() {
+        FakeCluster limited = FakeCluster.startConnected(
+                ClientOptions.DEFAULT.withMaxPendingCalls(2).withMaxPendingBytes(100));
+        assertError(
+                ErrorCode.OVERLOADED,
+                Outcome.NOT_APPLIED,
+                limited.submitCall(ECHO, new Message(1, "x".repeat(100)), 1));
+        assertError(
+                ErrorCode.OVERLOADED,
+                Outcome.NOT_APPLIED,
+                limited.submitCalls(3).get(2));
+        limited.advanceMs(1);
+        assertNull(limited.submitCall(1).error);
+    }
+
+    @Test
+    void refusesOversizedArguments() {
+        Completion call = cluster.submitCall(ECHO, new Message(1, "x".repeat(Limits.MAX_ARGUMENT_BYTES)), 1_000);
+        assertError(ErrorCode.TOO_LARGE, Outcome.NOT_APPLIED, call);
+    }
+
+    @Test
+    void failsAfterOneRoundTripWithWrongToken() {
+        FakeCluster refusing = new FakeCluster(ClientOptions.DEFAULT, 1);
+        refusing.acceptedToken = "another token";
+        Completion call = refusing.submitCall(1);
+        refusing.advanceNs(2 * ONE_WAY_DELAY_NS);
+        assertError(ErrorCode.UNAUTHENTICATED, Outcome.NOT_APPLIED, call);
+    }
+
+    @Test
+    void reportsUndecodableResultAsUnknown() {
+        cluster.leaderScript = attempt -> new byte[] {0, 99};
+        Completion call = cluster.submitCall(1);
+        cluster.advanceMs(1);
+        assertError(ErrorCode.FUNCTION_FAILED, Outcome.UNKNOWN, call);
+    }
+
+    @Test
+    void failsPendingAndLaterCallsOnClose() {
+        cluster.leaderScript = attempt -> null;
+        Completion sentCall = cluster.submitCall(1);
+        cluster.advanceMs(1);
+        Completion unsentCall = cluster.submitCall(2);
+        cluster.client.close();
+        assertError(ErrorCode.UNAVAILABLE, Outcome.UNKNOWN, sentCall);
+        assertError(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, unsentCall);
+        assertError(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, cluster.submitCall(3));
+        assertTrue(cluster.connections.stream().allMatch(connection -> connection.closed));
+    }
+
+    private static void assertError(ErrorCode expectedCode, Outcome expectedOutcome, Completion call) {
+        assertNotNull(call.error, "error of the call");
+        assertEquals(expectedCode, call.error.getErrorCode());
+        assertEquals(expectedOutcome, call.error.getOutcome());
+    }
+}
