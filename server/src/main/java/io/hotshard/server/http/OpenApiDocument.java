@@ -1,0 +1,154 @@
+package io.hotshard.server.http;
+
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.hotshard.api.Catalog;
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.codec.RecordSchema;
+import io.hotshard.api.codec.ValueType;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** Describes a catalog's public functions in OpenAPI 3.1. */
+final class OpenApiDocument {
+    private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+
+    private OpenApiDocument() {}
+
+    static ObjectNode describeCatalog(Catalog catalog) {
+        ObjectNode document = NODES.objectNode().put("openapi", "3.1.0");
+        document.putObject("info").put("title", "Hotshard functions").put("version", "1");
+        document.putArray("security").addObject().putArray("token");
+        ObjectNode paths = document.putObject("paths");
+        for (TransactionFunction<?, ?> function : catalog.getFunctions()) {
+            if (!function.isInternal()) {
+                paths.putObject(FunctionRoutes.FUNCTIONS_PATH + function.getName())
+                        .set("post", describeFunction(function));
+            }
+        }
+        ObjectNode components = document.putObject("components");
+        components
+                .putObject("securitySchemes")
+                .putObject("token")
+                .put("type", "http")
+                .put("scheme", "bearer");
+        components.putObject("responses").set("Error", describeErrorResponse());
+        return document;
+    }
+
+    private static ObjectNode describeFunction(TransactionFunction<?, ?> function) {
+        ObjectNode operation = NODES.objectNode().put("operationId", function.getName());
+        if (!function.isReadOnly()) {
+            operation
+                    .putArray("parameters")
+                    .addObject()
+                    .put("name", FunctionRoutes.REQUEST_ID_HEADER)
+                    .put("in", "header")
+                    .put("required", true)
+                    .put("description", "A UUIDv7. A retry with the same value returns the original result.")
+                    .set("schema", createSchema("string").put("format", "uuid"));
+        }
+        ObjectNode arguments = describeRecord(function.getArgumentType()).put("additionalProperties", false);
+        operation.set("requestBody", describeBody("The arguments.", arguments).put("required", true));
+        ObjectNode responses = operation.putObject("responses");
+        responses.set("200", describeBody("A value or a business rejection.", describeResult(function)));
+        responses.putObject("default").put("$ref", "#/components/responses/Error");
+        return operation;
+    }
+
+    private static ObjectNode describeResult(TransactionFunction<?, ?> function) {
+        ObjectNode value =
+                addRequiredProperty(describeRecord(function.getValueType()), "status", describeEnum(List.of("OK")));
+        if (function.getRejections().isEmpty()) {
+            return value;
+        }
+        ObjectNode result = NODES.objectNode();
+        result.putArray("oneOf")
+                .add(value)
+                .add(addRequiredProperty(createSchema("object"), "status", describeEnum(function.getRejections())));
+        return result;
+    }
+
+    private static ObjectNode describeErrorResponse() {
+        String statuses = Arrays.stream(ErrorCode.values())
+                .map(code -> code + " (" + ErrorResponses.getStatus(code).code() + ")")
+                .collect(Collectors.joining(", "));
+        return describeBody(
+                "The call has no result: " + statuses + ".", describeRecord(ErrorResponses.ErrorBody.class));
+    }
+
+    private static ObjectNode describeBody(String description, ObjectNode schema) {
+        ObjectNode body = NODES.objectNode().put("description", description);
+        body.putObject("content").putObject(ApiResponse.JSON_CONTENT_TYPE).set("schema", schema);
+        return body;
+    }
+
+    private static ObjectNode describeRecord(Class<?> recordType) {
+        ObjectNode schema = createSchema("object").put("title", recordType.getSimpleName());
+        for (RecordSchema.Component component :
+                RecordSchema.getSchema(recordType).components()) {
+            ObjectNode property = component.opaqueId() ? createSchema("string") : describeType(component.type());
+            if (component.type().optional()) {
+                schema.withObjectProperty("properties").set(component.getName(), property);
+            } else {
+                addRequiredProperty(schema, component.getName(), property);
+            }
+        }
+        return schema;
+    }
+
+    private static ObjectNode describeType(ValueType type) {
+        return switch (type.kind()) {
+            case BOOLEAN -> createSchema("boolean");
+            case INT -> describeInteger(Integer.SIZE);
+            case LONG -> describeInteger(Long.SIZE);
+            case DOUBLE -> createSchema("number").put("format", "double");
+            case STRING -> createSchema("string");
+            case BYTE_ARRAY -> createSchema("string").put("contentEncoding", "base64");
+            case INT_ARRAY -> describeArray(describeInteger(Integer.SIZE));
+            case LONG_ARRAY -> describeArray(describeInteger(Long.SIZE));
+            case ENUM -> describeEnum(List.of(type.javaType().getEnumConstants()));
+            case LIST -> describeArray(describeElement(type.requireElementType()));
+            case RECORD -> describeRecord(type.javaType());
+        };
+    }
+
+    /** An absent component is omitted, but an absent list element is null. */
+    private static ObjectNode describeElement(ValueType type) {
+        if (!type.optional()) {
+            return describeType(type);
+        }
+        ObjectNode schema = NODES.objectNode();
+        schema.putArray("oneOf").add(describeType(type)).add(createSchema("null"));
+        return schema;
+    }
+
+    private static ObjectNode describeInteger(int bitCount) {
+        return createSchema("integer").put("format", "int" + bitCount);
+    }
+
+    private static ObjectNode describeArray(ObjectNode elementSchema) {
+        return createSchema("array").set("items", elementSchema);
+    }
+
+    private static ObjectNode describeEnum(List<?> constants) {
+        ObjectNode schema = createSchema("string");
+        ArrayNode names = schema.putArray("enum");
+        constants.forEach(
+                constant -> names.add(constant instanceof Enum<?> value ? value.name() : constant.toString()));
+        return schema;
+    }
+
+    private static ObjectNode addRequiredProperty(ObjectNode schema, String name, ObjectNode propertySchema) {
+        schema.withObjectProperty("properties").set(name, propertySchema);
+        schema.withArrayProperty("required").add(name);
+        return schema;
+    }
+
+    private static ObjectNode createSchema(String type) {
+        return NODES.objectNode().put("type", type);
+    }
+}
