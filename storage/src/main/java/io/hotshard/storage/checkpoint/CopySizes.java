@@ -8,12 +8,9 @@ package io.hotshard.storage.checkpoint;
  * @param chunkBytes the bytes per transfer chunk
  */
 record CopySizes(int stepBytes, int blockBytes, int chunkBytes) {
-    private static final int MIN_STEP_BYTES = 64;
-    private static final int MAX_STEP_BYTES = 32 << 10;
-
-    /** Scales the buffers with the memory budget. They reach their full size at a budget of 4 MiB. */
+    /** Scales the buffers with the memory budget. They reach their full size at a budget of 2 MiB. */
     static CopySizes fromMemoryBudget(long memoryBytes) {
-        int stepBytes = Math.clamp(memoryBytes / 128, MIN_STEP_BYTES, MAX_STEP_BYTES);
-        return new CopySizes(stepBytes, 16 * stepBytes, 32 * stepBytes);
+        int chunkBytes = (int) Math.min(memoryBytes / 2, 1 << 20);
+        return new CopySizes(Math.max(chunkBytes / 64, 64), chunkBytes / 2, chunkBytes);
     }
 }

@@ -14,7 +14,7 @@ public interface ShardStore extends CheckpointTransfer, AutoCloseable {
     /** Returns the current rows. Installing a checkpoint replaces the instance. */
     RowStore getRows();
 
-    /** Returns the current results. Installing a checkpoint replaces the instance. */
+    /** Returns the results. Installing a checkpoint replaces their content. */
     ResultStore getResults();
 
     /** Returns the end position of the latest durable checkpoint, or ORIGIN. */

@@ -4,25 +4,34 @@ import io.hotshard.api.RequestId;
 import io.hotshard.api.codec.ByteWriter;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
 import org.agrona.collections.LongArrayQueue;
 
 /**
- * A fixed-size, append-only set of results in native memory, with a linear-probing index. Shard thread only, except
+ * A fixed-size, append-only set of results in native memory, with an open-addressed index. Shard thread only, except
  * that a disk task may read the committed records of a pinned generation.
  *
- * <p>An index slot is an int: zero if it is empty, and otherwise 9 bits of the key's hash above 23 bits of the record's
- * offset plus one. The tag lets a miss skip nearly every record, and the small slots keep the index in cache.
+ * <p>An index slot has a one-byte tag from the key's hash, zero if the slot is empty, and in a separate array the
+ * offset of its record. A probe examines a group of 8 tags as one long, and continues with the next group only if that
+ * one is full. A miss followed by an add thus reads only tags, which are few enough to stay in the cache.
  */
 final class Generation {
-    private static final int OFFSET_BITS = 23;
-    private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
-    static final int MAX_ARENA_BYTES = OFFSET_MASK;
+    static final int INDEX_BYTES_PER_SLOT = 1 + Integer.BYTES;
+    private static final int GROUP_SIZE = Long.BYTES;
+    private static final long ONE_IN_EACH_BYTE = 0x0101010101010101L;
+    private static final long LOW_7_BITS_OF_EACH_BYTE = 0x7F * ONE_IN_EACH_BYTE;
+    private static final int EMPTY_TAG = 0;
+    private static final int NOT_FOUND = -1;
+    private static final ValueLayout.OfLong GROUP = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
     private final MemorySegment memory;
-    private final MemorySegment index;
+    private final MemorySegment tags;
+    private final MemorySegment offsets;
     private final RecordArena arena;
     private final int arenaBytes;
-    private final int slotMask;
+    /** Reduces an integer to the first slot of a group. */
+    private final int groupMask;
+
     private final int maxRecordCount;
     /** Pairs of logIndex and the value of usedBytes at the end of that batch, for the uncommitted batches. */
     private final LongArrayQueue batchEnds = new LongArrayQueue();
@@ -39,15 +48,24 @@ final class Generation {
     private long maxTimestampMs = Long.MIN_VALUE;
     private int pinCount;
 
-    /** slotCount is a power of two. */
+    /** slotCount is a power of two, and at least 8. */
     Generation(int slotCount, int arenaBytes) {
-        long indexBytes = (long) slotCount * Integer.BYTES;
+        long indexBytes = (long) slotCount * INDEX_BYTES_PER_SLOT;
         this.memory = ZeroPages.allocateSegment(indexBytes + arenaBytes);
-        this.index = memory.asSlice(0, indexBytes);
+        this.tags = memory.asSlice(0, slotCount);
+        this.offsets = memory.asSlice(slotCount, indexBytes - slotCount);
         this.arena = new RecordArena(memory.asSlice(indexBytes));
         this.arenaBytes = arenaBytes;
-        this.slotMask = slotCount - 1;
+        this.groupMask = slotCount - GROUP_SIZE;
         this.maxRecordCount = slotCount * 5 / 8;
+    }
+
+    /** Uses native memory once. Linking the first access takes about 100 ms, which no request should wait for. */
+    static void linkNativeAccess() {
+        Generation generation = new Generation(GROUP_SIZE, RecordArena.HEADER_BYTES + 1);
+        generation.add(0, 0, 0, 0, new byte[1], 0, 1);
+        generation.find(0, 0, 0, 0, new ByteWriter());
+        generation.free();
     }
 
     /** Appends the key's result to output and returns true, or returns false. */
@@ -56,21 +74,12 @@ final class Generation {
         if (timestampMs > maxTimestampMs || timestampMs < minTimestampMs) {
             return false;
         }
-        int tag = getTag(keyHash);
-        for (int slot = getHomeSlot(keyHash); ; slot = (slot + 1) & slotMask) {
-            int entry = getEntry(slot);
-            if (entry == 0) {
-                return false;
-            }
-            int offset = (entry & OFFSET_MASK) - 1;
-            if ((entry & ~OFFSET_MASK) == tag
-                    && arena.getRequestIdLow(offset) == requestIdLow
-                    && arena.getRequestIdHigh(offset) == requestIdHigh
-                    && arena.getPartitionHash(offset) == partitionHash) {
-                arena.copyResult(offset, output);
-                return true;
-            }
+        int slot = findSlot(keyHash, partitionHash, requestIdHigh, requestIdLow);
+        if (slot == NOT_FOUND) {
+            return false;
         }
+        arena.copyResult(getOffset(slot), output);
+        return true;
     }
 
     boolean hasCapacity(int resultLength) {
@@ -86,7 +95,9 @@ final class Generation {
             int offset,
             int length) {
         arena.writeRecord(usedBytes, partitionHash, requestIdHigh, requestIdLow, result, offset, length);
-        setEntry(findSlot(keyHash, 0), createEntry(keyHash, usedBytes));
+        int slot = findEmptySlot(keyHash);
+        tags.set(ValueLayout.JAVA_BYTE, slot, (byte) getTag(keyHash));
+        offsets.setAtIndex(ValueLayout.JAVA_INT_UNALIGNED, slot, usedBytes);
         usedBytes += RecordArena.HEADER_BYTES + length;
         recordCount++;
         long timestampMs = RequestId.getTimestampMs(requestIdHigh);
@@ -109,11 +120,14 @@ final class Generation {
         }
     }
 
-    /** Needs no tombstones: the probe sequence of a record passes only through the slots of older records. */
+    /** Needs no tombstones: the probe sequence of a record passes only through groups that older records filled. */
     void rollBackUncommitted(long hashSeed) {
         for (int offset = committedBytes; offset < usedBytes; offset = arena.getNextOffset(offset)) {
-            long keyHash = arena.computeKeyHash(hashSeed, offset);
-            setEntry(findSlot(keyHash, createEntry(keyHash, offset)), 0);
+            int slot = getHomeGroup(arena.computeKeyHash(hashSeed, offset));
+            while (tags.get(ValueLayout.JAVA_BYTE, slot) == EMPTY_TAG || getOffset(slot) != offset) {
+                slot = (slot + 1) & (groupMask + GROUP_SIZE - 1);
+            }
+            tags.set(ValueLayout.JAVA_BYTE, slot, (byte) EMPTY_TAG);
             recordCount--;
         }
         batchEnds.clear();
@@ -123,7 +137,9 @@ final class Generation {
 
     /** Empties this generation, whose records must all be committed, for reuse. */
     void clear() {
-        index.fill((byte) 0);
+        // The offsets need no reset, but one sequential pass loads them into the cache faster than random stores do.
+        offsets.fill((byte) 0);
+        tags.fill((byte) EMPTY_TAG);
         recordCount = 0;
         usedBytes = 0;
         closedBytes = 0;
@@ -169,31 +185,50 @@ final class Generation {
         return maxTimestampMs;
     }
 
-    private int findSlot(long keyHash, int expectedEntry) {
-        int slot = getHomeSlot(keyHash);
-        while (getEntry(slot) != expectedEntry) {
-            slot = (slot + 1) & slotMask;
+    private int findSlot(long keyHash, long partitionHash, long requestIdHigh, long requestIdLow) {
+        for (int group = getHomeGroup(keyHash); ; group = (group + GROUP_SIZE) & groupMask) {
+            long groupTags = tags.get(GROUP, group);
+            for (long matches = matchTag(groupTags, getTag(keyHash)); matches != 0; matches &= matches - 1) {
+                int slot = group + getFirstMatch(matches);
+                if (arena.hasKey(getOffset(slot), partitionHash, requestIdHigh, requestIdLow)) {
+                    return slot;
+                }
+            }
+            if (matchTag(groupTags, EMPTY_TAG) != 0) {
+                return NOT_FOUND;
+            }
         }
-        return slot;
     }
 
-    private int getHomeSlot(long keyHash) {
-        return (int) (keyHash >>> Integer.SIZE) & slotMask;
+    private int findEmptySlot(long keyHash) {
+        for (int group = getHomeGroup(keyHash); ; group = (group + GROUP_SIZE) & groupMask) {
+            long matches = matchTag(tags.get(GROUP, group), EMPTY_TAG);
+            if (matches != 0) {
+                return group + getFirstMatch(matches);
+            }
+        }
     }
 
-    private int getEntry(int slot) {
-        return index.getAtIndex(ValueLayout.JAVA_INT_UNALIGNED, slot);
+    private int getHomeGroup(long keyHash) {
+        return (int) (keyHash >>> Integer.SIZE) & groupMask;
     }
 
-    private void setEntry(int slot, int entry) {
-        index.setAtIndex(ValueLayout.JAVA_INT_UNALIGNED, slot, entry);
-    }
-
-    private static int createEntry(long keyHash, int offset) {
-        return getTag(keyHash) | (offset + 1);
+    private int getOffset(int slot) {
+        return offsets.getAtIndex(ValueLayout.JAVA_INT_UNALIGNED, slot);
     }
 
     private static int getTag(long keyHash) {
-        return (int) keyHash & ~OFFSET_MASK;
+        return Math.max(EMPTY_TAG + 1, (int) keyHash & 0xFF);
+    }
+
+    /** Returns a word with the top bit set in exactly the bytes of groupTags that equal tag. */
+    private static long matchTag(long groupTags, int tag) {
+        long difference = groupTags ^ (tag * ONE_IN_EACH_BYTE);
+        long lowBitsNonZero = (difference & LOW_7_BITS_OF_EACH_BYTE) + LOW_7_BITS_OF_EACH_BYTE;
+        return ~(lowBitsNonZero | difference | LOW_7_BITS_OF_EACH_BYTE);
+    }
+
+    private static int getFirstMatch(long matches) {
+        return Long.numberOfTrailingZeros(matches) / Byte.SIZE;
     }
 }

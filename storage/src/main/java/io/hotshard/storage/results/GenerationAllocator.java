@@ -6,10 +6,14 @@ import java.util.List;
 /** Sizes generations from the memory budget, and accounts for and frees them. Shard thread only. */
 final class GenerationAllocator {
     private static final int MIN_GENERATION_COUNT = 16;
-    /** Its index of 1 MiB fits in a level 2 cache, and is cleared within the pause limit. */
-    private static final int MAX_GENERATION_BYTES = 8 << 20;
-    /** One slot of 4 bytes for every 32 bytes: index and arena fill together at about 17 bytes per result. */
+    /** Its index of 640 KiB fits in a level 2 cache. A smaller size would mean more files. */
+    private static final int MAX_GENERATION_BYTES = 4 << 20;
+    /** Index and arena then fill together at about 15 bytes per result. */
     private static final int GENERATION_BYTES_PER_SLOT = 32;
+
+    static {
+        Generation.linkNativeAccess();
+    }
 
     private final long budgetBytes;
     private final int generationBytes;
@@ -26,7 +30,7 @@ final class GenerationAllocator {
         this.generationBytes =
                 (int) Long.highestOneBit(Math.min(budgetBytes / MIN_GENERATION_COUNT, MAX_GENERATION_BYTES));
         this.slotCount = generationBytes / GENERATION_BYTES_PER_SLOT;
-        this.arenaBytes = generationBytes - slotCount * Integer.BYTES;
+        this.arenaBytes = generationBytes - slotCount * Generation.INDEX_BYTES_PER_SLOT;
     }
 
     /** Returns whether a result needs a generation that is larger than the standard size. */
@@ -40,9 +44,6 @@ final class GenerationAllocator {
 
     /** Returns an empty generation with capacity for resultLength bytes, even if that exceeds the budget. */
     Generation allocateGeneration(int resultLength) {
-        if (resultLength > Generation.MAX_ARENA_BYTES - RecordArena.HEADER_BYTES) {
-            throw new IllegalArgumentException("resultLength=" + resultLength + " exceeds the size of a generation");
-        }
         Generation generation =
                 new Generation(slotCount, Math.max(arenaBytes, RecordArena.HEADER_BYTES + resultLength));
         generations.add(generation);

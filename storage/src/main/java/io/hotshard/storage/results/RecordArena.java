@@ -52,6 +52,12 @@ record RecordArena(MemorySegment memory) {
         return memory.get(ValueLayout.JAVA_INT_UNALIGNED, offset + RESULT_LENGTH_OFFSET);
     }
 
+    boolean hasKey(long offset, long partitionHash, long requestIdHigh, long requestIdLow) {
+        return getRequestIdLow(offset) == requestIdLow
+                && getRequestIdHigh(offset) == requestIdHigh
+                && getPartitionHash(offset) == partitionHash;
+    }
+
     int getNextOffset(int offset) {
         return offset + HEADER_BYTES + getResultLength(offset);
     }

@@ -82,6 +82,8 @@ final class ResultFileWriter implements Disk.Task<ResultFileDescriptor> {
     private void encodeBlock(int blockIndex, int[] recordOffsets, int startIndex, int endIndex) {
         int checksumOffset = output.reserveBytes(Integer.BYTES);
         int recordsOffset = output.getLength();
+        output.reserveBytes(sumResultLengths(recordOffsets, startIndex, endIndex));
+        output.truncate(recordsOffset);
         for (int index = startIndex; index < endIndex; index++) {
             int offset = recordOffsets[index];
             boolean hasPartition = index == startIndex
@@ -91,6 +93,15 @@ final class ResultFileWriter implements Disk.Task<ResultFileDescriptor> {
         long salt = ResultFileFormat.getBlockSalt(hashSeed, blockIndex);
         int recordBytes = output.getLength() - recordsOffset;
         output.setInt(checksumOffset, BlockChecksum.compute(salt, output.getArray(), recordsOffset, recordBytes));
+    }
+
+    /** Also prefetches the records: in this branch-free loop, their cache misses overlap. */
+    private int sumResultLengths(int[] recordOffsets, int startIndex, int endIndex) {
+        int totalLength = 0;
+        for (int index = startIndex; index < endIndex; index++) {
+            totalLength += arena.getResultLength(recordOffsets[index]);
+        }
+        return totalLength;
     }
 
     private void encodeRecord(int offset, boolean hasPartition) {
