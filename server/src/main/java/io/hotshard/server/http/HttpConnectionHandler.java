@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -29,7 +30,7 @@ import org.slf4j.LoggerFactory;
  * A request starts once the previous response is in the socket, and reading stops while a request waits for that, so
  * a peer that does not read holds a bounded amount of memory.
  */
-// A failed write or close means that the connection is gone, and the stages of the router never fail.
+// A failed write or close means that the connection is gone, which needs no further handling.
 @SuppressWarnings("FutureReturnValueIgnored")
 final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnectionHandler.class);
@@ -116,10 +117,18 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
         }
         HttpVersion version = request.protocolVersion();
         boolean keepAlive = HttpUtil.isKeepAlive(request);
+        boolean omitBody = request.method().equals(HttpMethod.HEAD);
         router.routeRequest(request)
+                .thenApply(response -> encodeResponse(response, version, keepAlive))
                 .thenAcceptAsync(
-                        response -> writeResponse(context, encodeResponse(response, version, keepAlive)),
-                        context.executor());
+                        response ->
+                                writeResponse(context, omitBody ? response.replace(Unpooled.EMPTY_BUFFER) : response),
+                        context.executor())
+                .exceptionally(cause -> {
+                    LOGGER.error("cannot send an HTTP response", cause);
+                    context.close();
+                    return null;
+                });
     }
 
     private static FullHttpResponse encodeResponse(ApiResponse source, HttpVersion version, boolean keepAlive) {

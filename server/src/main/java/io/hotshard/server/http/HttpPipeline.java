@@ -1,7 +1,8 @@
 package io.hotshard.server.http;
 
 import io.netty.channel.ChannelPipeline;
-import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpRequestDecoder;
+import io.netty.handler.codec.http.HttpResponseEncoder;
 import java.time.Duration;
 
 /** Serves a router on HTTP/1.1 connections. */
@@ -14,9 +15,11 @@ public final class HttpPipeline {
 
     /** Appends the HTTP handlers to the pipeline of a new connection. */
     public static void installHandlers(ChannelPipeline pipeline, HttpRouter router) {
+        // HttpServerCodec would fail a connection with a long pipeline, where backpressure is enough.
         pipeline.addLast(
                 new HttpConnectionHandler.ReadGate(),
-                new HttpServerCodec(),
+                new HttpRequestDecoder(),
+                new HttpResponseEncoder(),
                 new RequestAggregator(),
                 new HttpConnectionHandler(router));
     }

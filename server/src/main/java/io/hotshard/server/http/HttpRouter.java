@@ -32,7 +32,8 @@ public final class HttpRouter {
 
     private record Route(HttpMethod method, String path, Access access, Handler handler) {
         boolean matchesPath(String requestPath) {
-            return path.length() > 1 && path.endsWith("/") ? requestPath.startsWith(path) : requestPath.equals(path);
+            boolean prefix = path.length() > 1 && path.endsWith("/");
+            return prefix ? requestPath.startsWith(path) : requestPath.equals(path);
         }
     }
 

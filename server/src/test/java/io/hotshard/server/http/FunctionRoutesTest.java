@@ -1,0 +1,186 @@
+package io.hotshard.server.http;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.hotshard.api.Application;
+import io.hotshard.api.Catalog;
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.InvalidArgumentException;
+import io.hotshard.api.OpaqueId;
+import io.hotshard.api.Outcome;
+import io.hotshard.api.PartitionKind;
+import io.hotshard.api.RequestId;
+import io.hotshard.api.Result;
+import io.hotshard.api.Table;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.client.core.CallException;
+import io.hotshard.server.http.HttpPeer.Response;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
+    private static final String AUTHORIZATION = "Authorization: Bearer " + HttpPeer.TOKEN;
+    private static final String REQUEST_ID = "01890a5d-ac96-774b-bcce-b302099a8057";
+    private static final String ARGUMENTS = "{\"fanId\": \"7\", \"amountCents\": 5}";
+
+    public record Payment(long fanId, long amountCents, int @Nullable [] seats) {
+        public Payment {
+            if (amountCents <= 0) {
+                throw new InvalidArgumentException("amountCents=" + amountCents + " is not positive");
+            }
+        }
+    }
+
+    public record Receipt(@OpaqueId long orderId, long totalCents) {}
+
+    public enum Rejection {
+        SOLD_OUT
+    }
+
+    private final HttpPeer peer = new HttpPeer();
+    private final List<RequestId> calledRequestIds = new ArrayList<>();
+    private CallException scriptedError;
+
+    @BeforeEach
+    void addRoutes() {
+        Catalog catalog = new Catalog(this);
+        new FunctionRoutes(() -> catalog, this).addTo(peer.router);
+    }
+
+    @Override
+    public List<Table<?>> getTables() {
+        return List.of();
+    }
+
+    @Override
+    public List<TransactionFunction<?, ?>> getFunctions() {
+        TransactionFunction.Body<Payment, Receipt> accept =
+                (_, payment) -> Result.ok(new Receipt(1, payment.amountCents()));
+        return List.of(
+                defineFunction("pay").writes(accept),
+                defineFunction("quote").reads((_, _) -> Result.reject(Rejection.SOLD_OUT)),
+                defineFunction("expire").makeInternal().writes(accept));
+    }
+
+    @Override
+    public <A extends Record, V extends Record> CompletableFuture<Result<V>> callAsync(
+            TransactionFunction<A, V> function, A arguments, RequestId requestId) {
+        calledRequestIds.add(requestId);
+        return scriptedError == null
+                ? completedFuture(function.getBody().execute(null, arguments))
+                : CompletableFuture.failedFuture(scriptedError);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {REQUEST_ID, '"' + REQUEST_ID + '"'})
+    void forwardsWriteWithItsRequestId(String headerValue) {
+        Response response = postFunction("pay", ARGUMENTS, headerValue);
+        assertEquals("{\"status\":\"OK\",\"orderId\":\"0000000000000001\",\"totalCents\":5}", response.body());
+        assertEquals(List.of(RequestId.parse(REQUEST_ID)), calledRequestIds);
+    }
+
+    @Test
+    void answersRejectedReadWith200() {
+        Response response = peer.sendRequest("POST /v1/functions/quote", ARGUMENTS, AUTHORIZATION);
+        assertEquals(200, response.status());
+        assertEquals("{\"status\":\"SOLD_OUT\"}", response.body());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {"fanId": 1,                                      | malformed JSON
+            ''                                                | empty
+            []                                                | must be an object
+            {"fanId": 1}                                      | amountCents is required
+            {"fanId": 1, "amountCents": -5}                   | amountCents=-5
+            {"fanId": 1, "amountCents": 9223372036854775808}  | amountCents must be
+            {"fanId": 1, "amountCents": 1.5}                  | amountCents must be
+            {"fanId": 1, "amountCents": 1, "seat": 1}         | seat is an unknown field
+            {"fanId": 1, "amountCents": 1, "seats": [1, "x"]} | seats[1]
+            """)
+    void refusesInvalidArguments(String body, String expectedMessage) throws IOException {
+        Response response = postFunction("pay", body, REQUEST_ID);
+        assertRefusal(400, ErrorCode.INVALID_ARGUMENT, response);
+        assertTrue(response.body().contains(expectedMessage), response.body());
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "\"", "abc", "01890a5d-ac96-474b-bcce-b302099a8057"})
+    void refusesInvalidRequestId(String headerValue) throws IOException {
+        assertRefusal(400, ErrorCode.INVALID_REQUEST_ID, postFunction("pay", ARGUMENTS, headerValue));
+    }
+
+    @Test
+    void refusesWriteWithoutRequestIdOrToken() throws IOException {
+        assertRefusal(
+                400,
+                ErrorCode.INVALID_REQUEST_ID,
+                peer.sendRequest("POST /v1/functions/pay", ARGUMENTS, AUTHORIZATION));
+        assertRefusal(401, ErrorCode.UNAUTHENTICATED, peer.sendRequest("POST /v1/functions/missing", ARGUMENTS));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"missing", "expire", "", "pay/extra", "%22%0A"})
+    void hidesUnknownAndInternalFunctions(String name) throws IOException {
+        assertRefusal(404, ErrorCode.UNKNOWN_FUNCTION, postFunction(name, ARGUMENTS, REQUEST_ID));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "PERMISSION_DENIED,403,", "TOO_LARGE,413,", "REQUEST_ID_CONFLICT,409,", "REQUEST_EXPIRED,410,",
+        "OVERLOADED,429,2", "UNAVAILABLE,503,2", "TIMEOUT,504,2", "FUNCTION_FAILED,500,"
+    })
+    void mapsCallErrorToStatus(ErrorCode code, int expectedStatus, String expectedRetryAfter) {
+        scriptedError = new CallException(code, Outcome.UNKNOWN, "cause", null, 1_500);
+        Response response = postFunction("pay", ARGUMENTS, REQUEST_ID);
+        assertEquals(expectedStatus, response.status());
+        assertEquals(expectedRetryAfter, response.headers().get("Retry-After"));
+        assertEquals("{\"error\":\"" + code + "\",\"message\":\"cause\",\"outcome\":\"UNKNOWN\"}", response.body());
+    }
+
+    @Test
+    void describesPublicFunctions() throws IOException {
+        JsonNode paths = peer.sendRequest("GET /v1/openapi.json", "", AUTHORIZATION)
+                .parseJson()
+                .path("paths");
+        assertEquals(2, paths.size());
+        assertFalse(paths.path("/v1/functions/quote").path("post").has("parameters"));
+        JsonNode operation = paths.path("/v1/functions/pay").path("post");
+        assertEquals("Idempotency-Key", operation.at("/parameters/0/name").asText());
+        JsonNode arguments = operation.at("/requestBody/content/application~1json/schema");
+        assertEquals("[\"fanId\",\"amountCents\"]", arguments.path("required").toString());
+        assertEquals("int32", arguments.at("/properties/seats/items/format").asText());
+        JsonNode results = operation.at("/responses/200/content/application~1json/schema/oneOf");
+        assertEquals("string", results.at("/0/properties/orderId/type").asText());
+        assertEquals("SOLD_OUT", results.at("/1/properties/status/enum/0").asText());
+    }
+
+    private static TransactionFunction.Builder<Payment, Receipt> defineFunction(String name) {
+        return TransactionFunction.define(name, Payment.class, Receipt.class)
+                .homeIn(PartitionKind.define("fan"), Payment::fanId)
+                .rejectWith(Rejection.class);
+    }
+
+    private Response postFunction(String name, String body, String requestId) {
+        return peer.sendRequest("POST /v1/functions/" + name, body, AUTHORIZATION, "Idempotency-Key: " + requestId);
+    }
+
+    private void assertRefusal(int expectedStatus, ErrorCode expectedCode, Response response) throws IOException {
+        assertEquals(expectedStatus, response.status());
+        assertEquals(expectedCode.name(), response.parseJson().path("error").asText());
+        assertEquals("NOT_APPLIED", response.parseJson().path("outcome").asText());
+        assertEquals(List.of(), calledRequestIds);
+    }
+}
