@@ -1,0 +1,48 @@
+# Checkpoints
+
+## Problem
+A shard must restart, and catch up a replica, without its whole log. Writing the checkpoint may neither pause the shard
+thread for much over 100 µs nor delay the log's fsyncs, and a damaged checkpoint must never be used.
+
+## Design
+A checkpoint is a `Manifest`, a file of `RowBlock`s and a list of result files, which successive checkpoints share
+through reference counts (`SharedFile`). The byte layouts are in those classes' Javadoc and in `CheckpointSource`.
+
+- **Pacing needs no clock.** Two blocks of 512 KiB alternate: one is filled while the other is written and synced. An
+  fsync of the log waits behind at most one append, and a slow disk slows the copy. A rate limit was only reasoned
+  about: it needs a clock and a figure for each disk. Large files are deleted by truncating 32 MiB at a time. The effect
+  of either on the log's latency has not been measured.
+- **Files are opened per task.** A stopped disk runs no further task, so a descriptor kept between tasks would leak.
+- **A block's checksum precedes its data.** The CRC of data followed by its own CRC is a constant. With trailing
+  checksums, the manifest's whole-file CRC would not notice a valid block of another file.
+- **Opening reads every byte**, result files included. A lookup or a transfer that meets a bad checksum stops the
+  replica, and the next open finds the same damage without anything having to be recorded on a failing disk. The price
+  is an open time that grows with the retained results.
+- **Damage is remembered by renaming the manifest.** The damaged files stay until a new checkpoint is durable. An intact
+  manifest of an unknown version is an error, not damage, so a downgrade discards nothing.
+- **Copy sizes scale with the memory budget**, so simulations with a few rows still get fuzzy checkpoints and transfers
+  of many chunks.
+
+## Measurements
+`FullSizeStoreTest` on a shared 32-core AMD EPYC virtual machine with ext4, under other load; one run each. Disk tasks
+run on the calling thread, so nothing overlaps, and reads come from the page cache. The rows are 20 million values of
+32 bytes in 5 million partitions, 784 MB on disk. The row store also became faster between the two runs.
+
+| | Steps of 32 KiB | Steps of 16 KiB (chosen) |
+|---|---|---|
+| One copy step: p50 / p99 / p99.9 / maximum | 169 / 265 / 502 / 2,541 µs | 26 / 77 / 190 / 1,701 µs |
+| Write rows | 87 MB/s | 187 MB/s |
+| Load rows | 197 MB/s | 299 MB/s |
+| Open with 2.5 GB of result files | 0.44 s | 0.35 s |
+| Transfer and install those files, without a network | 212 MB/s | 224 MB/s |
+
+The first checkpoint of a process had one step of 4 to 7 ms, probably class loading.
+
+## Checking the tests
+Each of these planted defects fails the tests: omitting either directory sync of a publication, the directory sync of
+recovery, or the file sync; publishing before the end position commits; recording the start position as the end; and
+writing uncommitted results.
+
+## Limits
+- A transfer sends every result file, even those that the receiver has, and cannot resume.
+- A deleted manifest looks like a shard that never had a checkpoint. Only the gap before the log's first entry shows it.
