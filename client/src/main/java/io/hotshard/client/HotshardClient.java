@@ -15,10 +15,12 @@ import io.hotshard.client.core.FunctionCall;
 import io.hotshard.client.net.Transports;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.ShardRange;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -135,8 +137,8 @@ public final class HotshardClient implements AutoCloseable {
         }
         CoreDriver adminDriver = new CoreDriver(cluster, cluster.adminToken(), ClientOptions.DEFAULT, eventLoop);
         try {
-            int shardCount = awaitDirectory(adminDriver).getShardCount();
-            new TableExport<>(adminDriver, table, defaultTimeoutNs).exportRows(shardCount, consumer);
+            List<ShardRange> ranges = awaitDirectory(adminDriver).getRangeMap().getRanges();
+            new TableExport<>(adminDriver, table, defaultTimeoutNs).exportRows(ranges, consumer);
         } finally {
             adminDriver.closeCore().awaitUninterruptibly();
         }

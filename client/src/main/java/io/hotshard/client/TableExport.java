@@ -4,16 +4,19 @@ import io.hotshard.api.Table;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.client.core.ExportCall;
 import io.hotshard.client.core.ExportCall.Cursor;
+import io.hotshard.protocol.ShardRange;
 import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** Reads a table from several shards at once, with one page per shard in flight or in memory. */
+/** Reads a table in several hash ranges at once, with one page per range in flight. Ranges can move meanwhile. */
 final class TableExport<R extends Record> {
-    private static final int MAX_PARALLEL_SHARDS = 16;
+    private static final int MAX_PARALLEL_RANGES = 16;
 
-    private record PendingPage(int shardId, CompletableFuture<ByteReader> page) {}
+    private record PendingPage(long lastHash, CompletableFuture<ByteReader> page) {}
 
     private final CoreDriver driver;
     private final Table<R> table;
@@ -26,36 +29,42 @@ final class TableExport<R extends Record> {
         this.pageTimeoutNs = pageTimeoutNs;
     }
 
-    void exportRows(int shardCount, Consumer<? super R> consumer) {
-        int nextShardId = 0;
-        while (nextShardId < shardCount || !pendingPages.isEmpty()) {
-            while (nextShardId < shardCount && pendingPages.size() < MAX_PARALLEL_SHARDS) {
-                requestPage(nextShardId++, Cursor.START);
+    void exportRows(List<ShardRange> ranges, Consumer<? super R> consumer) {
+        Iterator<ShardRange> unstarted = ranges.iterator();
+        while (unstarted.hasNext() || !pendingPages.isEmpty()) {
+            while (unstarted.hasNext() && pendingPages.size() < MAX_PARALLEL_RANGES) {
+                ShardRange range = unstarted.next();
+                requestPage(new Cursor(range.firstHash(), Long.MIN_VALUE, Long.MIN_VALUE), range.lastHash());
             }
             PendingPage pending = pendingPages.remove();
             ByteReader page = Futures.awaitResult(pending.page());
-            consumeRows(page, consumer);
+            consumeRows(page, pending.lastHash(), consumer);
             if (page.readBoolean()) {
-                requestPage(pending.shardId(), new Cursor(page.readLong(), page.readLong(), page.readLong()));
+                requestPage(new Cursor(page.readLong(), page.readLong(), page.readLong()), pending.lastHash());
             }
         }
     }
 
-    private void requestPage(int shardId, Cursor cursor) {
-        CompletableFuture<ByteReader> page = new CompletableFuture<>();
-        pendingPages.add(new PendingPage(shardId, page));
-        driver.submitCall(new ExportCall(shardId, table.getId(), cursor, new FutureCallback<>(page)), pageTimeoutNs);
+    private void requestPage(Cursor cursor, long lastHash) {
+        if (cursor.partitionHash() <= lastHash) {
+            CompletableFuture<ByteReader> page = new CompletableFuture<>();
+            pendingPages.add(new PendingPage(lastHash, page));
+            driver.submitCall(new ExportCall(table.getId(), cursor, new FutureCallback<>(page)), pageTimeoutNs);
+        }
     }
 
-    private void consumeRows(ByteReader page, Consumer<? super R> consumer) {
+    private void consumeRows(ByteReader page, long lastHash, Consumer<? super R> consumer) {
         ByteReader value = new ByteReader();
         while (page.readBoolean()) {
-            long partitionId = table.getPartitionKind().getPartitionId(page.readLong());
+            long partitionHash = page.readLong();
             long firstKey = page.readLong();
             long secondKey = page.readLong();
             int valueBytes = page.readLength();
             value.wrap(page.getArray(), page.skipBytes(valueBytes), valueBytes);
-            consumer.accept(table.getRowCodec().decodeRow(partitionId, firstKey, secondKey, value));
+            if (partitionHash <= lastHash) {
+                long partitionId = table.getPartitionKind().getPartitionId(partitionHash);
+                consumer.accept(table.getRowCodec().decodeRow(partitionId, firstKey, secondKey, value));
+            }
         }
     }
 }

@@ -16,6 +16,7 @@ import io.hotshard.protocol.ExportFrame;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
+import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.ReplyFrame;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -117,9 +118,8 @@ final class MockNode implements AutoCloseable {
 
         private byte[] answerHello() {
             if (token.equals(TOKEN) || token.equals(ADMIN_TOKEN)) {
-                List<Directory.HashRange> ranges =
-                        List.of(new Directory.HashRange(Long.MIN_VALUE, 0), new Directory.HashRange(0, 1));
-                return new Directory(1, List.of(address), List.of(List.of(0), List.of(0)), ranges).encodeFrame();
+                return new Directory(1, List.of(address), List.of(List.of(0), List.of(0)), RangeMap.divideEqually(2))
+                        .encodeFrame();
             }
             ByteWriter writer = new ByteWriter();
             Frames.writeHeader(writer, FrameType.CONNECTION_ERROR, Frames.NO_SHARD);

@@ -1,7 +1,7 @@
 package io.hotshard.cluster;
 
 import io.hotshard.protocol.Directory;
-import io.hotshard.protocol.Directory.HashRange;
+import io.hotshard.protocol.RangeMap;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -16,15 +16,11 @@ public final class Placement {
             throw new IllegalArgumentException("cannot place shardCount=" + shardCount + " shards of replicaCount="
                     + replicaCount + " on nodeCount=" + nodeCount + " nodes");
         }
-        long rangeWidth = Long.divideUnsigned(-1L, shardCount);
-        List<HashRange> ranges = IntStream.range(0, shardCount)
-                .mapToObj(shardId -> new HashRange(Long.MIN_VALUE + shardId * rangeWidth, shardId))
-                .toList();
         List<List<Integer>> replicaNodeIds = IntStream.range(0, shardCount)
                 .mapToObj(shardId -> IntStream.range(shardId, shardId + replicaCount)
                         .mapToObj(index -> index % nodeCount)
                         .toList())
                 .toList();
-        return new Directory(1, nodeAddresses, replicaNodeIds, ranges);
+        return new Directory(1, nodeAddresses, replicaNodeIds, RangeMap.divideEqually(shardCount));
     }
 }

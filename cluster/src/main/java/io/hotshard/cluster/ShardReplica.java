@@ -9,6 +9,7 @@ import io.hotshard.engine.batch.RowKey;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.ShardRange;
 import io.hotshard.replication.RaftReplica;
 import io.hotshard.replication.Replica;
 import io.hotshard.replication.ReplicaOptions;
@@ -119,7 +120,7 @@ public final class ShardReplica implements AutoCloseable {
     public void receivePeerFrame(int senderNodeId, byte[] frame) {
         switch (Frames.getType(frame)) {
             case REPLICATION -> replica.receiveFrame(senderNodeId, frame);
-            case LOANS -> engine.receiveLoanFrame(senderNodeId, frame);
+            case LOANS -> engine.receiveLinkFrame(senderNodeId, frame);
             default -> throw new MalformedDataException("a node cannot send a shard type=" + Frames.getType(frame));
         }
     }
@@ -144,6 +145,19 @@ public final class ShardReplica implements AutoCloseable {
         leadership.poll(nowNs);
         long deadlineNs = engine.poll();
         return engine.isBetweenBatches() ? Math.min(deadlineNs, checkpoints.poll(nowNs)) : deadlineNs;
+    }
+
+    /** Replaces the cached directory, which only tells the replica where to send messages. */
+    public void updateDirectory(Directory directory) {
+        engine.updateDirectory(directory);
+    }
+
+    /**
+     * Starts moving range, which this shard owns, to range.shardId, and returns whether that move is now in progress.
+     * A change of leader can abandon it, so the caller repeats this until the destination reports owning the range.
+     */
+    public boolean startMove(ShardRange range) {
+        return engine.startMove(range);
     }
 
     /** Hands leadership to another replica and stops standing for election, in preparation for a shutdown. */
@@ -172,7 +186,8 @@ public final class ShardReplica implements AutoCloseable {
                 store.getResults().getMemoryBytes(),
                 log.getBytesAfter(log.getStartPosition().index()),
                 replica.getStatus(),
-                engine.getStatistics());
+                engine.getStatistics(),
+                engine.getRangeStatus());
     }
 
     /** Returns a digest of all rows, which is equal on replicas at one applied index. Takes time linear in the rows. */

@@ -1,6 +1,7 @@
 package io.hotshard.cluster;
 
 import io.hotshard.engine.EngineStatistics;
+import io.hotshard.engine.RangeStatus;
 import io.hotshard.replication.ReplicaStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -9,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param serving whether the replica leads and executes calls
  * @param writeRefusal why the replica refuses writes, or null if it does not
+ * @param ranges null unless the replica is serving
  */
 public record ShardStatus(
         int shardId,
@@ -20,4 +22,5 @@ public record ShardStatus(
         long resultMemoryBytes,
         long logBytes,
         ReplicaStatus replica,
-        EngineStatistics engine) {}
+        EngineStatistics engine,
+        @Nullable RangeStatus ranges) {}

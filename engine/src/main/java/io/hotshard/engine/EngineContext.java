@@ -11,7 +11,7 @@ import io.hotshard.storage.checkpoint.ShardStore;
 public record EngineContext(
         int nodeId,
         int shardId,
-        Directory directory,
+        Directory foundingDirectory,
         Catalog catalog,
         long clusterCreationTimeMs,
         long resultRetentionMs,

@@ -2,18 +2,33 @@ package io.hotshard.engine;
 
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
+import io.hotshard.api.codec.ByteReader;
 import io.hotshard.engine.batch.CommitPipeline;
+import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.PipelineStatistics;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.execution.CallStatistics;
 import io.hotshard.engine.execution.Executor;
+import io.hotshard.engine.execution.WriteLimits;
+import io.hotshard.engine.link.LinkMessage;
+import io.hotshard.engine.link.ShardLink;
+import io.hotshard.engine.link.ShardLinks;
+import io.hotshard.engine.loan.LoanMessage;
 import io.hotshard.engine.loan.Loans;
+import io.hotshard.engine.move.MoveContext;
+import io.hotshard.engine.move.MoveMessage;
+import io.hotshard.engine.move.MoveTable;
+import io.hotshard.engine.move.Moves;
+import io.hotshard.engine.move.Ownership;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Clock;
+import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.ExportFrame;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.ShardRange;
 import io.hotshard.replication.Replica;
+import java.util.function.Supplier;
 
 /** One term of leadership. It holds all state that is not replicated, so stepping down drops it in one piece. */
 final class Leader {
@@ -23,6 +38,7 @@ final class Leader {
     private static final int MAX_ROUNDS_PER_SLICE = 64;
 
     private static final int CALLS_PER_TURN = 32;
+    private static final long TIMER_INTERVAL_NS = 10_000_000;
 
     private final int shardId;
     private final Clock clock;
@@ -30,12 +46,17 @@ final class Leader {
     private final AdmissionQueue queue;
     private final ShardMetadata metadata;
     private final CommitPipeline pipeline;
+    private final ShardLinks links;
+    private final Ownership ownership;
     private final Loans loans;
+    private final Moves moves;
     private final Executor executor;
     private final AdmissionQueue.CallHandler callHandler = this::startCall;
+    private long nextTimerNs;
 
     Leader(
             EngineContext context,
+            Supplier<Directory> directory,
             long term,
             Replica replica,
             AdmissionQueue queue,
@@ -51,23 +72,34 @@ final class Leader {
                 context.resultRetentionMs(),
                 clock.getMonotonicNs());
         this.pipeline = new CommitPipeline(shardId, replica, context.store(), metadata, pipelineStatistics);
-        this.loans = new Loans(shardId, term, context.directory(), context.network(), pipeline, metadata);
-        CallError wrongShardError = new CallError(
-                ErrorCode.UNAVAILABLE,
-                Outcome.NOT_APPLIED,
-                "shard " + shardId + " does not own the partition",
-                0,
-                Frames.NO_NODE,
-                context.directory().getVersion());
-        this.executor = new Executor(
-                context.catalog(),
-                context.store(),
-                pipeline,
+        EffectWriter effects = pipeline.getEffects();
+        MoveTable moveTable = new MoveTable(effects);
+        WriteLimits limits = context.writeLimits();
+        this.links = new ShardLinks(shardId, term, directory, context.network(), pipeline);
+        this.ownership = new Ownership(shardId, moveTable, context.foundingDirectory(), directory.get());
+        this.loans = new Loans(ownership, links, effects, metadata);
+        this.moves = new Moves(new MoveContext(
+                moveTable,
+                ownership,
+                links,
+                effects,
+                context.store().getResults(),
                 metadata,
-                loans,
-                context.writeLimits(),
-                callStatistics,
-                wrongShardError);
+                loans::hasLentRows,
+                () -> limits.getLogRefusal() == null && limits.getGrowthRefusal() == null));
+        this.executor = new Executor(context, directory, pipeline, metadata, ownership, loans, callStatistics);
+    }
+
+    void updateDirectory(Directory directory) {
+        ownership.updateRoutes(directory);
+    }
+
+    boolean startMove(ShardRange range) {
+        return moves.startMove(range, clock.getMonotonicNs());
+    }
+
+    RangeStatus getRangeStatus() {
+        return moves.getStatus();
     }
 
     Loans getLoans() {
@@ -82,9 +114,19 @@ final class Leader {
         return pipeline.isBetweenBatches();
     }
 
-    void receiveLoanFrame(int senderNodeId, byte[] frame) {
-        loans.setTime(clock.getMonotonicNs());
-        loans.receiveFrame(senderNodeId, frame);
+    void receiveLinkFrame(int senderNodeId, byte[] frame) {
+        long nowNs = clock.getMonotonicNs();
+        loans.setTime(nowNs);
+        ByteReader reader = Frames.readBody(frame);
+        ShardLink link = links.receiveHeader(senderNodeId, reader, loans);
+        while (link != null && reader.hasRemaining()) {
+            int type = reader.readByte();
+            if (type < LinkMessage.FIRST_MOVE_TYPE) {
+                loans.handleMessage(link, LoanMessage.decode(type, reader));
+            } else {
+                moves.handleMessage(link, MoveMessage.decode(type, reader), nowNs);
+            }
+        }
     }
 
     void startExport(ClientConnection connection, ExportFrame frame) {
@@ -97,9 +139,16 @@ final class Leader {
         pipeline.releaseBatches(replica.getCommitIndex(), replica.getConfirmedRound(), nowNs);
         metadata.advanceTime(replica.getQuorumTimeMs(), nowNs);
         loans.setTime(nowNs);
-        loans.runTimers();
+        if (nowNs >= nextTimerNs) {
+            nextTimerNs = nowNs + TIMER_INTERVAL_NS;
+            loans.runTimers();
+            links.probeSilentLinks(nowNs);
+        }
+        if (canExecute && getNextMoveStepNs() <= nowNs) {
+            moves.runStep(nowNs);
+        }
         // Grants and returns that were just released should not wait for the slice.
-        loans.flushFrames();
+        links.flushLinks(nowNs);
         long sliceEndNs = nowNs + TIME_SLICE_NS;
         for (int round = 0; canExecute && round < MAX_ROUNDS_PER_SLICE && nowNs < sliceEndNs && hasWork(); round++) {
             runRound(nowNs);
@@ -114,10 +163,9 @@ final class Leader {
     long finishSlice(boolean canExecute) {
         long nowNs = clock.getMonotonicNs();
         pipeline.releaseBatches(replica.getCommitIndex(), replica.getConfirmedRound(), nowNs);
-        loans.setTime(nowNs);
-        long deadlineNs = loans.flushFrames();
-        if (canExecute && hasWork()) {
-            return nowNs;
+        long deadlineNs = Math.min(links.flushLinks(nowNs), nextTimerNs);
+        if (canExecute) {
+            deadlineNs = Math.min(deadlineNs, hasWork() ? nowNs : getNextMoveStepNs());
         }
         return replica.isTransferringLeadership() ? deadlineNs : Math.min(deadlineNs, pipeline.getCloseDeadlineNs());
     }
@@ -130,8 +178,13 @@ final class Leader {
                 0,
                 notLeaderError.leaderNodeId(),
                 0);
+        moves.close();
         pipeline.abortUncommitted(commitIndex, lostBatchError, clock.getMonotonicNs());
         executor.refuseWaitingCalls(shardId, notLeaderError);
+    }
+
+    private long getNextMoveStepNs() {
+        return pipeline.isOpenBatchFull() ? Long.MAX_VALUE : moves.getNextStepNs();
     }
 
     private boolean hasWork() {

@@ -6,12 +6,15 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.engine.batch.PipelineStatistics;
 import io.hotshard.engine.batch.ShardMetadata;
+import io.hotshard.engine.batch.StoreWriter;
 import io.hotshard.engine.execution.CallStatistics;
 import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.ExportFrame;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ReplyFrame;
+import io.hotshard.protocol.ShardRange;
 import io.hotshard.replication.Replica;
 import io.hotshard.replication.StateMachine;
 import io.hotshard.storage.log.LogPosition;
@@ -30,11 +33,13 @@ public final class ShardEngine implements StateMachine {
     private final PipelineStatistics pipelineStatistics = new PipelineStatistics();
     private final ByteWriter scratch = new ByteWriter();
     private final Replica replica;
+    private Directory directory;
     private @Nullable Leader leader;
     private long stalledUntilNs;
 
     public ShardEngine(EngineContext context, Function<StateMachine, Replica> replicaFactory) {
         this.context = context;
+        this.directory = context.foundingDirectory();
         this.queue = new AdmissionQueue(context.shardId(), context.maxQueuedBytes());
         this.replica = replicaFactory.apply(this);
     }
@@ -68,10 +73,27 @@ public final class ShardEngine implements StateMachine {
     }
 
     /** A replica that does not lead drops the frame; its sender finds the leader by probing. */
-    public void receiveLoanFrame(int senderNodeId, byte[] frame) {
+    public void receiveLinkFrame(int senderNodeId, byte[] frame) {
         if (leader != null) {
-            leader.receiveLoanFrame(senderNodeId, frame);
+            leader.receiveLinkFrame(senderNodeId, frame);
         }
+    }
+
+    public void updateDirectory(Directory newDirectory) {
+        directory = newDirectory;
+        if (leader != null) {
+            leader.updateDirectory(newDirectory);
+        }
+    }
+
+    /** Returns whether the move of range to range.shardId is now in progress. */
+    public boolean startMove(ShardRange range) {
+        return leader != null && leader.startMove(range);
+    }
+
+    /** Returns null unless this replica is serving. */
+    public @Nullable RangeStatus getRangeStatus() {
+        return leader == null ? null : leader.getRangeStatus();
     }
 
     public void stallExecutor(long durationMs) {
@@ -98,7 +120,7 @@ public final class ShardEngine implements StateMachine {
     @Override
     public void applyBatch(LogPosition position, byte[] batch) {
         ResultStore results = context.store().getResults();
-        BatchFormat.applyBatch(batch, context.store().getRows(), results);
+        BatchFormat.applyBatch(batch, new StoreWriter(context.store().getRows(), results));
         results.closeBatch(position.index());
         results.commitThrough(position.index());
         results.expireBefore(ShardMetadata.readExpiryFloorMs(context.store().getRows(), scratch));
@@ -106,7 +128,7 @@ public final class ShardEngine implements StateMachine {
 
     @Override
     public void startLeading(long term) {
-        leader = new Leader(context, term, replica, queue, callStatistics, pipelineStatistics);
+        leader = new Leader(context, () -> directory, term, replica, queue, callStatistics, pipelineStatistics);
     }
 
     @Override

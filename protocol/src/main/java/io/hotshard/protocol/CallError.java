@@ -4,6 +4,7 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reply to an attempt that has no result.
@@ -12,14 +13,32 @@ import io.hotshard.api.codec.ByteWriter;
  * @param retryDelayMs the least delay before a retry
  * @param leaderNodeId the shard's leader if the sender knows that it is another node, else {@link Frames#NO_NODE}
  * @param directoryVersion the sender's version if the call went to the wrong shard or node, else 0
+ * @param redirect if the sender leads but does not serve the partition: a range around it, with the shard to ask next,
+ *     or with NO_SHARD if the range has yet to arrive
  */
 public record CallError(
-        ErrorCode code, Outcome outcome, String message, int retryDelayMs, int leaderNodeId, long directoryVersion) {
+        ErrorCode code,
+        Outcome outcome,
+        String message,
+        int retryDelayMs,
+        int leaderNodeId,
+        long directoryVersion,
+        @Nullable ShardRange redirect) {
     private static final ErrorCode[] CODES = ErrorCode.values();
     private static final Outcome[] OUTCOMES = Outcome.values();
 
     public CallError(ErrorCode code, Outcome outcome, String message) {
         this(code, outcome, message, 0, Frames.NO_NODE, 0);
+    }
+
+    public CallError(
+            ErrorCode code,
+            Outcome outcome,
+            String message,
+            int retryDelayMs,
+            int leaderNodeId,
+            long directoryVersion) {
+        this(code, outcome, message, retryDelayMs, leaderNodeId, directoryVersion, null);
     }
 
     public void encode(ByteWriter writer) {
@@ -29,6 +48,10 @@ public record CallError(
         writer.writeVarLong(retryDelayMs);
         writer.writeVarLong(leaderNodeId + 1L);
         writer.writeVarLong(directoryVersion);
+        writer.writeBoolean(redirect != null);
+        if (redirect != null) {
+            redirect.encode(writer);
+        }
     }
 
     /** Returns this error as a reply of a {@link ReplyFrame}. */
@@ -46,6 +69,7 @@ public record CallError(
                 reader.readString(),
                 reader.readVarInt(),
                 reader.readVarInt() - 1,
-                reader.readVarLong());
+                reader.readVarLong(),
+                reader.readBoolean() ? ShardRange.decode(reader) : null);
     }
 }

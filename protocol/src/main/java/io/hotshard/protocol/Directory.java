@@ -2,44 +2,30 @@ package io.hotshard.protocol;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
-import io.hotshard.api.codec.MalformedDataException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
 
 /** Maps partition hashes to shards, and shards to nodes. Node and shard IDs are list indexes. Immutable. */
 public final class Directory {
-    /** The shard owns the signed hashes from startHash up to the next range's. */
-    public record HashRange(long startHash, int shardId) {}
-
     private final long version;
     private final List<String> nodeAddresses;
     private final List<List<Integer>> replicaNodeIdsByShard;
-    private final long[] startHashes;
-    private final int[] shardIds;
+    private final RangeMap rangeMap;
 
     /**
      * Creates a directory.
      *
      * @param nodeAddresses host:port of each node
      * @param replicaNodeIdsByShard the replicas of each shard, with the preferred leader first
-     * @param ranges in ascending order, starting at Long.MIN_VALUE
      */
     public Directory(
-            long version,
-            List<String> nodeAddresses,
-            List<List<Integer>> replicaNodeIdsByShard,
-            List<HashRange> ranges) {
+            long version, List<String> nodeAddresses, List<List<Integer>> replicaNodeIdsByShard, RangeMap rangeMap) {
         this.version = version;
         this.nodeAddresses = List.copyOf(nodeAddresses);
         this.replicaNodeIdsByShard =
                 replicaNodeIdsByShard.stream().map(List::copyOf).toList();
-        this.startHashes = ranges.stream().mapToLong(HashRange::startHash).toArray();
-        this.shardIds = ranges.stream().mapToInt(HashRange::shardId).toArray();
-        if (startHashes.length == 0 || startHashes[0] != Long.MIN_VALUE) {
-            throw new MalformedDataException("the first hash range does not start at Long.MIN_VALUE");
-        }
+        this.rangeMap = rangeMap;
     }
 
     public long getVersion() {
@@ -63,8 +49,16 @@ public final class Directory {
     }
 
     public int findShardId(long partitionHash) {
-        int index = Arrays.binarySearch(startHashes, partitionHash);
-        return shardIds[index >= 0 ? index : -index - 2];
+        return rangeMap.findShardId(partitionHash);
+    }
+
+    public RangeMap getRangeMap() {
+        return rangeMap;
+    }
+
+    /** Returns this version with one range corrected, as a redirect reported it. */
+    public Directory withRange(ShardRange range) {
+        return new Directory(version, nodeAddresses, replicaNodeIdsByShard, rangeMap.withRange(range));
     }
 
     public byte[] encodeFrame() {
@@ -78,11 +72,9 @@ public final class Directory {
             writer.writeVarLong(nodeIds.size());
             nodeIds.forEach(writer::writeVarLong);
         }
-        writer.writeVarLong(startHashes.length);
-        for (int index = 0; index < startHashes.length; index++) {
-            writer.writeLong(startHashes[index]);
-            writer.writeVarLong(shardIds[index]);
-        }
+        List<ShardRange> ranges = rangeMap.getRanges();
+        writer.writeVarLong(ranges.size());
+        ranges.forEach(range -> range.encode(writer));
         return writer.toByteArray();
     }
 
@@ -92,7 +84,7 @@ public final class Directory {
                 reader.readVarLong(),
                 readList(reader, reader::readString),
                 readList(reader, () -> readList(reader, reader::readVarInt)),
-                readList(reader, () -> new HashRange(reader.readLong(), reader.readVarInt())));
+                new RangeMap(readList(reader, () -> ShardRange.decode(reader))));
     }
 
     private static <T> List<T> readList(ByteReader reader, Supplier<T> elementReader) {

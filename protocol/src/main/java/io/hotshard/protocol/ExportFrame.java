@@ -4,8 +4,8 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 
 /**
- * Asks a shard for one page of a table, starting at a key inclusive. The first page starts at Long.MIN_VALUE in all
- * three components. Each page is a linearizable read, and its result is:
+ * Asks a shard for one page of a table, starting at a key inclusive. A page does not extend past the range
+ * that the shard owns there, so the next page may be another shard's. Each page is a linearizable read, and its result is:
  *
  * <pre>
  * { true:1 partitionHash:8 firstKey:8 secondKey:8 length:var value }* false:1

@@ -31,5 +31,7 @@ public enum Fault {
     BIT_FLIP,
     EMPTY_DISK,
     /** A node restarts with an earlier copy of a replica's directory. */
-    ROLLED_BACK_DISK
+    ROLLED_BACK_DISK,
+    /** A random part of a shard's hashes moves to another shard. The directory is not told. */
+    RANGE_MOVE
 }

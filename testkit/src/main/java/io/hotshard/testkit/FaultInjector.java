@@ -1,6 +1,8 @@
 package io.hotshard.testkit;
 
 import io.hotshard.cluster.ShardReplica;
+import io.hotshard.engine.RangeStatus;
+import io.hotshard.protocol.ShardRange;
 import io.hotshard.testkit.SimulatedNetwork.FrameFaults;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,6 +110,7 @@ final class FaultInjector {
                 host.getFiles().failSyncAfter(random.nextInt(5));
                 scheduleRepair(host.getFiles()::cancelSyncFailure);
             }
+            case RANGE_MOVE -> node.execute(() -> host.deliverInput(this::moveRandomRange));
             case BIT_FLIP -> flipBit(shard, host);
             case EMPTY_DISK -> replaceFiles(shard, host, Map.of());
             case ROLLED_BACK_DISK -> {
@@ -139,6 +142,19 @@ final class FaultInjector {
             }
         }
         scheduleRepair(network::unblockAllLinks);
+    }
+
+    private void moveRandomRange(ShardReplica replica) {
+        RangeStatus ranges = replica.getStatus().ranges();
+        if (ranges == null || ranges.owned().isEmpty()) {
+            return;
+        }
+        ShardRange owned = pickElement(ranges.owned());
+        long middleHash = owned.firstHash() + ((owned.lastHash() - owned.firstHash()) >>> 1);
+        replica.startMove(new ShardRange(
+                random.nextBoolean() ? owned.firstHash() : middleHash,
+                random.nextBoolean() ? owned.lastHash() : middleHash,
+                random.nextInt(cluster.getShards().size())));
     }
 
     private void flipBit(SimulatedShard shard, ReplicaHost host) {

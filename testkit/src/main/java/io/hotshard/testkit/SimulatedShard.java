@@ -3,6 +3,7 @@ package io.hotshard.testkit;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.engine.EngineStatistics;
+import io.hotshard.engine.RangeStatus;
 import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.replication.ReplicaStatus.Role;
 import java.util.HashMap;
@@ -51,7 +52,8 @@ final class SimulatedShard {
                 && statuses.stream()
                         .allMatch(status -> status.replica().appliedIndex()
                                         == statuses.getFirst().replica().lastIndex()
-                                && countUnfinishedWork(status.engine()) == 0);
+                                && countUnfinishedWork(status.engine()) == 0
+                                && !isMovingRange(status.ranges()));
     }
 
     /** Returns whether host may lose synced data: every acknowledged write must keep an intact copy. */
@@ -132,6 +134,10 @@ final class SimulatedShard {
                         .allMatch(follower -> follower.reachable() && follower.verified() && follower.caughtUp());
     }
 
+    private static boolean isMovingRange(@Nullable RangeStatus ranges) {
+        return ranges != null && (ranges.outgoing() != null || ranges.incoming() != null || ranges.cleaning());
+    }
+
     private static int countUnfinishedWork(EngineStatistics engine) {
         return engine.queuedCallCount()
                 + engine.parkedCallCount()
@@ -142,7 +148,7 @@ final class SimulatedShard {
 
     private static String describeStatus(ShardStatus status) {
         EngineStatistics engine = status.engine();
-        return "%s serving=%s writeRefusal=%s queued=%d parked=%d lent=%d borrowed=%d unacknowledgedReturns=%d"
+        return "%s serving=%s writeRefusal=%s queued=%d parked=%d lent=%d borrowed=%d unacknowledgedReturns=%d %s"
                 .formatted(
                         status.replica(),
                         status.serving(),
@@ -151,6 +157,7 @@ final class SimulatedShard {
                         engine.parkedCallCount(),
                         engine.lentRowCount(),
                         engine.borrowedRowCount(),
-                        engine.unacknowledgedReturnCount());
+                        engine.unacknowledgedReturnCount(),
+                        status.ranges());
     }
 }

@@ -12,6 +12,7 @@ import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.ticketing.Availability;
 import io.hotshard.ticketing.Balance;
@@ -85,9 +86,8 @@ final class StubNode implements AutoCloseable {
 
     private void serveConnection(Socket socket) {
         // Two shards, so that the client's routing is exercised.
-        List<Directory.HashRange> ranges =
-                List.of(new Directory.HashRange(Long.MIN_VALUE, 0), new Directory.HashRange(0, 1));
-        Directory directory = new Directory(1, List.of(address), List.of(List.of(0), List.of(0)), ranges);
+        Directory directory =
+                new Directory(1, List.of(address), List.of(List.of(0), List.of(0)), RangeMap.divideEqually(2));
         try (socket) {
             socket.setTcpNoDelay(true);
             DataInputStream input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));

@@ -34,6 +34,8 @@ public final class ClientCore {
     private static final Backoff RETRY_BACKOFF = new Backoff(MILLISECONDS.toNanos(4), MILLISECONDS.toNanos(500));
     /** A failover refuses a call a few times at most. A call that is redirected more often backs off. */
     private static final int MAX_IMMEDIATE_REDIRECTS = 4;
+    /** A range move pauses its calls for some tens of milliseconds, during which they are redirected repeatedly. */
+    private static final int MAX_REDIRECTS_PER_MOVE = 30;
     /** The least time between scans for timeouts, and so the most by which a timeout is late. */
     private static final long MIN_SCAN_INTERVAL_NS = MILLISECONDS.toNanos(10);
     /** Keeps deadlines from overflowing. */
@@ -230,7 +232,10 @@ public final class ClientCore {
         }
         call.refusalCount++;
         ShardRoute route = routes.getRoute(call);
-        if (error.code() == ErrorCode.UNAVAILABLE) {
+        if (error.redirect() != null) {
+            pool.followRedirect(error.redirect());
+            scheduleRetry(call, error, call.refusalCount - MAX_REDIRECTS_PER_MOVE, nowNs);
+        } else if (error.code() == ErrorCode.UNAVAILABLE) {
             boolean stale = isDirectoryStale(error);
             if (!stale && call.findShardId(Objects.requireNonNull(pool.getDirectory())) == call.shardId) {
                 route.getTracker().handleRedirect(node, error.leaderNodeId(), nowNs);

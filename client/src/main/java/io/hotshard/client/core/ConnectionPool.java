@@ -7,6 +7,7 @@ import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
+import io.hotshard.protocol.ShardRange;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -137,6 +138,16 @@ final class ConnectionPool {
             directory = candidate;
             scheduleCheck(0);
             handler.handleDirectory(candidate);
+        }
+    }
+
+    /** Corrects the directory until its next version, so that a move completes while the directory shard is down. */
+    void followRedirect(ShardRange range) {
+        Directory current = Objects.requireNonNull(directory);
+        if (range.shardId() != Frames.NO_SHARD
+                && range.shardId() < current.getShardCount()
+                && !current.getRangeMap().isAssigned(range)) {
+            directory = current.withRange(range);
         }
     }
 

@@ -7,19 +7,16 @@ import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.ExportFrame;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one page of a table from one shard. Its result is the page as {@link ExportFrame} describes it. */
+/** Reads one page of a table. Its result is the page as {@link ExportFrame} describes it. */
 public final class ExportCall extends PendingCall<ByteReader> {
     /** The first key of a page. */
-    public record Cursor(long partitionHash, long firstKey, long secondKey) {
-        public static final Cursor START = new Cursor(Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE);
-    }
+    public record Cursor(long partitionHash, long firstKey, long secondKey) {}
 
     private final int tableId;
     private final Cursor cursor;
 
-    public ExportCall(int shardId, int tableId, Cursor cursor, CallCallback<ByteReader> callback) {
+    public ExportCall(int tableId, Cursor cursor, CallCallback<ByteReader> callback) {
         super(callback);
-        this.shardId = shardId;
         this.tableId = tableId;
         this.cursor = cursor;
     }
@@ -31,7 +28,7 @@ public final class ExportCall extends PendingCall<ByteReader> {
 
     @Override
     int findShardId(Directory directory) {
-        return shardId;
+        return directory.findShardId(cursor.partitionHash());
     }
 
     @Override

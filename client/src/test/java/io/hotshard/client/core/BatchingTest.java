@@ -12,8 +12,8 @@ import io.hotshard.api.Priority;
 import io.hotshard.client.EchoApplication.Message;
 import io.hotshard.client.core.FakeCluster.Completion;
 import io.hotshard.client.core.FakeCluster.ReceivedFrame;
-import io.hotshard.protocol.Directory.HashRange;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.RangeMap;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -74,7 +74,7 @@ class BatchingTest {
     @Test
     void routesByHomePartition() {
         FakeCluster twoShards = new FakeCluster(ClientOptions.DEFAULT, 1);
-        twoShards.directory = FakeCluster.createDirectory(1, new HashRange(Long.MIN_VALUE, 0), new HashRange(0, 1));
+        twoShards.directory = FakeCluster.createDirectory(1, RangeMap.divideEqually(2));
         List<Completion> calls = twoShards.submitCalls(100);
         twoShards.advanceMs(2);
         assertTrue(calls.stream().allMatch(call -> call.result != null));

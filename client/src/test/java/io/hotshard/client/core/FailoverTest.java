@@ -13,7 +13,8 @@ import io.hotshard.client.EchoApplication.Message;
 import io.hotshard.client.core.FakeCluster.Attempt;
 import io.hotshard.client.core.FakeCluster.Completion;
 import io.hotshard.client.core.FakeCluster.NodeState;
-import io.hotshard.protocol.Directory.HashRange;
+import io.hotshard.protocol.RangeMap;
+import io.hotshard.protocol.ShardRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -108,7 +109,8 @@ class FailoverTest {
 
     @Test
     void refreshesStaleDirectory() {
-        cluster.directory = FakeCluster.createDirectory(2, new HashRange(Long.MIN_VALUE, 1));
+        cluster.directory = FakeCluster.createDirectory(
+                2, new RangeMap(List.of(new ShardRange(Long.MIN_VALUE, Long.MAX_VALUE, 1))));
         Completion call = cluster.submitCall(1);
         cluster.advanceMs(5);
         assertNotNull(call.result);

@@ -18,6 +18,7 @@ import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
+import io.hotshard.protocol.RangeMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -94,7 +95,7 @@ final class FakeCluster implements Connector, Clock {
     /** Returns the leader's reply, or null for none. */
     Function<Attempt, byte[]> leaderScript = Attempt::encodeEcho;
 
-    Directory directory = createDirectory(1, new Directory.HashRange(Long.MIN_VALUE, 0));
+    Directory directory = createDirectory(1, RangeMap.divideEqually(1));
     String acceptedToken = TOKEN;
     boolean writable = true;
     int probeCount;
@@ -116,8 +117,8 @@ final class FakeCluster implements Connector, Clock {
         return cluster;
     }
 
-    static Directory createDirectory(long version, Directory.HashRange... ranges) {
-        return new Directory(version, ADDRESSES, List.of(List.of(0, 1, 2), List.of(0, 1, 2)), List.of(ranges));
+    static Directory createDirectory(long version, RangeMap ranges) {
+        return new Directory(version, ADDRESSES, List.of(List.of(0, 1, 2), List.of(0, 1, 2)), ranges);
     }
 
     static byte[] encodeError(ErrorCode code, Outcome outcome) {

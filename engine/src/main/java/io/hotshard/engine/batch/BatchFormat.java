@@ -2,11 +2,9 @@ package io.hotshard.engine.batch;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
-import io.hotshard.storage.results.ResultStore;
-import io.hotshard.storage.rows.RowStore;
 
 /**
- * Encodes the effects of one batch, and applies them on a follower.
+ * Encodes the effects of one batch, and decodes them.
  *
  * <pre>
  * batch  = version:1 effect*
@@ -19,7 +17,7 @@ import io.hotshard.storage.rows.RowStore;
  * A system table is always in {@link SystemTables#PARTITION_HASH}. Row effects are whole rows, so replaying them over
  * a fuzzy checkpoint is idempotent.
  */
-public final class BatchFormat {
+public final class BatchFormat implements EffectSink {
     private static final int VERSION = 1;
     private static final int PARTITION = 0;
     private static final int PUT = 1;
@@ -29,11 +27,11 @@ public final class BatchFormat {
     private final ByteWriter writer = new ByteWriter(1024);
     private long currentPartitionHash;
 
-    BatchFormat() {
+    public BatchFormat() {
         writer.writeByte(VERSION);
     }
 
-    boolean isEmpty() {
+    public boolean isEmpty() {
         return writer.getLength() == 1;
     }
 
@@ -41,31 +39,35 @@ public final class BatchFormat {
         return writer.getLength();
     }
 
-    /** Appends a put and returns the offset of its value, for {@link #overwriteValue}. */
-    int writePut(long partitionHash, int tableId, long firstKey, long secondKey, byte[] value, int offset, int length) {
+    /** The value is the last thing written, which lets the caller find it for {@link #overwriteValue}. */
+    @Override
+    public void putRow(
+            long partitionHash, int tableId, long firstKey, long secondKey, byte[] value, int offset, int length) {
         writeRowKey(PUT, partitionHash, tableId, firstKey, secondKey);
         writer.writeSizedBytes(value, offset, length);
-        return writer.getLength() - length;
     }
 
     void overwriteValue(int valueOffset, byte[] value, int offset, int length) {
         System.arraycopy(value, offset, writer.getArray(), valueOffset, length);
     }
 
-    void writeDelete(long partitionHash, int tableId, long firstKey, long secondKey) {
+    @Override
+    public void deleteRow(long partitionHash, int tableId, long firstKey, long secondKey) {
         writeRowKey(DELETE, partitionHash, tableId, firstKey, secondKey);
     }
 
-    void writeResult(long partitionHash, long requestIdHigh, long requestIdLow, byte[] result, int length) {
+    @Override
+    public void addResult(
+            long partitionHash, long requestIdHigh, long requestIdLow, byte[] result, int offset, int length) {
         selectPartition(partitionHash);
         writer.writeByte(RESULT);
         writer.writeLong(requestIdHigh);
         writer.writeLong(requestIdLow);
-        writer.writeSizedBytes(result, 0, length);
+        writer.writeSizedBytes(result, offset, length);
     }
 
     /** Returns the batch and starts an empty one. */
-    byte[] takeBatch() {
+    public byte[] takeBatch() {
         byte[] batch = writer.toByteArray();
         writer.truncate(1);
         currentPartitionHash = 0;
@@ -73,7 +75,7 @@ public final class BatchFormat {
     }
 
     private void writeRowKey(int effectType, long partitionHash, int tableId, long firstKey, long secondKey) {
-        if (tableId < SystemTables.METADATA) {
+        if (!SystemTables.isSystemTable(tableId)) {
             selectPartition(partitionHash);
         }
         writer.writeByte(effectType);
@@ -90,7 +92,7 @@ public final class BatchFormat {
         }
     }
 
-    public static void applyBatch(byte[] batch, RowStore rows, ResultStore results) {
+    public static void applyBatch(byte[] batch, EffectSink sink) {
         ByteReader reader = new ByteReader(batch);
         int version = reader.readByte();
         if (version != VERSION) {
@@ -101,29 +103,29 @@ public final class BatchFormat {
             int effectType = reader.readByte();
             switch (effectType) {
                 case PARTITION -> partitionHash = reader.readLong();
-                case PUT, DELETE -> applyRowEffect(effectType, partitionHash, reader, rows);
+                case PUT, DELETE -> applyRowEffect(effectType, partitionHash, reader, sink);
                 case RESULT -> {
                     long requestIdHigh = reader.readLong();
                     long requestIdLow = reader.readLong();
                     int length = reader.readLength();
-                    results.add(partitionHash, requestIdHigh, requestIdLow, batch, reader.skipBytes(length), length);
+                    sink.addResult(partitionHash, requestIdHigh, requestIdLow, batch, reader.skipBytes(length), length);
                 }
                 default -> throw new IllegalStateException("batch has unknown effectType=" + effectType);
             }
         }
     }
 
-    private static void applyRowEffect(int effectType, long currentPartitionHash, ByteReader reader, RowStore rows) {
+    private static void applyRowEffect(int effectType, long currentPartitionHash, ByteReader reader, EffectSink sink) {
         int tableId = reader.readByte();
-        long partitionHash = tableId < SystemTables.METADATA ? currentPartitionHash : SystemTables.PARTITION_HASH;
+        long partitionHash = SystemTables.isSystemTable(tableId) ? SystemTables.PARTITION_HASH : currentPartitionHash;
         long firstKey = reader.readSignedVarLong();
         long secondKey = reader.readSignedVarLong();
         if (effectType == DELETE) {
-            rows.delete(partitionHash, tableId, firstKey, secondKey, null);
+            sink.deleteRow(partitionHash, tableId, firstKey, secondKey);
         } else {
             int length = reader.readLength();
             int offset = reader.skipBytes(length);
-            rows.put(partitionHash, tableId, firstKey, secondKey, reader.getArray(), offset, length, null);
+            sink.putRow(partitionHash, tableId, firstKey, secondKey, reader.getArray(), offset, length);
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.hotshard.engine.batch;
 
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.results.ResultStore;
 import io.hotshard.storage.rows.RowStore;
 import java.util.Arrays;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * The leader's only way to change state. Each change is applied to memory at once, and added to the open batch and
  * to its undo log. A hot row that is rewritten at the same length is logged once per batch.
  */
-public final class EffectWriter {
+public final class EffectWriter implements EffectSink {
     private static final int RECENT_PUT_SLOTS = 256;
 
     /** The last put of a row in the open batch. */
@@ -24,6 +25,8 @@ public final class EffectWriter {
         int length;
     }
 
+    private record RangeCopy(ShardRange range, EffectSink sink) {}
+
     private final RowStore rows;
     private final ResultStore results;
     private final BatchFormat batch = new BatchFormat();
@@ -32,6 +35,7 @@ public final class EffectWriter {
 
     private UndoLog undoLog = new UndoLog();
     private long batchNumber = 1;
+    private @Nullable RangeCopy rangeCopy;
 
     EffectWriter(RowStore rows, ResultStore results) {
         this.rows = rows;
@@ -44,8 +48,21 @@ public final class EffectWriter {
         return rows;
     }
 
+    /** Also passes every change in range to sink, until {@link #stopCopying}. */
+    public void startCopying(ShardRange range, EffectSink sink) {
+        rangeCopy = new RangeCopy(range, sink);
+    }
+
+    public void stopCopying() {
+        rangeCopy = null;
+    }
+
+    @Override
     public void putRow(
             long partitionHash, int tableId, long firstKey, long secondKey, byte[] value, int offset, int length) {
+        if (rangeCopy != null && isInRange(rangeCopy.range(), partitionHash, tableId, value, offset)) {
+            rangeCopy.sink().putRow(partitionHash, tableId, firstKey, secondKey, value, offset, length);
+        }
         RecentPut recent = getRecentPut(partitionHash, tableId, firstKey, secondKey);
         if (recent.batchNumber == batchNumber
                 && recent.partitionHash == partitionHash
@@ -66,15 +83,24 @@ public final class EffectWriter {
         recent.firstKey = firstKey;
         recent.secondKey = secondKey;
         recent.length = length;
-        recent.valueOffset = batch.writePut(partitionHash, tableId, firstKey, secondKey, value, offset, length);
+        batch.putRow(partitionHash, tableId, firstKey, secondKey, value, offset, length);
+        recent.valueOffset = batch.getLength() - length;
     }
 
+    @Override
     public void deleteRow(long partitionHash, int tableId, long firstKey, long secondKey) {
-        int previousLength = rows.delete(partitionHash, tableId, firstKey, secondKey, undoLog.getValueOutput());
-        if (previousLength != RowStore.ABSENT) {
-            undoLog.addRow(partitionHash, tableId, firstKey, secondKey, previousLength);
-            getRecentPut(partitionHash, tableId, firstKey, secondKey).batchNumber = 0;
-            batch.writeDelete(partitionHash, tableId, firstKey, secondKey);
+        ByteWriter previousValues = undoLog.getValueOutput();
+        int previousOffset = previousValues.getLength();
+        int previousLength = rows.delete(partitionHash, tableId, firstKey, secondKey, previousValues);
+        if (previousLength == RowStore.ABSENT) {
+            return;
+        }
+        undoLog.addRow(partitionHash, tableId, firstKey, secondKey, previousLength);
+        getRecentPut(partitionHash, tableId, firstKey, secondKey).batchNumber = 0;
+        batch.deleteRow(partitionHash, tableId, firstKey, secondKey);
+        if (rangeCopy != null
+                && isInRange(rangeCopy.range(), partitionHash, tableId, previousValues.getArray(), previousOffset)) {
+            rangeCopy.sink().deleteRow(partitionHash, tableId, firstKey, secondKey);
         }
     }
 
@@ -95,9 +121,14 @@ public final class EffectWriter {
         deleteRow(SystemTables.PARTITION_HASH, tableId, firstKey, secondKey);
     }
 
-    public void addResult(long partitionHash, long requestIdHigh, long requestIdLow, ByteWriter result) {
-        results.add(partitionHash, requestIdHigh, requestIdLow, result.getArray(), 0, result.getLength());
-        batch.writeResult(partitionHash, requestIdHigh, requestIdLow, result.getArray(), result.getLength());
+    @Override
+    public void addResult(
+            long partitionHash, long requestIdHigh, long requestIdLow, byte[] result, int offset, int length) {
+        results.add(partitionHash, requestIdHigh, requestIdLow, result, offset, length);
+        batch.addResult(partitionHash, requestIdHigh, requestIdLow, result, offset, length);
+        if (rangeCopy != null && rangeCopy.range().containsHash(partitionHash)) {
+            rangeCopy.sink().addResult(partitionHash, requestIdHigh, requestIdLow, result, offset, length);
+        }
     }
 
     boolean isEmpty() {
@@ -123,5 +154,12 @@ public final class EffectWriter {
 
     private RecentPut getRecentPut(long partitionHash, int tableId, long firstKey, long secondKey) {
         return recentPuts[RowKey.hashKey(partitionHash, tableId, firstKey, secondKey) & (RECENT_PUT_SLOTS - 1)];
+    }
+
+    /** Of the system rows, only scheduled calls belong to a partition. */
+    private static boolean isInRange(ShardRange range, long partitionHash, int tableId, byte[] value, int offset) {
+        return tableId == SystemTables.SCHEDULED_CALLS
+                ? range.containsHash(SystemTables.readHomeHash(value, offset))
+                : !SystemTables.isSystemTable(tableId) && range.containsHash(partitionHash);
     }
 }

@@ -16,7 +16,7 @@ public final class ShardMetadata {
     private long expiryFloorMs;
     private long lastId;
     private long loggedTimeMs;
-    private boolean unloggedTimeObserved;
+    private boolean loggingRequired;
     private long floorUpdatedMs;
 
     public ShardMetadata(RowStore rows, long clusterCreationTimeMs, long retentionMs, long nowNs) {
@@ -56,7 +56,7 @@ public final class ShardMetadata {
 
     /** Returns the time to a function. The open batch is then logged, so that no later leader sees an earlier time. */
     public long observeTimeMs() {
-        unloggedTimeObserved |= timeMs != loggedTimeMs;
+        loggingRequired |= timeMs != loggedTimeMs;
         return timeMs;
     }
 
@@ -70,8 +70,21 @@ public final class ShardMetadata {
         return ++lastId;
     }
 
+    /** Returns the next ID, for a use that may write no row: the open batch is logged regardless. */
+    public long allocateLoggedId() {
+        loggingRequired = true;
+        return allocateId();
+    }
+
+    /** Catches up with the shard from which a range arrives, so that nothing goes backwards for its partitions. */
+    public void raiseTo(long otherTimeMs, long otherExpiryFloorMs, long otherLastId) {
+        timeMs = Math.max(timeMs, otherTimeMs);
+        expiryFloorMs = Math.max(expiryFloorMs, otherExpiryFloorMs);
+        lastId = Math.max(lastId, otherLastId);
+    }
+
     boolean needsLogging() {
-        return unloggedTimeObserved;
+        return loggingRequired;
     }
 
     void writeRow(EffectWriter effects) {
@@ -81,6 +94,6 @@ public final class ShardMetadata {
         encoded.writeLong(lastId);
         effects.putSystemRow(SystemTables.METADATA, 0, 0, encoded);
         loggedTimeMs = timeMs;
-        unloggedTimeObserved = false;
+        loggingRequired = false;
     }
 }

@@ -1,6 +1,7 @@
 package io.hotshard.engine.batch;
 
 import io.hotshard.api.Table;
+import io.hotshard.api.codec.ByteReader;
 
 /**
  * The tables in which the engine keeps its own replicated state. They are ordinary rows, so the log, undo and
@@ -21,5 +22,17 @@ public final class SystemTables {
     /** Scheduled calls that threw, with their error, by (timeMs, callId). */
     public static final int FAILED_CALLS = Table.MAX_ID + 5;
 
+    /** Range ownership and moves in progress. */
+    public static final int MOVES = Table.MAX_ID + 6;
+
     private SystemTables() {}
+
+    public static boolean isSystemTable(int tableId) {
+        return tableId > Table.MAX_ID;
+    }
+
+    /** Returns the hash of a scheduled call's home partition, with which its value at offset starts. */
+    public static long readHomeHash(byte[] scheduledCall, int offset) {
+        return new ByteReader(scheduledCall, offset, Long.BYTES).readLong();
+    }
 }

@@ -13,6 +13,8 @@ abstract sealed class Call permits FunctionCall, ExportCall {
     Reservation reservation;
     /** The shard against whose limit of parked bytes the call counts. */
     int blockingShardId;
+    /** The ownership epoch in which the call started. */
+    int ownershipEpoch;
     /** The index in {@link ParkedCalls}. */
     int parkedIndex;
 

@@ -6,56 +6,64 @@ import io.hotshard.api.Outcome;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.ClientConnection;
+import io.hotshard.engine.EngineContext;
 import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.batch.ReplyBuffer;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.execution.FunctionRunner.Status;
 import io.hotshard.engine.loan.Loans;
+import io.hotshard.engine.move.Ownership;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.ExportFrame;
-import io.hotshard.storage.checkpoint.ShardStore;
+import io.hotshard.protocol.Frames;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Runs a leader's calls one at a time, and never waits. A call ends with its effects and its reply in the open batch;
  * or it touches a row that is elsewhere, has no effect, and is parked.
  */
 public final class Executor {
+    private static final int REDIRECT_DELAY_MS = 1;
+
     private final Catalog catalog;
     private final RowStore rows;
     private final Loans loans;
     private final WriteLimits writeLimits;
     private final CallStatistics statistics;
-    private final CallError wrongShardError;
+    private final Ownership ownership;
+    private final Supplier<Directory> directory;
     private final Requests requests;
     private final CallDecoder decoder;
     private final Scheduler scheduler;
     private final ParkedCalls parkedCalls;
     private final Transaction transaction;
     private final ByteWriter result = new ByteWriter();
+    private int schedulerEpoch;
 
     public Executor(
-            Catalog catalog,
-            ShardStore store,
+            EngineContext context,
+            Supplier<Directory> directory,
             CommitPipeline pipeline,
             ShardMetadata metadata,
+            Ownership ownership,
             Loans loans,
-            WriteLimits writeLimits,
-            CallStatistics statistics,
-            CallError wrongShardError) {
-        this.catalog = catalog;
-        this.rows = store.getRows();
+            CallStatistics statistics) {
+        this.catalog = context.catalog();
+        this.rows = context.store().getRows();
         this.loans = loans;
-        this.writeLimits = writeLimits;
+        this.writeLimits = context.writeLimits();
         this.statistics = statistics;
-        this.wrongShardError = wrongShardError;
-        this.requests = new Requests(store.getResults(), pipeline, metadata, statistics);
+        this.ownership = ownership;
+        this.directory = directory;
+        this.requests = new Requests(context.store().getResults(), pipeline, metadata, statistics);
         this.decoder = new CallDecoder(catalog, requests::failCaller);
-        this.scheduler = new Scheduler(catalog, pipeline.getEffects(), metadata, statistics);
+        this.scheduler = new Scheduler(context.shardId(), catalog, pipeline.getEffects(), metadata, statistics);
         this.parkedCalls = new ParkedCalls(loans);
         this.transaction = new Transaction(catalog, pipeline.getEffects(), metadata, loans, scheduler);
     }
@@ -67,11 +75,7 @@ public final class Executor {
             return;
         }
         statistics.samplePartition(call);
-        if (!loans.isOwned(call.partitionHash)) {
-            requests.failCall(call, wrongShardError);
-        } else if (call.function.isReadOnly() || requests.admitCall(call)) {
-            executeClientCall(call);
-        }
+        dispatchClientCall(call);
     }
 
     public void startExport(ClientConnection connection, ExportFrame frame, long arrivalNs) {
@@ -90,9 +94,22 @@ public final class Executor {
 
     /** Continues one call whose row or disk lookup has arrived. */
     public void resumeCall() {
-        Call call = requests.hasCompletedLookups() ? requests.finishDiskLookup() : parkedCalls.advanceAwakenedCall();
+        Call call = requests.hasCompletedLookups() ? requests.finishDiskLookup() : parkedCalls.takeAwakenedCall();
+        if (call == null) {
+            return;
+        }
+        if (call.ownershipEpoch != ownership.getEpoch()) {
+            // A range has moved meanwhile, so the call's pins may be void, and its request may have run elsewhere.
+            parkedCalls.removeCall(call);
+            if (call instanceof ClientCall clientCall) {
+                dispatchClientCall(clientCall);
+                return;
+            }
+        } else if (!parkedCalls.acquireRows(call)) {
+            return;
+        }
+        call.ownershipEpoch = ownership.getEpoch();
         switch (call) {
-            case null -> {}
             case ClientCall clientCall -> {
                 if (clientCall.function.isReadOnly() || requests.checkTimestamp(clientCall)) {
                     executeClientCall(clientCall);
@@ -106,12 +123,16 @@ public final class Executor {
     }
 
     public boolean hasDueCalls() {
+        if (schedulerEpoch != ownership.getEpoch()) {
+            schedulerEpoch = ownership.getEpoch();
+            scheduler.rewind();
+        }
         return scheduler.hasDueCalls() && writeLimits.getLogRefusal() == null;
     }
 
     /** Queues up to maxCallCount scheduled calls whose time has come, for {@link #resumeCall}. */
     public void queueDueCalls(int maxCallCount) {
-        scheduler.takeDueCalls(maxCallCount).forEach(parkedCalls::queueCall);
+        scheduler.takeDueCalls(maxCallCount, ownership::isServed).forEach(parkedCalls::queueCall);
     }
 
     public int getParkedCallCount() {
@@ -130,6 +151,26 @@ public final class Executor {
             }
         }
         replies.sendReplies();
+    }
+
+    private void dispatchClientCall(ClientCall call) {
+        call.ownershipEpoch = ownership.getEpoch();
+        if (!ownership.isServed(call.partitionHash)) {
+            requests.failCall(call, createRedirect(call.partitionHash));
+        } else if (call.function.isReadOnly() || requests.admitCall(call)) {
+            executeClientCall(call);
+        }
+    }
+
+    private CallError createRedirect(long partitionHash) {
+        return new CallError(
+                ErrorCode.UNAVAILABLE,
+                Outcome.NOT_APPLIED,
+                "the partition is moving or has moved",
+                REDIRECT_DELAY_MS,
+                Frames.NO_NODE,
+                directory.get().getVersion(),
+                ownership.findRedirect(partitionHash));
     }
 
     private void executeClientCall(ClientCall call) {
@@ -173,7 +214,7 @@ public final class Executor {
     }
 
     private void executeDueCall(DueCall call) {
-        if (scheduler.isPending(call.key)) {
+        if (ownership.isServed(call.partitionHash) && scheduler.isPending(call.key)) {
             result.clear();
             Status status = FunctionRunner.runFunction(call, transaction, result);
             RowKey missingKey = transaction.getLendableAccesses().getFirstMissingKey();
@@ -197,13 +238,24 @@ public final class Executor {
     }
 
     private void executeExport(ExportCall call) {
-        RowKey lentKey = loans.findFirstLentKey(call.startKey);
-        if (call.startKey.equals(lentKey)) {
+        long startHash = call.startKey.partitionHash();
+        if (!ownership.isServed(startHash)) {
+            requests.failCaller(call.caller, createRedirect(startHash));
+            return;
+        }
+        // The stored value of a lent row may be stale, so a page ends before one, or else waits for it.
+        RowKey endKey = loans.findFirstLentKey(call.startKey);
+        if (call.startKey.equals(endKey)) {
+            call.ownershipEpoch = ownership.getEpoch();
             parkedCalls.parkCall(call, call.startKey, new RowKey[] {call.startKey});
             return;
         }
+        long lastHash = ownership.getLastServedHash(startHash);
+        if (lastHash < Long.MAX_VALUE && (endKey == null || endKey.partitionHash() > lastHash)) {
+            endKey = new RowKey(lastHash + 1, call.startKey.tableId(), Long.MIN_VALUE, Long.MIN_VALUE);
+        }
         result.clear();
-        call.writePage(rows, lentKey, result);
+        call.writePage(rows, endKey, result);
         requests.sendReply(call.caller, result.getArray(), 0, result.getLength());
         parkedCalls.removeCall(call);
     }

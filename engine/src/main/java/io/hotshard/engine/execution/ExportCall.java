@@ -35,10 +35,10 @@ final class ExportCall extends Call {
         return PARKED_OVERHEAD_BYTES;
     }
 
-    /** Writes the reply. The page ends before lentKey, whose stored value may be stale. */
-    void writePage(RowStore rows, @Nullable RowKey lentKey, ByteWriter reply) {
+    /** Writes the reply. The page ends before endKey, unless that is null. */
+    void writePage(RowStore rows, @Nullable RowKey endKey, ByteWriter reply) {
         reply.writeByte(ReplyFrame.RESULT);
-        nextPageKey = lentKey;
+        nextPageKey = endKey;
         rows.scanAll(
                 startKey.partitionHash(),
                 startKey.tableId(),
@@ -46,7 +46,7 @@ final class ExportCall extends Call {
                 startKey.secondKey(),
                 (partitionHash, tableId, firstKey, secondKey, value, length) -> {
                     RowKey key = new RowKey(partitionHash, tableId, firstKey, secondKey);
-                    if (lentKey != null && key.compareTo(lentKey) >= 0) {
+                    if (endKey != null && key.compareTo(endKey) >= 0) {
                         return false;
                     }
                     if (++visitedRowCount > MAX_VISITED_ROWS || reply.getLength() >= FULL_PAGE_BYTES) {

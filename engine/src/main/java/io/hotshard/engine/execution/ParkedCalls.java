@@ -7,7 +7,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.agrona.collections.Int2IntCounterMap;
-import org.jspecify.annotations.Nullable;
 
 /** The calls that wait for lendable rows. They have a limit per shard, so a dead shard delays only its own calls. */
 final class ParkedCalls {
@@ -61,11 +60,13 @@ final class ParkedCalls {
         return !awakenedCalls.isEmpty();
     }
 
-    /** Advances the call whose row arrived first. Returns it if it now has all its rows. */
-    @Nullable
-    Call advanceAwakenedCall() {
-        Call call = awakenedCalls.removeFirst();
-        return call.reservation == null || loans.continueReservation(call.reservation) ? call : null;
+    Call takeAwakenedCall() {
+        return awakenedCalls.removeFirst();
+    }
+
+    /** Returns whether an awakened call has all its rows. If not, it waits for the next. */
+    boolean acquireRows(Call call) {
+        return call.reservation == null || loans.continueReservation(call.reservation);
     }
 
     /** Releases the rows of a call that has ended, if it was ever parked. */
@@ -74,6 +75,7 @@ final class ParkedCalls {
             return;
         }
         loans.releaseReservation(call.reservation);
+        call.reservation = null;
         if (!(call instanceof DueCall)) {
             addParkedBytes(call, -call.getParkedBytes());
         }

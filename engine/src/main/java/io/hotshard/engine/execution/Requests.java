@@ -54,7 +54,7 @@ final class Requests {
             return false;
         }
         ClientCall original = waitingCalls.isEmpty() ? null : waitingCalls.get(call);
-        if (original != null) {
+        if (original != null && original != call) {
             attachRetry(original, call);
             return false;
         }
@@ -118,7 +118,14 @@ final class Requests {
     /** Stores result, in the same batch as the call's effects, and sends its reply. */
     void completeCall(ClientCall call, ByteWriter result) {
         if (!call.function.isReadOnly()) {
-            pipeline.getEffects().addResult(call.partitionHash, call.requestIdHigh, call.requestIdLow, result);
+            pipeline.getEffects()
+                    .addResult(
+                            call.partitionHash,
+                            call.requestIdHigh,
+                            call.requestIdLow,
+                            result.getArray(),
+                            0,
+                            result.getLength());
         }
         sendReply(call, result.getArray(), FINGERPRINT_BYTES, result.getLength() - FINGERPRINT_BYTES);
     }

@@ -14,11 +14,12 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps scheduled calls as rows in time order, and hands each to the executor once per term. A call's effects, or its
+ * Keeps scheduled calls as rows in time order, and hands them to the executor when they are due. A call's effects, or its
  * recorded failure, commit with the deletion of its row, so it takes effect exactly once.
  *
  * <pre>
@@ -29,17 +30,24 @@ import org.slf4j.LoggerFactory;
 final class Scheduler {
     private static final Logger LOGGER = LoggerFactory.getLogger(Scheduler.class);
 
+    /** A call ID ends in its shard's ID, so that it stays unique when the call moves to another shard. */
+    private static final int SHARD_ID_BITS = 20;
+
+    private static final ScheduledCall FIRST_KEY = new ScheduledCall(Long.MIN_VALUE, 0);
+
+    private final int shardId;
     private final Catalog catalog;
     private final EffectWriter effects;
     private final ShardMetadata metadata;
     private final CallStatistics statistics;
     private final ByteWriter scratch = new ByteWriter();
-    /** The calls below this key have been handed out. A new call is never due earlier than now, so it is above. */
-    private ScheduledCall cursor = new ScheduledCall(Long.MIN_VALUE, 0);
+    /** The calls below this key have been handed out. */
+    private ScheduledCall cursor = FIRST_KEY;
     /** No call that has yet to be handed out is due before this. */
     private long nextDueMs = Long.MIN_VALUE;
 
-    Scheduler(Catalog catalog, EffectWriter effects, ShardMetadata metadata, CallStatistics statistics) {
+    Scheduler(int shardId, Catalog catalog, EffectWriter effects, ShardMetadata metadata, CallStatistics statistics) {
+        this.shardId = shardId;
         this.catalog = catalog;
         this.effects = effects;
         this.metadata = metadata;
@@ -54,18 +62,25 @@ final class Scheduler {
         function.getArgumentCodec().encode(arguments, output);
         long dueMs = Math.max(timeMs, metadata.getTimeMs());
         nextDueMs = Math.min(nextDueMs, dueMs);
-        return new ScheduledCall(dueMs, metadata.allocateId());
+        ScheduledCall key = new ScheduledCall(dueMs, metadata.allocateId() << SHARD_ID_BITS | shardId);
+        if (dueMs == cursor.timeMs() && key.callId() < cursor.callId()) {
+            // The cursor has passed a call of a range that is still arriving.
+            cursor = key;
+        }
+        return key;
     }
 
-    static long readPartitionHash(ByteReader row) {
-        return row.readLong();
+    /** Hands out all due calls again, after the served partitions have changed. */
+    void rewind() {
+        cursor = FIRST_KEY;
+        nextDueMs = Long.MIN_VALUE;
     }
 
     boolean hasDueCalls() {
         return nextDueMs <= metadata.getTimeMs();
     }
 
-    List<DueCall> takeDueCalls(int maxCallCount) {
+    List<DueCall> takeDueCalls(int maxCallCount, LongPredicate isServed) {
         Map<ScheduledCall, byte[]> dueRows = new LinkedHashMap<>();
         nextDueMs = Long.MAX_VALUE;
         effects.getRows()
@@ -86,7 +101,9 @@ final class Scheduler {
         List<DueCall> calls = new ArrayList<>();
         dueRows.forEach((key, row) -> {
             try {
-                calls.add(decodeCall(key, new ByteReader(row)));
+                if (isServed.test(SystemTables.readHomeHash(row, 0))) {
+                    calls.add(decodeCall(key, new ByteReader(row)));
+                }
             } catch (RuntimeException exception) {
                 recordFailure(key, "the call cannot be decoded: " + exception);
             }
@@ -123,7 +140,7 @@ final class Scheduler {
     }
 
     private DueCall decodeCall(ScheduledCall key, ByteReader row) {
-        readPartitionHash(row);
+        row.skipBytes(Long.BYTES);
         int functionId = row.readInt();
         TransactionFunction<?, ?> function = catalog.findFunction(functionId);
         if (function == null) {

@@ -193,7 +193,7 @@ final class Transaction implements TransactionContext {
                 SystemTables.SCHEDULED_CALLS,
                 scheduled.timeMs(),
                 scheduled.callId());
-        if (value != null && Scheduler.readPartitionHash(value) == homeHash) {
+        if (value != null && SystemTables.readHomeHash(value.getArray(), value.getPosition()) == homeHash) {
             writeScheduledCall(scheduled, 0, WriteSet.DELETED);
         }
     }

@@ -4,6 +4,8 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.batch.SystemTables;
+import io.hotshard.engine.link.ShardLink;
+import io.hotshard.engine.link.ShardLinks;
 import io.hotshard.engine.loan.LoanMessage.Acquire;
 import io.hotshard.engine.loan.LoanMessage.Grant;
 import io.hotshard.engine.loan.LoanMessage.Return;
@@ -120,6 +122,17 @@ final class Borrower {
             startAcquire(owner, acquire);
         }
         returnIfClosed(owner, recall.loanId());
+    }
+
+    /** Ends the acquire that redirect refuses, and returns the calls that waited for it. */
+    List<Reservation> handleRedirect(ShardLink link, LoanMessage.Redirect redirect) {
+        PendingAcquire acquire =
+                removeAcquire(getOwner(link.getShardId()), redirect.borrowerTerm(), redirect.acquireNumber());
+        if (acquire == null) {
+            return List.of();
+        }
+        acquiresByFirstKey.remove(acquire.keys[0], acquire);
+        return acquire.waiters;
     }
 
     void handleReturnAck(ShardLink link, long loanId) {

@@ -6,6 +6,8 @@ import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.SystemTables;
+import io.hotshard.engine.link.ShardLink;
+import io.hotshard.engine.link.ShardLinks;
 import io.hotshard.engine.loan.LoanMessage.Acquire;
 import io.hotshard.engine.loan.LoanMessage.Grant;
 import io.hotshard.engine.loan.LoanMessage.Recall;
@@ -13,6 +15,8 @@ import io.hotshard.engine.loan.LoanMessage.Return;
 import io.hotshard.engine.loan.LoanMessage.ReturnAck;
 import io.hotshard.engine.loan.OwnedRow.LocalWaiter;
 import io.hotshard.engine.loan.OwnedRow.RemoteWaiter;
+import io.hotshard.engine.move.Ownership;
+import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.rows.RowStore;
 import java.util.Arrays;
 import java.util.Collection;
@@ -30,6 +34,7 @@ final class Lender {
     private static final long RECALL_INTERVAL_NS = 250_000_000;
 
     private final ShardLinks links;
+    private final Ownership ownership;
     private final EffectWriter effects;
     private final ShardMetadata metadata;
     private final Map<RowKey, OwnedRow> ownedRows = new HashMap<>();
@@ -41,8 +46,9 @@ final class Lender {
     private long nowNs;
 
     /** Loads the loans of earlier terms. Their grants may be lost, so they are due for a recall. */
-    Lender(ShardLinks links, EffectWriter effects, ShardMetadata metadata) {
+    Lender(ShardLinks links, Ownership ownership, EffectWriter effects, ShardMetadata metadata) {
         this.links = links;
+        this.ownership = ownership;
         this.effects = effects;
         this.metadata = metadata;
         effects.getRows()
@@ -165,8 +171,15 @@ final class Lender {
     /** Lends the acquire's first row, which is free, and the free rows that directly follow it. */
     private void grantLoan(ShardLink link, Acquire acquire) {
         RowKey[] keys = acquire.keys();
+        if (!ownership.isServed(keys[0].partitionHash())) {
+            ShardRange range = ownership.findRedirect(keys[0].partitionHash());
+            links.sendAfterCommit(link, new LoanMessage.Redirect(acquire.acquireNumber(), link.getTerm(), range));
+            return;
+        }
         int freeCount = 1;
-        while (freeCount < keys.length && !ownedRows.containsKey(keys[freeCount])) {
+        while (freeCount < keys.length
+                && !ownedRows.containsKey(keys[freeCount])
+                && ownership.isServed(keys[freeCount].partitionHash())) {
             freeCount++;
         }
         Loan loan = new Loan(

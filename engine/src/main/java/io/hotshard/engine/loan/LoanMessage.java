@@ -4,22 +4,21 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.engine.batch.RowKey;
-import java.util.ArrayList;
-import java.util.List;
+import io.hotshard.engine.link.LinkMessage;
+import io.hotshard.protocol.ShardRange;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the leaders of two shards say to each other. Every message but {@link Acquire} is sent only after the state
- * that it reflects has committed. Any message can be lost or repeated.
+ * The messages of loans. Every message but {@link Acquire} is sent only after the state
+ * that it reflects has committed.
  */
-sealed interface LoanMessage {
+public sealed interface LoanMessage extends LinkMessage {
     int ACQUIRE = 0;
     int GRANT = 1;
     int RETURN = 2;
     int RETURN_ACK = 3;
     int RECALL = 4;
-
-    void encode(ByteWriter writer);
+    int REDIRECT = 5;
 
     /** Borrower to owner: lend keys[0] once it is free, with as many of the following keys as are free then. */
     record Acquire(long acquireNumber, RowKey[] keys) implements LoanMessage {
@@ -83,22 +82,28 @@ sealed interface LoanMessage {
         }
     }
 
-    static List<LoanMessage> decodeAll(ByteReader reader) {
-        List<LoanMessage> messages = new ArrayList<>();
-        while (reader.hasRemaining()) {
-            int type = reader.readByte();
-            long id = reader.readVarLong();
-            messages.add(
-                    switch (type) {
-                        case ACQUIRE -> new Acquire(id, readKeys(reader));
-                        case GRANT -> new Grant(id, reader.readVarLong(), reader.readVarLong(), readValues(reader));
-                        case RETURN -> new Return(id, reader.readSizedBytes());
-                        case RETURN_ACK -> new ReturnAck(id);
-                        case RECALL -> new Recall(id, reader.readVarLong(), reader.readVarLong());
-                        default -> throw new MalformedDataException("unknown loan message type=" + type);
-                    });
+    /** Former owner to borrower: this acquire will not be granted; ask the shard that range names. */
+    record Redirect(long acquireNumber, long borrowerTerm, ShardRange range) implements LoanMessage {
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeByte(REDIRECT);
+            writer.writeVarLong(acquireNumber);
+            writer.writeVarLong(borrowerTerm);
+            range.encode(writer);
         }
-        return messages;
+    }
+
+    static LoanMessage decode(int type, ByteReader reader) {
+        long id = reader.readVarLong();
+        return switch (type) {
+            case ACQUIRE -> new Acquire(id, readKeys(reader));
+            case GRANT -> new Grant(id, reader.readVarLong(), reader.readVarLong(), readValues(reader));
+            case RETURN -> new Return(id, reader.readSizedBytes());
+            case RETURN_ACK -> new ReturnAck(id);
+            case RECALL -> new Recall(id, reader.readVarLong(), reader.readVarLong());
+            case REDIRECT -> new Redirect(id, reader.readVarLong(), ShardRange.decode(reader));
+            default -> throw new MalformedDataException("unknown loan message type=" + type);
+        };
     }
 
     static void writeKeys(ByteWriter writer, RowKey[] keys) {

@@ -1,13 +1,13 @@
 package io.hotshard.engine.loan;
 
-import io.hotshard.api.codec.ByteReader;
-import io.hotshard.api.codec.MalformedDataException;
-import io.hotshard.engine.batch.CommitPipeline;
+import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.batch.ShardMetadata;
-import io.hotshard.protocol.Directory;
+import io.hotshard.engine.link.ShardLink;
+import io.hotshard.engine.link.ShardLinks;
+import io.hotshard.engine.move.Ownership;
 import io.hotshard.protocol.Frames;
-import io.hotshard.protocol.PeerNetwork;
+import io.hotshard.protocol.ShardRange;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -20,32 +20,21 @@ import org.jspecify.annotations.Nullable;
  * <p>A call takes its rows in key order and never waits for a key while it pins a higher one, so no cycle of waits
  * can form. Local rows take part in that order: a pin keeps one from being lent.
  */
-public final class Loans {
-    private static final long TIMER_INTERVAL_NS = 10_000_000;
-
-    private final int shardId;
-    private final Directory directory;
-    private final ShardLinks links;
+public final class Loans implements ShardLinks.LeaderListener {
+    private final Ownership ownership;
     private final Lender lender;
     private final Borrower borrower;
     /** The reservations that pin some rows while they wait for another. */
     private final Map<Reservation, Long> pinDeadlinesNs = new LinkedHashMap<>();
+    /** The reservations whose next row is between two owners. */
+    private final List<Reservation> unroutedReservations = new ArrayList<>();
 
     private long nowNs;
-    private long nextTimerNs;
 
-    public Loans(
-            int shardId,
-            long term,
-            Directory directory,
-            PeerNetwork network,
-            CommitPipeline pipeline,
-            ShardMetadata metadata) {
-        this.shardId = shardId;
-        this.directory = directory;
-        this.links = new ShardLinks(shardId, term, directory, network, pipeline);
-        this.lender = new Lender(links, pipeline.getEffects(), metadata);
-        this.borrower = new Borrower(links, pipeline.getEffects());
+    public Loans(Ownership ownership, ShardLinks links, EffectWriter effects, ShardMetadata metadata) {
+        this.ownership = ownership;
+        this.lender = new Lender(links, ownership, effects, metadata);
+        this.borrower = new Borrower(links, effects);
     }
 
     public void setTime(long newNowNs) {
@@ -55,11 +44,16 @@ public final class Loans {
     }
 
     public boolean isOwned(long partitionHash) {
-        return directory.findShardId(partitionHash) == shardId;
+        return ownership.isServed(partitionHash);
     }
 
     public boolean isLent(RowKey ownedKey) {
         return lender.findLoan(ownedKey) != null;
+    }
+
+    public boolean hasLentRows(ShardRange range) {
+        return lender.getOwnedRows().stream()
+                .anyMatch(row -> row.loan != null && range.containsHash(row.key.partitionHash()));
     }
 
     public @Nullable BorrowedRow findBorrowedRow(RowKey key) {
@@ -69,7 +63,7 @@ public final class Loans {
     /** Returns the other shard that has a row which is missing here. */
     public int getHoldingShardId(RowKey missingKey) {
         Loan loan = lender.findLoan(missingKey);
-        return loan != null ? loan.borrowerShardId : directory.findShardId(missingKey.partitionHash());
+        return loan != null ? loan.borrowerShardId : ownership.findRemoteShardId(missingKey.partitionHash());
     }
 
     /** Returns the keys in one partition's table that are lent, pinned or waited for, absent rows included. */
@@ -112,9 +106,7 @@ public final class Loans {
 
     /** Takes reservation's next rows after a wait. Returns true if it holds them all, and otherwise starts a wait. */
     public boolean continueReservation(Reservation reservation) {
-        if (!pinDeadlinesNs.isEmpty()) {
-            pinDeadlinesNs.remove(reservation);
-        }
+        cancelPinTimeout(reservation);
         RowKey[] keys = reservation.getKeys();
         for (int index = 0; index < keys.length; index++) {
             RowKey key = keys[index];
@@ -132,17 +124,27 @@ public final class Loans {
     }
 
     public void releaseReservation(Reservation reservation) {
+        cancelPinTimeout(reservation);
         reservation.releaseAllPins();
+    }
+
+    private void cancelPinTimeout(Reservation reservation) {
+        if (!pinDeadlinesNs.isEmpty()) {
+            pinDeadlinesNs.remove(reservation);
+        }
     }
 
     private void waitForKey(Reservation reservation, int index) {
         RowKey[] keys = reservation.getKeys();
-        int ownerShardId = directory.findShardId(keys[index].partitionHash());
-        if (ownerShardId == shardId) {
+        int ownerShardId = ownership.findRemoteShardId(keys[index].partitionHash());
+        if (isOwned(keys[index].partitionHash())) {
             lender.waitForRow(keys[index], reservation);
+        } else if (ownerShardId == Frames.NO_SHARD) {
+            unroutedReservations.add(reservation);
         } else {
             int endIndex = index + 1;
-            while (endIndex < keys.length && directory.findShardId(keys[endIndex].partitionHash()) == ownerShardId) {
+            while (endIndex < keys.length
+                    && ownership.findRemoteShardId(keys[endIndex].partitionHash()) == ownerShardId) {
                 endIndex++;
             }
             borrower.waitForRows(ownerShardId, reservation, index, endIndex);
@@ -152,63 +154,39 @@ public final class Loans {
         }
     }
 
-    /** Handles a frame that {@link ShardLink} wrote. */
-    public void receiveFrame(int senderNodeId, byte[] frame) {
-        ByteReader reader = Frames.readBody(frame);
-        int senderShardId = reader.readVarInt();
-        long senderTerm = reader.readVarLong();
-        boolean isProbe = reader.readBoolean();
-        List<LoanMessage> messages = LoanMessage.decodeAll(reader);
-        if (senderShardId >= directory.getShardCount()) {
-            throw new MalformedDataException("senderShardId=" + senderShardId + " is not in the directory");
-        }
-        ShardLink link = links.getLink(senderShardId);
-        if (senderTerm < link.getTerm()) {
-            return;
-        }
-        boolean termAdvanced = senderTerm > link.getTerm();
-        boolean leaderChanged = link.observeLeader(senderNodeId, senderTerm);
-        for (LoanMessage message : messages) {
-            handleMessage(link, message);
-        }
-        if (termAdvanced) {
-            lender.recallLoansOfEarlierTerms(link);
-        }
-        if (leaderChanged) {
-            borrower.resendToNewLeader(link);
-        }
-        if (isProbe) {
-            link.openFrame();
-        }
+    @Override
+    public void handleNewTerm(ShardLink link) {
+        lender.recallLoansOfEarlierTerms(link);
     }
 
-    private void handleMessage(ShardLink link, LoanMessage message) {
+    @Override
+    public void resendToNewLeader(ShardLink link) {
+        borrower.resendToNewLeader(link);
+    }
+
+    public void handleMessage(ShardLink link, LoanMessage message) {
         switch (message) {
             case LoanMessage.Acquire acquire -> lender.handleAcquire(link, acquire);
             case LoanMessage.Grant grant -> borrower.handleGrant(link, grant);
             case LoanMessage.Return loanReturn -> lender.handleReturn(link, loanReturn);
             case LoanMessage.ReturnAck ack -> borrower.handleReturnAck(link, ack.loanId());
             case LoanMessage.Recall recall -> borrower.handleRecall(link, recall);
+            case LoanMessage.Redirect redirect -> {
+                ownership.followRedirect(redirect.range());
+                unroutedReservations.addAll(borrower.handleRedirect(link, redirect));
+            }
         }
     }
 
     /** Repeats late messages, and frees the rows of calls that wait for an unavailable shard. */
     public void runTimers() {
-        if (nowNs < nextTimerNs) {
-            return;
-        }
-        nextTimerNs = nowNs + TIMER_INTERVAL_NS;
+        unroutedReservations.forEach(Reservation::retry);
+        unroutedReservations.clear();
         lender.recallLateLoans();
         borrower.resendLateMessages();
-        links.probeSilentLinks(nowNs);
         List<Reservation> expired = new ArrayList<>();
         pinDeadlinesNs.entrySet().removeIf(entry -> entry.getValue() <= nowNs && expired.add(entry.getKey()));
         expired.forEach(Reservation::expirePins);
-    }
-
-    /** Sends the frames that are due. Returns when there is more to do. */
-    public long flushFrames() {
-        return Math.min(links.flushLinks(nowNs), nextTimerNs);
     }
 
     public int countLentRows() {

@@ -1,6 +1,7 @@
 package io.hotshard.engine.loan;
 
 import io.hotshard.engine.batch.RowKey;
+import io.hotshard.engine.link.ShardLink;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 

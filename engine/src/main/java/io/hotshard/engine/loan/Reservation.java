@@ -55,6 +55,11 @@ public final class Reservation {
         onRowArrived.run();
     }
 
+    /** Ends a wait without a row, so that the call looks for it again. */
+    void retry() {
+        onRowArrived.run();
+    }
+
     /** Returns whether any pin was released. */
     boolean releasePinsAbove(RowKey key) {
         return hasPins() && releasePins(pin -> pin.getHighestKey().compareTo(key) > 0);

@@ -24,8 +24,11 @@ public interface ResultStore {
      */
     void findOnDisk(long partitionHash, long requestIdHigh, long requestIdLow, Consumer<byte[]> onCompleted);
 
-    /** Adds a result, which must not be present, to the open batch. It is visible to {@link #find} at once. */
+    /** Adds a result to the open batch, visible to {@link #find} at once. If one is present, it must be equal. */
     void add(long partitionHash, long requestIdHigh, long requestIdLow, byte[] result, int offset, int length);
+
+    /** Opens a scan of the present results, uncommitted ones included, of the partitions in a range of hashes. */
+    ResultScan openScan(long firstHash, long lastHash);
 
     /** Assigns the results added since the previous call to the log entry at logIndex. */
     void closeBatch(long logIndex);

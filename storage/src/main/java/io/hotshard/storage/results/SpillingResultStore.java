@@ -31,6 +31,7 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
 
     private record SealedGeneration(Generation generation, ResultFile file) {}
 
+    private final Disk disk;
     private final long hashSeed;
     private final GenerationAllocator allocator;
     private final LaneSelector laneSelector;
@@ -51,6 +52,7 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
             throw new IllegalArgumentException(
                     "memoryBytes=" + memoryBytes + " is below the minimum of " + MIN_MEMORY_BYTES);
         }
+        this.disk = disk;
         this.hashSeed = hashSeed;
         this.allocator = new GenerationAllocator(memoryBytes);
         this.laneSelector = new LaneSelector(Math.ceilDiv(allocator.getSlotCount(), SLOTS_PER_TIMESTAMP_SAMPLE));
@@ -100,6 +102,11 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
             generation = replaceOpenGeneration(lane);
         }
         generation.add(keyHash, partitionHash, requestIdHigh, requestIdLow, result, offset, length);
+    }
+
+    @Override
+    public ResultScan openScan(long firstHash, long lastHash) {
+        return new ResultScan(disk, captureSnapshot(), firstHash, lastHash);
     }
 
     @Override

@@ -1,18 +1,18 @@
-package io.hotshard.engine.loan;
+package io.hotshard.engine.link;
 
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 
 /**
- * Carries loan messages to the leader of one other shard, and finds that leader by probing its replicas when an
- * expected reply is late. Only a serving leader sends or answers these frames.
+ * Carries messages to the leader of one other shard, and finds that leader by probing its replicas when an expected
+ * reply is late. Only a serving leader sends or answers these frames.
  *
  * <pre>
  * header senderShardId:var senderTerm:var isProbe:1 message*
  * </pre>
  */
-final class ShardLink {
+public final class ShardLink {
     private static final long PROBE_INTERVAL_NS = 30_000_000;
     private static final int FULL_FRAME_BYTES = 256 * 1024;
     private static final long NOT_WAITING = Long.MAX_VALUE;
@@ -27,16 +27,30 @@ final class ShardLink {
     ShardLink(ShardLinks links, int shardId) {
         this.links = links;
         this.shardId = shardId;
-        this.leaderNodeId = links.getDirectory().getReplicaNodeIds(shardId).getFirst();
+        this.leaderNodeId =
+                links.getReplicaNodeIds(shardId).stream().findFirst().orElse(Frames.NO_NODE);
     }
 
-    int getShardId() {
+    public int getShardId() {
         return shardId;
     }
 
     /** Returns the highest term in which the other shard's leader was heard, or 0. */
-    long getTerm() {
+    public long getTerm() {
         return term;
+    }
+
+    public void sendMessage(LinkMessage message) {
+        openFrame();
+        message.encode(frame);
+        if (frame.getLength() >= FULL_FRAME_BYTES) {
+            flushFrame();
+        }
+    }
+
+    /** Starts probing unless a frame arrives soon. */
+    public void expectReply(long nowNs) {
+        waitingSinceNs = Math.min(waitingSinceNs, nowNs);
     }
 
     /** Notes a frame of the current or a later term. Returns whether earlier messages went to a former leader. */
@@ -48,14 +62,6 @@ final class ShardLink {
         return leaderChanged;
     }
 
-    void sendMessage(LoanMessage message) {
-        openFrame();
-        message.encode(frame);
-        if (frame.getLength() >= FULL_FRAME_BYTES) {
-            flushFrame();
-        }
-    }
-
     /** Makes the next flush send a frame, even one without messages. */
     void openFrame() {
         if (frame.getLength() == 0) {
@@ -65,15 +71,10 @@ final class ShardLink {
     }
 
     void flushFrame() {
-        if (frame.getLength() > 0) {
+        if (frame.getLength() > 0 && leaderNodeId != Frames.NO_NODE) {
             links.getNetwork().sendFrame(leaderNodeId, frame.toByteArray());
-            frame.clear();
         }
-    }
-
-    /** Starts probing unless a frame arrives soon. */
-    void expectReply(long nowNs) {
-        waitingSinceNs = Math.min(waitingSinceNs, nowNs);
+        frame.clear();
     }
 
     void probeIfSilent(long nowNs) {
@@ -81,7 +82,7 @@ final class ShardLink {
             waitingSinceNs = nowNs;
             ByteWriter probe = new ByteWriter();
             writeHeader(probe, true);
-            for (int nodeId : links.getDirectory().getReplicaNodeIds(shardId)) {
+            for (int nodeId : links.getReplicaNodeIds(shardId)) {
                 links.getNetwork().sendFrame(nodeId, probe.toByteArray());
             }
         }

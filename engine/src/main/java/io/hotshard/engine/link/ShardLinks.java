@@ -1,0 +1,127 @@
+package io.hotshard.engine.link;
+
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.engine.batch.CommitPipeline;
+import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.PeerNetwork;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** A leader's links to other shards. It paces their frames, so that many messages share a packet. */
+public final class ShardLinks {
+    private static final long MIN_FLUSH_INTERVAL_NS = 500_000;
+
+    /** Learns that a link's other end has a new leader. */
+    public interface LeaderListener {
+        /** The link's term has risen, so what the other shard asked for in earlier terms is void. */
+        void handleNewTerm(ShardLink link);
+
+        /** Unanswered messages went to a replica that does not lead. */
+        void resendToNewLeader(ShardLink link);
+    }
+
+    private final int localShardId;
+    private final long localTerm;
+    private final Supplier<Directory> directory;
+    private final PeerNetwork network;
+    private final CommitPipeline pipeline;
+    private final Int2ObjectHashMap<ShardLink> linksByShardId = new Int2ObjectHashMap<>();
+    private final List<ShardLink> unflushedLinks = new ArrayList<>();
+    private long nextFlushNs;
+
+    public ShardLinks(
+            int localShardId,
+            long localTerm,
+            Supplier<Directory> directory,
+            PeerNetwork network,
+            CommitPipeline pipeline) {
+        this.localShardId = localShardId;
+        this.localTerm = localTerm;
+        this.directory = directory;
+        this.network = network;
+        this.pipeline = pipeline;
+    }
+
+    public int getLocalShardId() {
+        return localShardId;
+    }
+
+    public long getLocalTerm() {
+        return localTerm;
+    }
+
+    public ShardLink getLink(int shardId) {
+        ShardLink link = linksByShardId.get(shardId);
+        if (link == null) {
+            link = new ShardLink(this, shardId);
+            linksByShardId.put(shardId, link);
+        }
+        return link;
+    }
+
+    /** Reads a frame's link header. Returns the link, or null if the frame is from a deposed leader. */
+    public @Nullable ShardLink receiveHeader(int senderNodeId, ByteReader reader, LeaderListener listener) {
+        ShardLink link = getLink(reader.readVarInt());
+        long senderTerm = reader.readVarLong();
+        boolean isProbe = reader.readBoolean();
+        if (senderTerm < link.getTerm()) {
+            return null;
+        }
+        boolean termAdvanced = senderTerm > link.getTerm();
+        if (link.observeLeader(senderNodeId, senderTerm)) {
+            listener.resendToNewLeader(link);
+        }
+        if (termAdvanced) {
+            listener.handleNewTerm(link);
+        }
+        if (isProbe) {
+            link.openFrame();
+        }
+        return link;
+    }
+
+    /** Sends message once the open batch has committed. Batches are already paced, so it then waits no longer. */
+    public void sendAfterCommit(ShardLink link, LinkMessage message) {
+        pipeline.runAfterCommit(() -> {
+            link.sendMessage(message);
+            nextFlushNs = 0;
+        });
+    }
+
+    /** Flushes if that is due, and returns when it next is. */
+    public long flushLinks(long nowNs) {
+        if (unflushedLinks.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        if (nowNs < nextFlushNs) {
+            return nextFlushNs;
+        }
+        unflushedLinks.forEach(ShardLink::flushFrame);
+        unflushedLinks.clear();
+        nextFlushNs = nowNs + MIN_FLUSH_INTERVAL_NS;
+        return Long.MAX_VALUE;
+    }
+
+    public void probeSilentLinks(long nowNs) {
+        for (ShardLink link : linksByShardId.values()) {
+            link.probeIfSilent(nowNs);
+        }
+    }
+
+    /** Returns no nodes for a shard that is newer than the cached directory. */
+    List<Integer> getReplicaNodeIds(int shardId) {
+        Directory current = directory.get();
+        return shardId < current.getShardCount() ? current.getReplicaNodeIds(shardId) : List.of();
+    }
+
+    PeerNetwork getNetwork() {
+        return network;
+    }
+
+    void scheduleFlush(ShardLink link) {
+        unflushedLinks.add(link);
+    }
+}

@@ -1,0 +1,117 @@
+package io.hotshard.engine.move;
+
+import io.hotshard.engine.batch.BatchFormat;
+import io.hotshard.engine.link.ShardLink;
+import io.hotshard.engine.link.ShardLinks;
+import io.hotshard.engine.move.MoveMessage.Activate;
+import io.hotshard.engine.move.MoveMessage.Activated;
+import io.hotshard.engine.move.MoveMessage.Begin;
+import io.hotshard.engine.move.MoveMessage.Chunk;
+import io.hotshard.engine.move.MoveMessage.Progress;
+import io.hotshard.engine.move.MoveMessage.Query;
+import io.hotshard.engine.move.MoveTable.Incoming;
+import io.hotshard.engine.move.MoveTable.LastMove;
+import io.hotshard.protocol.ShardRange;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Receives ranges, one at a time, as ordinary batches of this shard. It never gives up on a move by itself, because
+ * the source may have logged the handoff: it asks until the source activates or aborts it.
+ */
+final class MoveDestination {
+    private static final long QUERY_INTERVAL_NS = 200_000_000;
+
+    private final MoveContext context;
+    private final ShardLinks links;
+    private final RangeCleaner cleaner;
+    private @Nullable Incoming incoming;
+    private long nextQueryNs;
+
+    MoveDestination(MoveContext context, RangeCleaner cleaner) {
+        this.context = context;
+        this.links = context.links();
+        this.cleaner = cleaner;
+        this.incoming = context.table().readRecord(Incoming.class);
+    }
+
+    @Nullable
+    ShardRange getRange() {
+        return incoming == null ? null : incoming.range();
+    }
+
+    void querySource(long nowNs) {
+        if (incoming != null && nowNs >= nextQueryNs) {
+            nextQueryNs = nowNs + QUERY_INTERVAL_NS;
+            ShardLink link = links.getLink(incoming.range().shardId());
+            link.sendMessage(new Query(incoming.moveId()));
+            link.expectReply(nowNs);
+        }
+    }
+
+    void handleBegin(ShardLink link, Begin begin) {
+        LastMove lastMove = context.table().readRecord(LastMove.class, link.getShardId());
+        if (incoming == null
+                && cleaner.isIdle()
+                && (lastMove == null || lastMove.moveId() < begin.moveId())
+                && !overlapsOwnedRange(begin.range())) {
+            context.table().writeRecord(LastMove.class, link.getShardId(), new LastMove(begin.moveId()));
+            setIncoming(new Incoming(begin.moveId(), begin.range().withShardId(link.getShardId()), 0));
+        }
+        reportProgress(link, begin.moveId());
+    }
+
+    void handleChunk(ShardLink link, Chunk chunk) {
+        Incoming move = findIncoming(link, chunk.moveId());
+        if (move != null
+                && chunk.sequence() == move.nextSequence()
+                && context.canGrow().getAsBoolean()) {
+            BatchFormat.applyBatch(chunk.effects(), context.effects());
+            setIncoming(new Incoming(move.moveId(), move.range(), move.nextSequence() + 1));
+        }
+        reportProgress(link, chunk.moveId());
+    }
+
+    void handleActivate(ShardLink link, Activate activate) {
+        Incoming move = findIncoming(link, activate.moveId());
+        if (move != null) {
+            context.metadata().raiseTo(activate.timeMs(), activate.expiryFloorMs(), activate.lastId());
+            context.ownership().assignRange(move.range().withShardId(links.getLocalShardId()));
+            setIncoming(null);
+        }
+        links.sendAfterCommit(link, new Activated(activate.moveId()));
+    }
+
+    void handleAbort(ShardLink link, long moveId) {
+        Incoming move = findIncoming(link, moveId);
+        if (move != null) {
+            cleaner.addRange(move.range());
+            setIncoming(null);
+        }
+    }
+
+    /** The delayed Begin of an abandoned move can name a range that has since arrived by another route. */
+    private boolean overlapsOwnedRange(ShardRange range) {
+        return context.ownership().getOwnedRanges().stream()
+                .anyMatch(owned -> owned.firstHash() <= range.lastHash() && range.firstHash() <= owned.lastHash());
+    }
+
+    private void reportProgress(ShardLink link, long moveId) {
+        Incoming move = findIncoming(link, moveId);
+        if (move != null) {
+            links.sendAfterCommit(link, new Progress(moveId, move.nextSequence()));
+        }
+    }
+
+    private @Nullable Incoming findIncoming(ShardLink link, long moveId) {
+        return incoming != null
+                        && incoming.moveId() == moveId
+                        && incoming.range().shardId() == link.getShardId()
+                ? incoming
+                : null;
+    }
+
+    private void setIncoming(@Nullable Incoming move) {
+        incoming = move;
+        context.table().writeRecord(Incoming.class, move);
+    }
+}

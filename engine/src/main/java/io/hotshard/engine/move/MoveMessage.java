@@ -1,0 +1,58 @@
+package io.hotshard.engine.move;
+
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.Codecs;
+import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.engine.link.LinkMessage;
+import io.hotshard.protocol.ShardRange;
+import java.util.List;
+
+/** The messages of a range move. Each is sent only after the state that it reflects has committed. */
+public sealed interface MoveMessage extends LinkMessage {
+    /** Source to destination: prepare to receive range. */
+    record Begin(long moveId, ShardRange range) implements MoveMessage {}
+
+    /** Source to destination: the next effects, in the format of a batch. Sequences start at 0. */
+    record Chunk(long moveId, long sequence, byte[] effects) implements MoveMessage {}
+
+    /** Destination to source: the chunks below nextSequence are committed. */
+    record Progress(long moveId, long nextSequence) implements MoveMessage {}
+
+    /** Source to destination: the range is yours; let none of these values be lower on your shard. */
+    record Activate(long moveId, long timeMs, long expiryFloorMs, long lastId) implements MoveMessage {}
+
+    /** Destination to source: the range is served. */
+    record Activated(long moveId) implements MoveMessage {}
+
+    /** Destination to source: is this move still going on? */
+    record Query(long moveId) implements MoveMessage {}
+
+    /** Source to destination: this move will never be activated. */
+    record Abort(long moveId) implements MoveMessage {}
+
+    /** A message's type is FIRST_MOVE_TYPE plus its index. */
+    List<Class<? extends Record>> TYPES = List.of(
+            Begin.class, Chunk.class, Progress.class, Activate.class, Activated.class, Query.class, Abort.class);
+
+    @Override
+    default void encode(ByteWriter writer) {
+        int typeIndex = TYPES.indexOf(getClass());
+        ByteWriter body = new ByteWriter();
+        encodeBody(TYPES.get(typeIndex), body);
+        writer.writeByte(FIRST_MOVE_TYPE + typeIndex);
+        writer.writeSizedBytes(body.getArray(), 0, body.getLength());
+    }
+
+    static MoveMessage decode(int type, ByteReader reader) {
+        if (type - FIRST_MOVE_TYPE >= TYPES.size()) {
+            throw new MalformedDataException("unknown move message type=" + type);
+        }
+        return (MoveMessage)
+                Codecs.getCodec(TYPES.get(type - FIRST_MOVE_TYPE)).decode(new ByteReader(reader.readSizedBytes()));
+    }
+
+    private <R extends Record> void encodeBody(Class<R> type, ByteWriter body) {
+        Codecs.getCodec(type).encode(type.cast(this), body);
+    }
+}

@@ -1,0 +1,145 @@
+package io.hotshard.engine.move;
+
+import io.hotshard.engine.batch.EffectWriter;
+import io.hotshard.engine.batch.ShardMetadata;
+import io.hotshard.engine.link.ShardLink;
+import io.hotshard.engine.link.ShardLinks;
+import io.hotshard.engine.move.MoveMessage.Abort;
+import io.hotshard.engine.move.MoveMessage.Activate;
+import io.hotshard.engine.move.MoveTable.Handoff;
+import io.hotshard.protocol.ShardRange;
+import io.hotshard.storage.results.ResultStore;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives ranges away, one at a time: copy, freeze, hand off.
+ *
+ * <p>The logged handoff is the move's only commit point. Before it, the move is this leader's private attempt and ends
+ * with its term. After it, every leader of this shard repeats the activation until the destination confirms it.
+ */
+final class MoveSource {
+    /** A freeze waits for the range's lent rows. If a borrower is down, the range resumes and tries again later. */
+    private static final long INITIAL_FREEZE_TIMEOUT_NS = 60_000_000;
+
+    private static final long FREEZE_RETRY_INTERVAL_NS = 1_000_000_000;
+    private static final int MAX_FREEZE_ATTEMPTS = 8;
+    private static final long ACTIVATION_RESEND_INTERVAL_NS = 30_000_000;
+
+    private final MoveTable table;
+    private final Ownership ownership;
+    private final ShardLinks links;
+    private final EffectWriter effects;
+    private final ResultStore results;
+    private final ShardMetadata metadata;
+    private final RangeCleaner cleaner;
+    private final Predicate<ShardRange> hasLentRows;
+    private @Nullable RangeCopy copy;
+    private @Nullable Handoff handoff;
+    private boolean frozen;
+    private int freezeAttemptCount;
+    /** When a freeze ends if frozen, when the next may start if copying, and otherwise when to resend. */
+    private long deadlineNs;
+
+    MoveSource(MoveContext context, RangeCleaner cleaner) {
+        this.table = context.table();
+        this.ownership = context.ownership();
+        this.links = context.links();
+        this.effects = context.effects();
+        this.results = context.results();
+        this.metadata = context.metadata();
+        this.hasLentRows = context.hasLentRows();
+        this.cleaner = cleaner;
+        this.handoff = table.readRecord(Handoff.class);
+    }
+
+    @Nullable
+    ShardRange getRange() {
+        return copy != null ? copy.range : handoff != null ? handoff.range() : null;
+    }
+
+    boolean startMove(ShardRange range, long nowNs) {
+        if (getRange() == null && range.shardId() != links.getLocalShardId() && ownership.ownsRange(range)) {
+            copy = new RangeCopy(metadata.allocateLoggedId(), range, links, effects, results, nowNs);
+            freezeAttemptCount = 0;
+            deadlineNs = 0;
+        }
+        return range.equals(getRange());
+    }
+
+    void continueMove(long nowNs) {
+        if (copy != null) {
+            continueCopy(copy, nowNs);
+        }
+        if (handoff != null && nowNs >= deadlineNs) {
+            deadlineNs = nowNs + ACTIVATION_RESEND_INTERVAL_NS;
+            ShardLink link = links.getLink(handoff.range().shardId());
+            links.sendAfterCommit(
+                    link,
+                    new Activate(
+                            handoff.moveId(),
+                            metadata.observeTimeMs(),
+                            metadata.getExpiryFloorMs(),
+                            metadata.allocateLoggedId()));
+            link.expectReply(nowNs);
+        }
+    }
+
+    void handleProgress(MoveMessage.Progress progress, long nowNs) {
+        if (copy != null && copy.moveId == progress.moveId()) {
+            copy.handleProgress(progress.nextSequence(), nowNs);
+        }
+    }
+
+    void handleActivated(long moveId) {
+        if (handoff != null && handoff.moveId() == moveId) {
+            handoff = null;
+            table.writeRecord(Handoff.class, null);
+        }
+    }
+
+    void handleQuery(ShardLink link, long moveId) {
+        if ((copy == null || copy.moveId != moveId) && (handoff == null || handoff.moveId() != moveId)) {
+            links.sendAfterCommit(link, new Abort(moveId));
+        }
+    }
+
+    /** Ends the copy, if there is one. The destination finds out by asking. */
+    void stopCopy() {
+        if (copy != null) {
+            copy.close();
+            copy = null;
+            setFrozenRange(null);
+        }
+    }
+
+    private void continueCopy(RangeCopy current, long nowNs) {
+        current.continueCopy(nowNs);
+        if (frozen && current.isComplete() && !hasLentRows.test(current.range)) {
+            handOff(current);
+        } else if (current.hasFailed(nowNs) || (!frozen && freezeAttemptCount == MAX_FREEZE_ATTEMPTS)) {
+            stopCopy();
+        } else if (frozen && nowNs >= deadlineNs) {
+            setFrozenRange(null);
+            deadlineNs = nowNs + FREEZE_RETRY_INTERVAL_NS;
+        } else if (!frozen && nowNs >= deadlineNs && current.isNearlyComplete()) {
+            setFrozenRange(current.range);
+            // Later attempts wait longer, so that a move completes on a slow network too.
+            deadlineNs = nowNs + INITIAL_FREEZE_TIMEOUT_NS * (1 + freezeAttemptCount++ / 2);
+        }
+    }
+
+    private void handOff(RangeCopy current) {
+        stopCopy();
+        ownership.assignRange(current.range);
+        handoff = new Handoff(current.moveId, current.range);
+        table.writeRecord(Handoff.class, handoff);
+        cleaner.addRange(current.range);
+        deadlineNs = 0;
+    }
+
+    private void setFrozenRange(@Nullable ShardRange range) {
+        frozen = range != null;
+        ownership.setFrozenRange(range);
+    }
+}

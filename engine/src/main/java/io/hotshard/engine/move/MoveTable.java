@@ -1,0 +1,65 @@
+package io.hotshard.engine.move;
+
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.Codecs;
+import io.hotshard.engine.batch.EffectWriter;
+import io.hotshard.engine.batch.SystemTables;
+import io.hotshard.protocol.ShardRange;
+import io.hotshard.storage.rows.RowStore;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The replicated state of range ownership and moves, as records in the MOVES system table. */
+public final class MoveTable {
+    /** The ranges that this shard owns, and for those that it has given away, the shard that took them. */
+    record Ranges(List<ShardRange> ranges) {}
+
+    /** A range that has been given away, until its new owner confirms that it serves it. */
+    record Handoff(long moveId, ShardRange range) {}
+
+    /** A range that is being received; range.shardId is its source. */
+    record Incoming(long moveId, ShardRange range, long nextSequence) {}
+
+    /** The last move that one source began here. It fences the delayed messages of earlier ones. */
+    record LastMove(long moveId) {}
+
+    /** Ranges that this shard does not own but still has rows of. */
+    record Garbage(List<ShardRange> ranges) {}
+
+    /** A record type's index is its row's first key. */
+    private static final List<Class<?>> RECORD_TYPES =
+            List.of(Ranges.class, Handoff.class, Incoming.class, LastMove.class, Garbage.class);
+
+    private final EffectWriter effects;
+
+    public MoveTable(EffectWriter effects) {
+        this.effects = effects;
+    }
+
+    <R extends Record> @Nullable R readRecord(Class<R> type) {
+        return readRecord(type, 0);
+    }
+
+    <R extends Record> @Nullable R readRecord(Class<R> type, int shardId) {
+        ByteWriter value = new ByteWriter();
+        int length = effects.getRows()
+                .get(SystemTables.PARTITION_HASH, SystemTables.MOVES, RECORD_TYPES.indexOf(type), shardId, value);
+        return length == RowStore.ABSENT ? null : Codecs.getCodec(type).decode(new ByteReader(value.toByteArray()));
+    }
+
+    <R extends Record> void writeRecord(Class<R> type, @Nullable R record) {
+        writeRecord(type, 0, record);
+    }
+
+    /** Deletes the row if record is null. */
+    <R extends Record> void writeRecord(Class<R> type, int shardId, @Nullable R record) {
+        if (record == null) {
+            effects.deleteSystemRow(SystemTables.MOVES, RECORD_TYPES.indexOf(type), shardId);
+        } else {
+            ByteWriter value = new ByteWriter();
+            Codecs.getCodec(type).encode(record, value);
+            effects.putSystemRow(SystemTables.MOVES, RECORD_TYPES.indexOf(type), shardId, value);
+        }
+    }
+}

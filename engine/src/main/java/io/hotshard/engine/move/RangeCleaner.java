@@ -1,0 +1,50 @@
+package io.hotshard.engine.move;
+
+import io.hotshard.engine.batch.EffectWriter;
+import io.hotshard.engine.batch.RowKey;
+import io.hotshard.engine.move.MoveTable.Garbage;
+import io.hotshard.protocol.ShardRange;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Deletes the rows of ranges that have moved away, or whose move to this shard was aborted. Results just expire. */
+final class RangeCleaner {
+    private final MoveTable table;
+    private final EffectWriter effects;
+    private final List<ShardRange> ranges = new ArrayList<>();
+    private @Nullable RangeScan scan;
+
+    RangeCleaner(MoveTable table, EffectWriter effects) {
+        this.table = table;
+        this.effects = effects;
+        Garbage garbage = table.readRecord(Garbage.class);
+        if (garbage != null) {
+            ranges.addAll(garbage.ranges());
+        }
+    }
+
+    boolean isIdle() {
+        return ranges.isEmpty();
+    }
+
+    void addRange(ShardRange range) {
+        ranges.add(range);
+        table.writeRecord(Garbage.class, new Garbage(ranges));
+    }
+
+    void deleteNextRows() {
+        if (scan == null) {
+            scan = new RangeScan(effects.getRows(), ranges.getFirst());
+        }
+        List<RowKey> keys = new ArrayList<>();
+        scan.visitNextRows((partitionHash, tableId, firstKey, secondKey, _, _) ->
+                keys.add(new RowKey(partitionHash, tableId, firstKey, secondKey)));
+        keys.forEach(key -> effects.setRow(key, null));
+        if (scan.isComplete()) {
+            scan = null;
+            ranges.removeFirst();
+            table.writeRecord(Garbage.class, isIdle() ? null : new Garbage(ranges));
+        }
+    }
+}

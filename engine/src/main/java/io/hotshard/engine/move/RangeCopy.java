@@ -1,0 +1,145 @@
+package io.hotshard.engine.move;
+
+import io.hotshard.engine.batch.BatchFormat;
+import io.hotshard.engine.batch.EffectWriter;
+import io.hotshard.engine.link.ShardLink;
+import io.hotshard.engine.link.ShardLinks;
+import io.hotshard.engine.move.MoveMessage.Begin;
+import io.hotshard.engine.move.MoveMessage.Chunk;
+import io.hotshard.protocol.ShardRange;
+import io.hotshard.storage.results.ResultScan;
+import io.hotshard.storage.results.ResultStore;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Streams a range to its destination while the source goes on serving it. One ordered stream carries both a scan of
+ * the range and every change to it, so the last write of a row in the stream is its current value.
+ */
+final class RangeCopy {
+    private static final long MAX_SCAN_AHEAD_BYTES = 1024 * 1024;
+    private static final long MAX_UNACKNOWLEDGED_BYTES = 64 * 1024 * 1024;
+    private static final long RESEND_INTERVAL_NS = 100_000_000;
+    private static final long PROGRESS_TIMEOUT_NS = 5_000_000_000L;
+
+    final long moveId;
+    final ShardRange range;
+    private final ShardLinks links;
+    private final ShardLink link;
+    private final EffectWriter effects;
+    private final ResultStore results;
+    private final RangeScan rowScan;
+    private final BatchFormat stream = new BatchFormat();
+    private final ArrayDeque<Chunk> unacknowledgedChunks = new ArrayDeque<>();
+    /** Null until the destination has accepted the move. */
+    private @Nullable ResultScan resultScan;
+
+    private long unacknowledgedBytes;
+    private long nextSequence;
+    private long lastProgressNs;
+    private long nextResendNs;
+
+    RangeCopy(long moveId, ShardRange range, ShardLinks links, EffectWriter effects, ResultStore results, long nowNs) {
+        this.moveId = moveId;
+        this.range = range;
+        this.links = links;
+        this.link = links.getLink(range.shardId());
+        this.effects = effects;
+        this.results = results;
+        this.rowScan = new RangeScan(effects.getRows(), range);
+        this.lastProgressNs = nowNs;
+    }
+
+    void handleProgress(long acknowledgedSequence, long nowNs) {
+        if (resultScan == null) {
+            effects.startCopying(range, stream);
+            resultScan = results.openScan(range.firstHash(), range.lastHash());
+        }
+        while (!unacknowledgedChunks.isEmpty()
+                && unacknowledgedChunks.getFirst().sequence() < acknowledgedSequence) {
+            unacknowledgedBytes -= unacknowledgedChunks.removeFirst().effects().length;
+            noteProgress(nowNs);
+        }
+    }
+
+    /** Scans a little, and sends what has accumulated. */
+    void continueCopy(long nowNs) {
+        if (resultScan != null) {
+            if (unacknowledgedChunks.isEmpty()) {
+                noteProgress(nowNs);
+            }
+            if (unacknowledgedBytes < MAX_SCAN_AHEAD_BYTES) {
+                scanNext(resultScan);
+            }
+            sendChunk();
+        }
+        if (nowNs >= nextResendNs) {
+            nextResendNs = nowNs + RESEND_INTERVAL_NS;
+            resendMessages();
+            link.expectReply(nowNs);
+        }
+    }
+
+    boolean hasFailed(long nowNs) {
+        return nowNs - lastProgressNs > PROGRESS_TIMEOUT_NS || unacknowledgedBytes > MAX_UNACKNOWLEDGED_BYTES;
+    }
+
+    /** Returns whether only recent changes are on their way. */
+    boolean isNearlyComplete() {
+        return resultScan != null
+                && resultScan.isComplete()
+                && rowScan.isComplete()
+                && unacknowledgedBytes < MAX_SCAN_AHEAD_BYTES / 4;
+    }
+
+    /** Returns whether the destination has committed every change so far. */
+    boolean isComplete() {
+        return isNearlyComplete() && stream.isEmpty() && unacknowledgedChunks.isEmpty();
+    }
+
+    void close() {
+        effects.stopCopying();
+        if (resultScan != null) {
+            resultScan.close();
+        }
+    }
+
+    private void scanNext(ResultScan openResultScan) {
+        if (!rowScan.isComplete()) {
+            rowScan.visitNextRows((partitionHash, tableId, firstKey, secondKey, value, length) -> {
+                stream.putRow(partitionHash, tableId, firstKey, secondKey, value, 0, length);
+                return true;
+            });
+        } else {
+            openResultScan.visitNextResults(stream::addResult);
+        }
+    }
+
+    private void sendChunk() {
+        if (!stream.isEmpty()) {
+            Chunk chunk = new Chunk(moveId, nextSequence++, stream.takeBatch());
+            unacknowledgedChunks.add(chunk);
+            unacknowledgedBytes += chunk.effects().length;
+            links.sendAfterCommit(link, chunk);
+        }
+    }
+
+    private void resendMessages() {
+        if (resultScan == null) {
+            links.sendAfterCommit(link, new Begin(moveId, range));
+        }
+        long resentBytes = 0;
+        for (Chunk chunk : unacknowledgedChunks) {
+            links.sendAfterCommit(link, chunk);
+            resentBytes += chunk.effects().length;
+            if (resentBytes >= MAX_SCAN_AHEAD_BYTES) {
+                return;
+            }
+        }
+    }
+
+    private void noteProgress(long nowNs) {
+        lastProgressNs = nowNs;
+        nextResendNs = nowNs + RESEND_INTERVAL_NS;
+    }
+}

@@ -1,0 +1,32 @@
+package io.hotshard.protocol;
+
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.MalformedDataException;
+
+/** Assigns the signed partition hashes from firstHash through lastHash to a shard, or to {@link Frames#NO_SHARD}. */
+public record ShardRange(long firstHash, long lastHash, int shardId) {
+    public ShardRange {
+        if (firstHash > lastHash) {
+            throw new MalformedDataException("firstHash=" + firstHash + " exceeds lastHash=" + lastHash);
+        }
+    }
+
+    public boolean containsHash(long partitionHash) {
+        return partitionHash >= firstHash && partitionHash <= lastHash;
+    }
+
+    public ShardRange withShardId(int newShardId) {
+        return new ShardRange(firstHash, lastHash, newShardId);
+    }
+
+    public void encode(ByteWriter writer) {
+        writer.writeLong(firstHash);
+        writer.writeLong(lastHash);
+        writer.writeVarLong(shardId + 1L);
+    }
+
+    public static ShardRange decode(ByteReader reader) {
+        return new ShardRange(reader.readLong(), reader.readLong(), reader.readVarInt() - 1);
+    }
+}
