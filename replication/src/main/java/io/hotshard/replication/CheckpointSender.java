@@ -60,7 +60,7 @@ final class CheckpointSender {
             progressSequence = context.getLastSequence();
             unreceivedChunks.removeIf(chunk -> chunk.chunkIndex() < receivedCount);
         }
-        writtenCount = Math.max(writtenCount, progress.writtenCount());
+        writtenCount = Math.clamp(progress.writtenCount(), writtenCount, readCount);
         if (!unreceivedChunks.isEmpty() && unreceivedChunks.element().sequence() <= response.sequence()) {
             for (int remaining = unreceivedChunks.size(); remaining > 0; remaining--) {
                 SentChunk chunk = unreceivedChunks.remove();

@@ -133,6 +133,10 @@ final class MessageCodec {
         long commitIndex = readCounter(reader);
         IncarnationEntry incarnationEntry = new IncarnationEntry(reader.readLong(), readCounter(reader));
         int entryCount = reader.readInt();
+        if (entryCount < 0 || previous.term() > header.term()) {
+            throw new MalformedDataException(
+                    "append of term=" + header.term() + " has entryCount=" + entryCount + " after " + previous);
+        }
         List<LogEntry> entries = new ArrayList<>();
         long minTerm = previous.term();
         for (int offset = 1; offset <= entryCount; offset++) {

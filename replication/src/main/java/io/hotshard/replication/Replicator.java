@@ -119,7 +119,7 @@ final class Replicator {
         if (checkpointSender != null) {
             return checkpointSender.getPosition().index();
         }
-        return probing || durableIndex < log.getStartPosition().index() ? nextIndex - 1 : durableIndex;
+        return durableIndex < log.getStartPosition().index() ? nextIndex - 1 : durableIndex;
     }
 
     /** Lowers index so that the cache keeps the unsent entries of a follower that is only slightly behind. */

@@ -43,6 +43,9 @@ final class RandomizedFaultTest {
         for (int count = 0; count < FAULT_COUNT; count++) {
             cluster.runForMs(random.nextLong(1L << random.nextInt(1, 11)));
             damagedNodes.removeIf(TestNode::isVerified);
+            if (seed % 3 == 1) {
+                recoverIfNoQuorumExists();
+            }
             injectFault(random.nextInt(3) == 0 && cluster.findLeader() != null ? cluster.findLeader() : drawNode());
         }
         stopFaults();
@@ -151,7 +154,8 @@ final class RandomizedFaultTest {
 
     /** Cuts each direction of each link with probability 1/4. */
     private void cutRandomLinks() {
-        long cutLinks = random.nextLong() & random.nextLong();
+        long candidateLinks = random.nextLong();
+        long cutLinks = candidateLinks & random.nextLong();
         cluster.dropFilter = packet -> (cutLinks >> (8 * packet.senderNodeId() + packet.receiverNodeId()) & 1) != 0;
     }
 
@@ -173,16 +177,22 @@ final class RandomizedFaultTest {
         cluster.runForMs(100);
     }
 
-    private void checkLiveness() {
-        boolean rejoining = cluster.nodes.stream().anyMatch(node -> node.getRole() == ReplicaStatus.Role.REJOINING);
-        long verifiedCount = cluster.nodes.stream().filter(TestNode::isVerified).count();
+    /** Acts as an operator would. Forcing only intact replicas loses nothing, so all checks still apply. */
+    private void recoverIfNoQuorumExists() {
+        List<TestNode> runningNodes =
+                cluster.nodes.stream().filter(TestNode::isRunning).toList();
+        boolean rejoining = runningNodes.stream().anyMatch(node -> node.getRole() == ReplicaStatus.Role.REJOINING);
+        long verifiedCount = runningNodes.stream().filter(TestNode::isVerified).count();
         if (rejoining && verifiedCount <= cluster.nodes.size() / 2 && cluster.findLeader() == null) {
-            // No quorum exists. Forcing exactly the intact replicas loses nothing, so all checks still apply.
             damagedNodes.removeIf(TestNode::isVerified);
-            cluster.nodes.stream()
+            runningNodes.stream()
                     .filter(node -> !damagedNodes.contains(node))
                     .forEach(node -> node.runInput(node.replica::forceVerification));
         }
+    }
+
+    private void checkLiveness() {
+        recoverIfNoQuorumExists();
         cluster.waitUntilConverged();
         assertEquals(cluster.checker.getCommitIndex() + 1, cluster.commitBatches(1), "index of the final batch");
         TestNode leader = cluster.waitForLeader();

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.replication.ReplicaStatus.FollowerStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.stream.IntStream;
 final class TestCluster {
     static final int ELECTION_TIMEOUT_MS = 200;
     static final long MILLISECOND_NS = 1_000_000;
+    private static final long DEFAULT_RETAINED_LOG_BYTES = 1 << 20;
     private static final long NETWORK_DELAY_NS = 300_000;
 
     record Packet(int senderNodeId, int receiverNodeId, byte[] frame) {
@@ -41,7 +43,7 @@ final class TestCluster {
     double lossProbability;
     double duplicationProbability;
     double delayProbability;
-    long maxRetainedLogBytes = 1 << 20;
+    long maxRetainedLogBytes = DEFAULT_RETAINED_LOG_BYTES;
 
     private final PriorityQueue<Event> events =
             new PriorityQueue<>(Comparator.comparingLong(Event::timeNs).thenComparingLong(Event::order));
@@ -57,10 +59,18 @@ final class TestCluster {
 
     /** Returns a cluster in which node 0 serves and all replicas are verified. */
     static TestCluster startCluster(long seed, int voterCount) {
+        return startCluster(seed, voterCount, DEFAULT_RETAINED_LOG_BYTES);
+    }
+
+    static TestCluster startCluster(long seed, int voterCount, long maxRetainedLogBytes) {
         TestCluster cluster = new TestCluster(seed, voterCount);
+        cluster.maxRetainedLogBytes = maxRetainedLogBytes;
         cluster.nodes.forEach(TestNode::startProcess);
         cluster.waitUntilConverged();
-        assertSame(cluster.getNode(0), cluster.waitForLeader());
+        TestNode leader = cluster.getNode(0);
+        assertSame(leader, cluster.findLeader());
+        cluster.waitUntil(
+                1, () -> leader.replica.getStatus().followers().stream().allMatch(FollowerStatus::verified));
         return cluster;
     }
 
