@@ -11,8 +11,9 @@ public interface Replica {
     void handleDisconnect(int nodeId);
 
     /**
-     * Runs timers, flushes the log, sends what is pending and applies a bounded amount of committed batches. Call it
-     * after every group of inputs, disk completions included. Returns the monotonic time by which to call it again.
+     * Runs timers, flushes and compacts the log, sends what is pending and applies a bounded amount of committed
+     * batches. Call it after every group of inputs, disk completions included. Returns the monotonic time by which to
+     * call it again.
      */
     long poll();
 
