@@ -69,7 +69,7 @@ final class WalletAudit {
             if (!balance.canBeEqual(call.resultValue, call.sendUs, call.replyUs)) {
                 report(Kind.WRONG_READ, call, " shows an impossible balance");
             }
-        } else if (!balance.canBeAtLeast(0, call.sendUs, call.replyUs)) {
+        } else if (!balance.canBeAtLeast(0, call.replyUs + 1, call.replyUs + 1)) {
             report(Kind.WRONG_BALANCE, call, " overdrew the wallet");
         }
     }

@@ -74,7 +74,7 @@ public final class BenchCommand implements Subcommand {
         if ((step == null) != (stateDirectory == null)) {
             throw new IllegalArgumentException("--step and --state-directory need each other");
         }
-        if (outputFile != null && !Files.isDirectory(outputFile.toAbsolutePath().getParent())) {
+        if (outputFile != null && !Files.isDirectory(outputFile.resolveSibling("."))) {
             throw new IllegalArgumentException("the directory of --output=" + outputFile + " does not exist");
         }
         Report report = step == null || stateDirectory == null

@@ -14,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /** The generator of this process, for one run. */
@@ -23,7 +22,7 @@ public final class LocalGenerator implements Generator, AutoCloseable {
     private final ClientGroup clients;
     private final List<Worker> workers = new ArrayList<>();
     private final Violations violations = new Violations();
-    private final AtomicReference<FaultPeriod> faultPeriod = new AtomicReference<>(FaultPeriod.NONE);
+    private volatile FaultPeriod faultPeriod = FaultPeriod.NONE;
     private @Nullable RunClock clock;
 
     public LocalGenerator(ClusterFile cluster, RunPlan plan, GeneratorShare share) {
@@ -65,7 +64,7 @@ public final class LocalGenerator implements Generator, AutoCloseable {
     public void startRun(RunClock runClock) {
         clock = runClock;
         TicketingCalls calls = new TicketingCalls(dataset, runClock.startWallMs(), violations);
-        RunContext context = new RunContext(dataset, runClock, calls, violations, faultPeriod);
+        RunContext context = new RunContext(dataset, runClock, calls, violations, () -> faultPeriod);
         workers.forEach(worker -> worker.startSending(context));
     }
 
@@ -89,7 +88,7 @@ public final class LocalGenerator implements Generator, AutoCloseable {
         }
         result.violations.mergeFrom(violations);
         result.startWallMs = Objects.requireNonNull(clock).startWallMs();
-        result.faultPeriod = faultPeriod.get();
+        result.faultPeriod = faultPeriod;
         result.generatorCount++;
         result.threadCount += workers.size();
     }
@@ -99,7 +98,7 @@ public final class LocalGenerator implements Generator, AutoCloseable {
     }
 
     public void setFaultPeriod(FaultPeriod period) {
-        faultPeriod.set(period);
+        faultPeriod = period;
     }
 
     @Override

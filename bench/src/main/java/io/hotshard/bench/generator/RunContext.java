@@ -4,7 +4,7 @@ import io.hotshard.bench.history.TicketingCalls;
 import io.hotshard.bench.history.Violations;
 import io.hotshard.bench.measurement.FaultPeriod;
 import io.hotshard.bench.workload.Dataset;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 
 /** What the threads of one generator share during a run. */
 record RunContext(
@@ -12,4 +12,4 @@ record RunContext(
         RunClock clock,
         TicketingCalls calls,
         Violations violations,
-        AtomicReference<FaultPeriod> faultPeriod) {}
+        Supplier<FaultPeriod> faultPeriod) {}

@@ -1,0 +1,171 @@
+package io.hotshard.bench.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.hotshard.bench.run.GeneratorAgent;
+import io.hotshard.bench.run.StateDirectory;
+import io.hotshard.bench.workload.Json;
+import io.hotshard.client.ClusterFile;
+import io.hotshard.client.HotshardClient;
+import io.hotshard.client.net.Addresses;
+import io.hotshard.server.config.LoopbackPorts;
+import io.hotshard.server.config.Setting;
+import io.hotshard.server.local.LocalCluster;
+import io.hotshard.server.local.LocalClusterOptions;
+import io.hotshard.ticketing.DepositRequest;
+import io.hotshard.ticketing.Functions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import picocli.CommandLine;
+
+/** Runs the bench command against three node processes. Its audit checks durability, uniqueness and retries. */
+@Timeout(value = 5, unit = TimeUnit.MINUTES)
+class BenchCommandTest {
+    private static final int NODE_COUNT = 3;
+    private static final int SEAT_COUNT = 8_000;
+    /** A load that two cores can carry. No test asserts on speed, so the generator may be late. */
+    private static final String SMALL_RUN = "--fans 5000 --events 20 --rate 2000 --background-rate 1000 --connections 4"
+            + " --set background.connections=2 --set warmUpSeconds=0 --set maxSendLagMs=60000"
+            + " --set client.timeoutMs=60000 --set retrySampleSize=1000000 --seed 1 --seats " + SEAT_COUNT;
+
+    private static LocalCluster cluster;
+
+    @TempDir
+    Path directory;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path clusterDirectory) throws IOException {
+        cluster = LocalCluster.startCluster(
+                clusterDirectory,
+                LocalClusterOptions.DEFAULT
+                        .withNodeCount(NODE_COUNT)
+                        .withBasePort(LoopbackPorts.findFreeBasePort(NODE_COUNT))
+                        .withSetting(Setting.WARM_UP_MS, 0));
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        cluster.close();
+    }
+
+    /** After an earlier test's fault, leadership returns to each shard's preferred node. */
+    @BeforeEach
+    void waitUntilLeadersAreSpread() throws IOException {
+        cluster.getAdminClient()
+                .waitForStatus(
+                        status -> status.healthy()
+                                && status.shards().stream()
+                                                .map(shard -> shard.leaderNodeId())
+                                                .distinct()
+                                                .count()
+                                        > 1,
+                        Duration.ofMinutes(1));
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @ValueSource(
+            strings = {
+                "--fault kill --fault-target hot_leader --queue 1000",
+                "--fault kill --fault-target wallet_leader",
+                "--fault kill --fault-target all_nodes",
+                "--fault pause --fault-target hot_leader --set fault.pauseMs=1000"
+            })
+    void onSaleKeepsEveryOrderThroughFault(String faultOptions) throws IOException {
+        JsonNode report =
+                runBench(0, "onsale --duration 5 --fault-at 1.5 --set restartAfterLoad=false " + faultOptions);
+
+        JsonNode fault = report.get("fault");
+        assertTrue(report.at("/timeline/0/paidOrders").asLong() > 0, "no order was paid before the fault");
+        assertTrue(
+                fault.get("lastPaidOrderAtMs").asLong() > fault.get("faultAtMs").asLong() + 500,
+                "no seat was sold after the fault: " + fault);
+        assertEquals(SEAT_COUNT, report.at("/audit/hotSoldSeatCount").asInt());
+        assertTrue(report.at("/hotEvent/crossShardFraction").asDouble() > 0.5);
+        assertTrue(
+                report.at("/audit/retryCount").asLong()
+                        >= report.at("/audit/orderCount").asLong(),
+                "not every order was retried: " + report.get("audit"));
+    }
+
+    @Test
+    void mergesTwoGeneratorsAcrossSeparateStepsAndRefusesWrongToken() throws Exception {
+        String address = "127.0.0.1:" + LoopbackPorts.findFreeBasePort(1);
+        String steps = "churn --duration 2 --state-directory " + directory + " --step ";
+        assertEquals(0, executeBench(steps + "load --set warmUpSeconds=1"));
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            Future<Integer> exitCode =
+                    executor.submit(() -> executeBench(steps + "run --generators 2 --listen " + address));
+            ClusterFile wrongToken = new ClusterFile(
+                    "wrong", null, null, cluster.getClusterFile().nodes());
+            assertThrows(
+                    IOException.class,
+                    () -> new GeneratorAgent(wrongToken, 1, System.err)
+                            .serveCoordinator(Addresses.parseAddress(address)));
+            List<Future<Integer>> exitCodes = new ArrayList<>(List.of(exitCode));
+            for (int index = 0; index < 2; index++) {
+                exitCodes.add(executor.submit(() -> new CommandLine(new GeneratorCommand())
+                        .execute("--cluster", cluster.getClusterFilePath().toString(), "--coordinator", address)));
+            }
+            for (Future<Integer> future : exitCodes) {
+                assertEquals(0, future.get());
+            }
+        }
+        JsonNode report = runBench(0, steps + "audit");
+
+        assertEquals(2, report.at("/configuration/environment/generatorCount").asInt());
+        long attemptCount = 0;
+        for (JsonNode count : report.at("/functions/0/counts")) {
+            attemptCount += count.asLong();
+        }
+        assertEquals(4_000, (double) attemptCount, 300, "purchase attempts of both generators");
+        assertEquals(0, report.at("/audit/hotSoldSeatCount").asInt(), "every order is refunded");
+    }
+
+    @Test
+    void exitsWithFailureWhenWalletChangesOutsideRun() throws IOException {
+        String steps = "churn --duration 1 --state-directory " + directory + " --step ";
+        assertEquals(0, executeBench(steps + "load"));
+        assertEquals(0, executeBench(steps + "run"));
+        try (HotshardClient client = HotshardClient.connect(cluster.getClusterFile())) {
+            long fanId = new StateDirectory(directory).readPlan().firstId();
+            assertTrue(client.call(Functions.DEPOSIT_FUNDS, new DepositRequest(fanId, 1))
+                    .isOk());
+        }
+        JsonNode violations = runBench(1, steps + "audit").get("violations");
+        assertEquals(1, violations.size(), violations.toString());
+        assertTrue(violations.get(0).asText().startsWith("WRONG_BALANCE (count=1)"), violations.toString());
+    }
+
+    private JsonNode runBench(int expectedExitCode, String arguments) throws IOException {
+        Path reportFile = directory.resolve("report.json");
+        assertEquals(expectedExitCode, executeBench(arguments + " --output " + reportFile), "exit code");
+        JsonNode report = Json.MAPPER.readTree(reportFile.toFile());
+        assertEquals(expectedExitCode == 0, report.get("valid").asBoolean());
+        return report;
+    }
+
+    private static int executeBench(String arguments) {
+        String commandLine = SMALL_RUN + " --cluster " + cluster.getClusterFilePath() + " " + arguments;
+        return new CommandLine(new BenchCommand())
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .execute(commandLine.split(" "));
+    }
+}

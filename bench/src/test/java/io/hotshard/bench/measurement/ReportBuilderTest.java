@@ -1,0 +1,91 @@
+package io.hotshard.bench.measurement;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.bench.history.CallRecord;
+import io.hotshard.bench.history.Status;
+import io.hotshard.bench.workload.Operation;
+import io.hotshard.bench.workload.RunPlan;
+import io.hotshard.bench.workload.WorkloadFile;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class ReportBuilderTest {
+    private static final int DURATION_SECONDS = 6;
+
+    private final Measurements measurements = new Measurements(DURATION_SECONDS);
+    private FaultPeriod fault = FaultPeriod.NONE;
+
+    @Test
+    void separatesDecisionsStateChangesAndPaidOrders() {
+        for (int second = 0; second < DURATION_SECONDS; second++) {
+            long timeMs = second * 1_000L;
+            recordCall(Operation.PURCHASE_SEATS, Status.OK, timeMs, timeMs + 8);
+            recordCall(Operation.REFUND_ORDER, Status.OK, timeMs, timeMs + 4);
+            recordCall(Operation.PURCHASE_SEATS, Status.SOLD_OUT, timeMs, timeMs + 1);
+            recordCall(Operation.GET_AVAILABILITY, Status.OK, timeMs, timeMs + 2);
+        }
+        Report report = buildReport("churn");
+        assertTrue(report.valid());
+        assertEquals(3, report.hotEvent().decisionsPerSecond());
+        assertEquals(2, report.hotEvent().stateChangesPerSecond());
+        assertEquals(1, report.hotEvent().minWindowPaidOrdersPerSecond());
+        assertEquals(8, report.hotEvent().paidLatencyMs().p99(), 0.1);
+        assertEquals(1, report.hotEvent().rejectedLatencyMs().p99(), 0.1);
+        assertEquals(1_000, report.hotEvent().maxSuccessGapMs());
+    }
+
+    @Test
+    void shedRequestInvalidatesRunUnlessRefusalsAreAllowed() {
+        recordCall(Operation.PURCHASE_SEATS, Status.REFUSED, 0, 1);
+        assertFalse(buildReport("churn").valid());
+        assertTrue(buildReport("overload").valid());
+    }
+
+    @Test
+    void lateGeneratorInvalidatesRun() {
+        measurements.recordSendLag(0, 50_000);
+        assertFalse(buildReport("churn").valid());
+    }
+
+    @Test
+    void reportsFaultPeriodSeparately() {
+        fault = new FaultPeriod(1_000_000, 1_500_000, 2);
+        recordCall(Operation.PURCHASE_SEATS, Status.OK, 900, 903);
+        recordCall(Operation.PURCHASE_SEATS, Status.OK, 1_000, 1_620);
+        recordCall(Operation.PURCHASE_SEATS, Status.OK, 1_400, 1_700);
+        Report report = buildReport("churn");
+        assertEquals(3, report.hotEvent().paidLatencyMs().max(), 0.1);
+        assertEquals(620, report.fault().paidLatencyMs().max(), 7);
+        assertEquals(120, report.fault().paidOrderGapMs());
+        assertEquals(200, report.fault().queueAnsweredAfterFaultMs());
+        assertEquals(80, report.fault().queueAnsweredAfterRecoveryMs());
+    }
+
+    @Test
+    void measuresRecoveryFromOverload() {
+        long[] latenciesMs = {2, 2, 500, 500, 300, 3};
+        for (int second = 0; second < DURATION_SECONDS; second++) {
+            recordCall(Operation.PURCHASE_SEATS, Status.OK, second * 1_000L, second * 1_000L + latenciesMs[second]);
+        }
+        assertEquals(1, buildReport("overload").overload().recoverySeconds());
+    }
+
+    private void recordCall(Operation operation, Status status, long scheduledMs, long replyMs) {
+        CallRecord call = new CallRecord(operation);
+        call.status = status;
+        measurements.recordCall(call, true, true, scheduledMs * 1_000, replyMs * 1_000, fault);
+    }
+
+    private Report buildReport(String workloadName) {
+        RunPlan plan = new RunPlan(
+                WorkloadFile.read(workloadName).setDuration(DURATION_SECONDS).parseWorkload(), 0, 1, 0);
+        return new ReportBuilder(plan, measurements, fault)
+                .buildReport(
+                        List.of(),
+                        new Report.AuditCounts(0, 0, 0, 0, 0),
+                        new Report.Environment(3, 3, 1, 1, 1, "", ""));
+    }
+}
