@@ -6,7 +6,7 @@ import io.hotshard.bench.workload.Workload;
 /** One generator process's equal share of a workload's rates and connections. */
 public record GeneratorShare(int generatorIndex, int generatorCount, int threadCount) {
     /** A low load per thread keeps queueing inside the generator out of the measured tail. */
-    private static final int CALLS_PER_SECOND_PER_THREAD = 75_000;
+    private static final int CALLS_PER_SECOND_PER_THREAD = 40_000;
 
     private static final int MAX_DEFAULT_THREAD_COUNT = 16;
 

@@ -37,6 +37,7 @@ public final class LocalGenerator implements Generator, AutoCloseable {
         for (ClientGroup.Loop loop : clients.getLoops()) {
             workers.add(new Worker(dataset, loop, share.getRateSharePerThread(), distributions, random.split()));
         }
+        workers.parallelStream().forEach(Worker::reserveHistory);
     }
 
     /** Runs the workload against a stub, so that this process's code is compiled and the servers' is not. */

@@ -26,6 +26,10 @@ final class Worker {
 
     private static final long DRAIN_TIMEOUT_US = 120_000_000;
 
+    private static final double RESERVE_FACTOR = 1.01;
+    /** With a {@link RejectionFilter}, a seat causes one order and about this many recorded rejections. */
+    private static final int RECORDS_PER_SOLD_OUT_SEAT = 4;
+
     final Measurements measurements;
     final History history = new History();
     final CompletableFuture<Void> completion = new CompletableFuture<>();
@@ -33,6 +37,7 @@ final class Worker {
     private final EventLoop eventLoop;
     private final long durationUs;
     private final List<Function<RunContext, TrafficSender>> senderFactories = new ArrayList<>();
+    private long expectedRecordCount;
     private List<TrafficSender> senders = List.of();
 
     /** Prepares all that is slow to build, so that {@link #startSending} is quick. */
@@ -52,11 +57,16 @@ final class Worker {
                 ArrivalSchedule schedule =
                         new ArrivalSchedule(workload.phases(), isHot, traffic.rate() * rateShare, random.split());
                 CallSampler sampler = new CallSampler(dataset, isHot, distributions, random.split());
+                expectedRecordCount += estimateRecordCount(workload, isHot, rateShare);
                 List<HotshardClient> senderClients = isHot ? loop.hotClients() : loop.backgroundClients();
                 senderFactories.add(context ->
                         new TrafficSender(context, isHot, senderClients, schedule, sampler, measurements, history));
             }
         }
+    }
+
+    void reserveHistory() {
+        history.reserveCalls(expectedRecordCount);
     }
 
     void startSending(RunContext context) {
@@ -74,6 +84,19 @@ final class Worker {
                                 .sum(),
                         eventLoop)
                 .join();
+    }
+
+    private static long estimateRecordCount(Workload workload, boolean isHot, double rateShare) {
+        Traffic traffic = workload.getTraffic(isHot);
+        double followUpShare = traffic.calls().stream()
+                .filter(call -> !call.followUps().isEmpty())
+                .mapToDouble(traffic::getShare)
+                .sum();
+        double callCount = workload.countScheduledCalls(isHot) * rateShare * (1 + followUpShare) * RESERVE_FACTOR;
+        long seatCount = (long) traffic.events().seatCount() * traffic.events().count();
+        boolean omitsRejections = !traffic.canFreeSeats() && seatCount > 0;
+        return (long)
+                (omitsRejections ? Math.min(callCount, (double) seatCount * RECORDS_PER_SOLD_OUT_SEAT) : callCount);
     }
 
     /** Unlike a submitted task, a scheduled one with no delay lets the event loop do its I/O first. */

@@ -7,6 +7,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -16,7 +17,7 @@ import java.util.stream.IntStream;
  * thread can read afterwards. Call indexes have gaps where histories were joined.
  */
 public final class History implements AutoCloseable {
-    /** Small enough that clearing a new chunk delays the generator by less than 100 microseconds. */
+    /** Small, because a chunk that was not reserved is cleared on the request path. */
     private static final int CHUNK_CALLS = 1024;
 
     private static final class Chunk {
@@ -30,6 +31,15 @@ public final class History implements AutoCloseable {
 
     private final List<Arena> arenas = new ArrayList<>(List.of(Arena.ofShared()));
     private final List<Chunk> chunks = new ArrayList<>();
+
+    private final ArrayDeque<MemorySegment> reservedMemory = new ArrayDeque<>();
+
+    /** Allocates and touches memory in advance. The first touch of a page is slow, above all in a virtual machine. */
+    public void reserveCalls(long callCount) {
+        for (long remaining = callCount; remaining > 0; remaining -= CHUNK_CALLS) {
+            reservedMemory.add(allocateChunkMemory());
+        }
+    }
 
     public void appendCall(CallRecord call) {
         Chunk chunk = chunks.isEmpty() || chunks.getLast().callCount == CHUNK_CALLS ? addChunk() : chunks.getLast();
@@ -86,8 +96,12 @@ public final class History implements AutoCloseable {
     }
 
     private Chunk addChunk() {
-        Chunk chunk = new Chunk(arenas.getFirst().allocate((long) CHUNK_CALLS * CallRecord.BYTES, Long.BYTES));
+        Chunk chunk = new Chunk(reservedMemory.isEmpty() ? allocateChunkMemory() : reservedMemory.remove());
         chunks.add(chunk);
         return chunk;
+    }
+
+    private MemorySegment allocateChunkMemory() {
+        return arenas.getFirst().allocate((long) CHUNK_CALLS * CallRecord.BYTES, Long.BYTES);
     }
 }
