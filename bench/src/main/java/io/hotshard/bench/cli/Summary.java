@@ -51,7 +51,9 @@ final class Summary {
 
     private static void formatDisturbances(Report report, Formatter text) {
         Report.Fault fault = report.fault();
-        if (fault != null) {
+        if (fault != null && fault.paidOrderGapMs() < 0) {
+            text.format("  fault         no order was paid after it%n");
+        } else if (fault != null) {
             text.format(
                     "  fault         no paid order for %,d ms; %,d queued requests answered %,d ms after that%n",
                     fault.paidOrderGapMs(), fault.queuedRequestCount(), fault.queueAnsweredAfterRecoveryMs());

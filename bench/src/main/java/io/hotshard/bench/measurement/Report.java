@@ -62,6 +62,7 @@ public record Report(
     public record AuditCounts(
             long callCount, long orderCount, long walletCount, long retryCount, long hotSoldSeatCount) {}
 
+    /** paidOrderGapMs is -1 if no order was paid after the fault. */
     public record Fault(
             long startMs,
             long faultAtMs,
