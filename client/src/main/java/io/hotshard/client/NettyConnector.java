@@ -16,12 +16,19 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /** Sockets on one event loop. Frames are written at {@link #flushConnections}, in one system call per connection. */
@@ -29,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored")
 final class NettyConnector implements Connector {
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(512 * 1024, 1024 * 1024);
+    /** A name lookup blocks, so it must not run on an event loop. */
+    private static final Executor RESOLVER =
+            Executors.newCachedThreadPool(new DefaultThreadFactory("hotshard-resolver", true));
 
     private final EventLoop eventLoop;
     private final @Nullable SslContext tlsContext;
@@ -45,13 +55,29 @@ final class NettyConnector implements Connector {
     @Override
     public Connection openConnection(int nodeId, String address, Listener listener) {
         SocketConnection connection = new SocketConnection(listener);
-        eventLoop.execute(() -> connection.connectSocket(address));
+        CompletableFuture.supplyAsync(() -> resolveAddress(address), RESOLVER)
+                .thenAcceptAsync(connection::connectSocket, eventLoop)
+                .exceptionallyAsync(
+                        failure -> {
+                            connection.reportFailure(Objects.requireNonNullElse(failure.getCause(), failure));
+                            return null;
+                        },
+                        eventLoop);
         return connection;
     }
 
     void flushConnections() {
         while (!unflushedConnections.isEmpty()) {
             unflushedConnections.remove().flushFrames();
+        }
+    }
+
+    private static InetSocketAddress resolveAddress(String address) {
+        InetSocketAddress unresolved = Addresses.parseAddress(address);
+        try {
+            return new InetSocketAddress(InetAddress.getAllByName(unresolved.getHostString())[0], unresolved.getPort());
+        } catch (UnknownHostException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
@@ -119,11 +145,10 @@ final class NettyConnector implements Connector {
             reportFailure(cause);
         }
 
-        void connectSocket(String address) {
+        void connectSocket(InetSocketAddress remoteAddress) {
             if (closed) {
                 return;
             }
-            InetSocketAddress remoteAddress = Addresses.parseAddress(address);
             ChannelFuture connect = new Bootstrap()
                     .group(eventLoop)
                     .channel(Transports.getSocketChannelType())

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A call of a transaction function. The constructor encodes the arguments, and can run on any thread. */
 public final class FunctionCall<V extends Record> extends PendingCall<Result<V>> {
+    private static final int MAX_RETAINED_WRITER_BYTES = 4096;
+    private static final ThreadLocal<ByteWriter> ARGUMENT_WRITERS = ThreadLocal.withInitial(ByteWriter::new);
+
     private final TransactionFunction<?, V> function;
     private final long partitionHash;
     private final byte[] encodedArguments;
@@ -25,12 +28,20 @@ public final class FunctionCall<V extends Record> extends PendingCall<Result<V>>
             @Nullable RequestId requestId,
             CallCallback<Result<V>> callback) {
         super(callback);
-        ByteWriter writer = new ByteWriter();
-        function.getArgumentCodec().encode(arguments, writer);
         this.function = function;
         this.partitionHash = function.hashHomePartition(arguments);
-        this.encodedArguments = writer.toByteArray();
+        this.encodedArguments = encodeArguments(function, arguments);
         this.requestId = requestId;
+    }
+
+    private static <A extends Record> byte[] encodeArguments(TransactionFunction<A, ?> function, A arguments) {
+        ByteWriter writer = ARGUMENT_WRITERS.get();
+        writer.clear();
+        function.getArgumentCodec().encode(arguments, writer);
+        if (writer.getLength() > MAX_RETAINED_WRITER_BYTES) {
+            ARGUMENT_WRITERS.remove();
+        }
+        return writer.toByteArray();
     }
 
     /** Gives a write that has no request ID a new one. */
