@@ -22,9 +22,11 @@ import picocli.CommandLine.ScopeType;
         subcommands = {
             LocalCommand.class,
             InitCommand.class,
+            ServerCommand.class,
             StatusCommand.class,
             LocateCommand.class,
             CallCommand.class,
+            ExportCommand.class,
             RecoverCommand.class
         })
 public final class Main {

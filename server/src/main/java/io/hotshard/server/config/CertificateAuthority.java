@@ -57,9 +57,9 @@ final class CertificateAuthority {
         return identity;
     }
 
-    /** Issues a certificate for host and for loopback, on which a node warms up and local tools reach it. */
+    /** Issues a certificate for host and for the loopback address on which the node warms up. */
     PemIdentity issueCertificate(int nodeId, String host) throws IOException, GeneralSecurityException {
-        GeneralName[] hosts = Stream.of(host, NodeAddress.LOOPBACK_HOST)
+        GeneralName[] hosts = Stream.of(host, LoopbackPorts.SCRATCH_HOST)
                 .distinct()
                 .map(CertificateAuthority::createHostName)
                 .toArray(GeneralName[]::new);

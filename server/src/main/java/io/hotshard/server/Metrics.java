@@ -1,0 +1,196 @@
+package io.hotshard.server;
+
+import io.hotshard.cluster.ShardStatus;
+import io.hotshard.replication.ReplicaStatus.FollowerStatus;
+import io.hotshard.server.admin.NodeStatus;
+import io.hotshard.server.http.ApiResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot;
+import io.prometheus.metrics.model.snapshots.HistogramSnapshot.HistogramDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/** Converts a node's status to Prometheus metrics. The request path keeps no counters besides those of the status. */
+final class Metrics {
+    private static final String PREFIX = "hotshard_";
+    private static final double MICROSECONDS_PER_SECOND = 1e6;
+
+    private final List<ShardStatus> shards;
+    private final MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
+
+    private Metrics(NodeStatus status) {
+        shards = status.shards();
+        addNodeGauge("client_connections", "Authenticated client connections", status.clientConnectionCount());
+        addNodeGauge(
+                "closed_replicas",
+                "Replicas that are loading or have failed",
+                status.closedShards().size());
+        addReplicaMetrics();
+        addEngineMetrics();
+        addReplyCounter();
+        addLatencyHistogram();
+    }
+
+    static ApiResponse createResponse(NodeStatus status) {
+        PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
+        ByteArrayOutputStream text = new ByteArrayOutputStream();
+        try {
+            writer.write(text, new Metrics(status).snapshots.build());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return new ApiResponse(HttpResponseStatus.OK, writer.getContentType(), text.toByteArray());
+    }
+
+    private void addReplicaMetrics() {
+        addGauge("leader", "1 if the replica leads and executes calls", shard -> shard.serving() ? 1 : 0);
+        addGauge(
+                "verified",
+                "1 if the replica is verified",
+                shard -> shard.replica().verified() ? 1 : 0);
+        addGauge(
+                "refusing_writes",
+                "1 if memory or disk space is exhausted",
+                shard -> shard.writeRefusal() != null ? 1 : 0);
+        addGauge("term", "The current election term", shard -> shard.replica().term());
+        addGauge(
+                "commit_index",
+                "The last committed log entry",
+                shard -> shard.replica().commitIndex());
+        addGauge("follower_lag_entries", "The lag of the leader's slowest follower", Metrics::computeMaxLag);
+        addGauge("rows", "Stored rows", ShardStatus::rowCount);
+        addGauge("row_memory_bytes", "Memory of the rows", ShardStatus::rowMemoryBytes);
+        addGauge("result_memory_bytes", "Memory of the request results", ShardStatus::resultMemoryBytes);
+        addGauge("log_bytes", "The size of the retained log", ShardStatus::logBytes);
+    }
+
+    private void addEngineMetrics() {
+        addGauge(
+                "queued_calls",
+                "Calls that wait for the executor",
+                shard -> shard.engine().queuedCallCount());
+        addGauge(
+                "parked_calls",
+                "Calls that wait for a row",
+                shard -> shard.engine().parkedCallCount());
+        addGauge(
+                "lent_rows",
+                "Rows lent to other shards",
+                shard -> shard.engine().lentRowCount());
+        addGauge(
+                "borrowed_rows",
+                "Rows borrowed from other shards",
+                shard -> shard.engine().borrowedRowCount());
+        addGauge(
+                "unacknowledged_returns",
+                "Returns of rows in the outbox",
+                shard -> shard.engine().unacknowledgedReturnCount());
+        addCounter(
+                "batches", "Batches appended as leader", shard -> shard.engine().batchCount());
+        addCounter(
+                "batch_bytes",
+                "Bytes appended as leader",
+                shard -> shard.engine().batchBytes());
+        addCounter(
+                "refused_calls",
+                "Calls refused without execution",
+                shard -> shard.engine().refusedCallCount());
+        addCounter(
+                "failed_scheduled_calls",
+                "Scheduled calls that threw",
+                shard -> shard.engine().failedScheduledCallCount());
+    }
+
+    private void addReplyCounter() {
+        CounterSnapshot.Builder counter =
+                CounterSnapshot.builder().name(PREFIX + "replies").help("Replies by function and status");
+        for (ShardStatus shard : shards) {
+            shard.engine()
+                    .replyCounts()
+                    .forEach((function, countsByStatus) ->
+                            countsByStatus.forEach((status, count) -> counter.dataPoint(createCounterPoint(
+                                    createLabels(shard)
+                                            .add("function", function)
+                                            .add("status", status),
+                                    count))));
+        }
+        snapshots.metricSnapshot(counter.build());
+    }
+
+    private void addLatencyHistogram() {
+        HistogramSnapshot.Builder histogram = HistogramSnapshot.builder()
+                .name(PREFIX + "reply_latency_seconds")
+                .help("Time from the arrival of a call to the release of its reply");
+        for (ShardStatus shard : shards) {
+            ClassicHistogramBuckets.Builder buckets = ClassicHistogramBuckets.builder();
+            List<Long> counts = shard.engine().latencyBucketCounts();
+            for (int index = 0; index < counts.size(); index++) {
+                buckets.bucket(Math.scalb(1.0, index) / MICROSECONDS_PER_SECOND, counts.get(index));
+            }
+            histogram.dataPoint(HistogramDataPointSnapshot.builder()
+                    .labels(createLabels(shard))
+                    .classicHistogramBuckets(
+                            buckets.bucket(Double.POSITIVE_INFINITY, 0).build())
+                    .build());
+        }
+        snapshots.metricSnapshot(histogram.build());
+    }
+
+    private void addNodeGauge(String name, String help, int value) {
+        snapshots.metricSnapshot(GaugeSnapshot.builder()
+                .name(PREFIX + name)
+                .help(help)
+                .dataPoint(createGaugePoint(Labels.EMPTY, value))
+                .build());
+    }
+
+    private void addGauge(String name, String help, ToLongFunction<ShardStatus> value) {
+        GaugeSnapshot.Builder gauge =
+                GaugeSnapshot.builder().name(PREFIX + name).help(help);
+        shards.forEach(shard -> gauge.dataPoint(createGaugePoint(createLabels(shard), value.applyAsLong(shard))));
+        snapshots.metricSnapshot(gauge.build());
+    }
+
+    private void addCounter(String name, String help, ToLongFunction<ShardStatus> value) {
+        CounterSnapshot.Builder counter =
+                CounterSnapshot.builder().name(PREFIX + name).help(help);
+        shards.forEach(shard -> counter.dataPoint(createCounterPoint(createLabels(shard), value.applyAsLong(shard))));
+        snapshots.metricSnapshot(counter.build());
+    }
+
+    private static GaugeDataPointSnapshot createGaugePoint(Labels labels, long value) {
+        return GaugeDataPointSnapshot.builder()
+                .labels(labels)
+                .value((double) value)
+                .build();
+    }
+
+    private static CounterDataPointSnapshot createCounterPoint(Labels labels, long value) {
+        return CounterDataPointSnapshot.builder()
+                .labels(labels)
+                .value((double) value)
+                .build();
+    }
+
+    private static Labels createLabels(ShardStatus shard) {
+        return Labels.of("shard", String.valueOf(shard.shardId()));
+    }
+
+    private static long computeMaxLag(ShardStatus shard) {
+        return shard.replica().followers().stream()
+                .mapToLong(FollowerStatus::lagEntries)
+                .max()
+                .orElse(0);
+    }
+}

@@ -1,0 +1,96 @@
+package io.hotshard.server;
+
+import io.hotshard.api.InvalidArgumentException;
+import io.hotshard.cluster.ShardReplica;
+import io.hotshard.server.admin.AdminPaths;
+import io.hotshard.server.admin.NodeStatus;
+import io.hotshard.server.http.Access;
+import io.hotshard.server.http.ApiRequest;
+import io.hotshard.server.http.ApiResponse;
+import io.hotshard.server.http.HttpRouter;
+import io.hotshard.server.node.Node;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The HTTP routes through which operators watch and administer one node. */
+final class OperatorRoutes {
+    private static final Logger LOGGER = LoggerFactory.getLogger(OperatorRoutes.class);
+    private static final int MAX_STALL_MS = 60_000;
+
+    private final Node node;
+
+    OperatorRoutes(Node node) {
+        this.node = node;
+    }
+
+    void addTo(HttpRouter router) {
+        router.addRoute(
+                HttpMethod.GET,
+                "/health",
+                Access.PUBLIC,
+                _ -> node.collectStatus().thenApply(this::createHealthResponse));
+        // Formatting takes too long for an event loop.
+        router.addRoute(
+                HttpMethod.GET,
+                "/metrics",
+                Access.PUBLIC,
+                _ -> node.collectStatus().thenApplyAsync(Metrics::createResponse));
+        router.addRoute(
+                HttpMethod.GET,
+                AdminPaths.STATUS,
+                Access.ADMIN,
+                _ -> node.collectStatus().thenApplyAsync(ApiResponse::createJson));
+        router.addRoute(HttpMethod.GET, AdminPaths.DIRECTORY, Access.ADMIN, _ -> getDirectory());
+        router.addRoute(HttpMethod.POST, AdminPaths.STALL_EXECUTOR, Access.ADMIN, this::stallExecutor);
+        router.addRoute(HttpMethod.POST, AdminPaths.FORCE_VERIFICATION, Access.ADMIN, this::forceVerification);
+    }
+
+    private ApiResponse createHealthResponse(NodeStatus status) {
+        if (!node.isDraining() && status.closedShards().isEmpty()) {
+            return ApiResponse.createJson(Map.of("status", "OK"));
+        }
+        return ApiResponse.createJson(
+                HttpResponseStatus.SERVICE_UNAVAILABLE,
+                Map.of("status", node.isDraining() ? "DRAINING" : "REPLICA_CLOSED"));
+    }
+
+    private CompletionStage<ApiResponse> getDirectory() {
+        return CompletableFuture.completedFuture(new ApiResponse(
+                HttpResponseStatus.OK,
+                "application/octet-stream",
+                node.getDirectory().encodeFrame()));
+    }
+
+    private CompletionStage<ApiResponse> stallExecutor(ApiRequest request) {
+        int durationMs = getIntParameter(request, "durationMs", MAX_STALL_MS);
+        return runCommand(
+                request,
+                "stall the executor for durationMs=" + durationMs,
+                replica -> replica.stallExecutor(durationMs));
+    }
+
+    private CompletionStage<ApiResponse> forceVerification(ApiRequest request) {
+        return runCommand(request, "force verification", ShardReplica::forceVerification);
+    }
+
+    private CompletionStage<ApiResponse> runCommand(
+            ApiRequest request, String description, Consumer<ShardReplica> command) {
+        int shardId = getIntParameter(request, "shardId", Integer.MAX_VALUE);
+        LOGGER.warn("An administrator asked shardId={} to {}", shardId, description);
+        return node.submitCommand(shardId, command).thenApply(_ -> ApiResponse.createJson(Map.of("status", "OK")));
+    }
+
+    private static int getIntParameter(ApiRequest request, String name, int maxValue) {
+        String text = request.findParameter(name);
+        if (text == null || !text.matches("[0-9]{1,10}") || Long.parseLong(text) > maxValue) {
+            throw new InvalidArgumentException("query parameter " + name + " must be an integer from 0 to " + maxValue);
+        }
+        return Integer.parseInt(text);
+    }
+}

@@ -1,0 +1,98 @@
+package io.hotshard.server;
+
+import io.hotshard.api.Catalog;
+import io.hotshard.client.ClusterFile;
+import io.hotshard.server.config.ClusterConfig;
+import io.hotshard.server.config.Credentials;
+import io.hotshard.server.config.LoopbackPorts;
+import io.hotshard.server.config.NodeAddress;
+import io.hotshard.server.config.NodeConfig;
+import io.hotshard.server.config.Setting;
+import io.hotshard.server.config.Transport;
+import io.hotshard.server.node.DataDirectory;
+import io.hotshard.server.node.Node;
+import io.hotshard.server.node.NodeTls;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Three nodes in this process, with real sockets and files, and credentials of their own. */
+final class ScratchCluster implements AutoCloseable {
+    private static final int NODE_COUNT = 3;
+    private static final long MIB = 1024 * 1024;
+    /** From this count on, the loops have all their roles. */
+    private static final long MAX_LOOP_COUNT = 3;
+
+    private final Path directory;
+    private final ClusterConfig cluster;
+    private final Credentials credentials = Credentials.generateCredentials();
+    private final @Nullable NodeTls tls;
+    private final List<DataDirectory> dataDirectories = new ArrayList<>();
+    private final List<Node> nodes = new ArrayList<>();
+
+    ScratchCluster(Path directory, @Nullable NodeTls tls) throws IOException {
+        this.directory = directory;
+        this.tls = tls;
+        List<NodeAddress> addresses = LoopbackPorts.findScratchAddresses(NODE_COUNT);
+        this.cluster = ClusterConfig.createCluster(
+                addresses, NODE_COUNT, NODE_COUNT, tls == null ? Transport.LOOPBACK : Transport.TLS);
+    }
+
+    /** Starts nodes that hand frames between threads just as a node with loopCount loops does. */
+    void startNodes(Catalog catalog, long loopCount) throws IOException {
+        // Small limits make segment rollovers, checkpoints and result spills happen within seconds.
+        Map<String, Long> settings = Map.of(
+                Setting.EVENT_LOOP_COUNT.getKey(),
+                Math.min(loopCount, MAX_LOOP_COUNT),
+                Setting.LOG_SEGMENT_BYTES.getKey(),
+                MIB,
+                Setting.MIN_CHECKPOINT_INTERVAL_BYTES.getKey(),
+                2 * MIB,
+                Setting.RESULT_MEMORY_BYTES.getKey(),
+                4 * MIB);
+        Files.createDirectories(directory);
+        for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+            String name = "warm-up-" + nodeId;
+            NodeConfig config =
+                    new NodeConfig(NodeConfig.VERSION, nodeId, name, null, null, settings, credentials, cluster);
+            Path marker = Files.createFile(directory.resolve("first-start"));
+            dataDirectories.add(DataDirectory.openDirectory(directory.resolve(name), config, marker));
+            nodes.add(Node.startNode(name, config, catalog, dataDirectories.getLast(), tls));
+        }
+    }
+
+    ClusterFile getClusterFile() {
+        return cluster.createClusterFile(credentials, tls == null ? null : tls.getCaCertificate());
+    }
+
+    /** Stops one node without a handover, so that the others fail over. */
+    void stopOneNode() {
+        nodes.removeLast().close();
+    }
+
+    /** Stops the nodes and deletes their files. */
+    @Override
+    public void close() throws IOException {
+        nodes.forEach(Node::close);
+        for (DataDirectory data : dataDirectories) {
+            data.close();
+        }
+        deleteRecursively(directory);
+    }
+
+    static void deleteRecursively(Path directory) throws IOException {
+        if (Files.exists(directory)) {
+            try (Stream<Path> paths = Files.walk(directory)) {
+                for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                    Files.delete(path);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package io.hotshard.server;
+
+import io.hotshard.api.Application;
+import io.hotshard.api.Catalog;
+import io.hotshard.client.ClusterFile;
+import io.hotshard.client.HotshardClient;
+import io.hotshard.client.core.ClientOptions;
+import io.hotshard.server.config.Applications;
+import io.hotshard.server.config.ConfigurationException;
+import io.hotshard.server.config.Credentials;
+import io.hotshard.server.config.NodeConfig;
+import io.hotshard.server.config.NodeDirectory;
+import io.hotshard.server.http.FunctionRoutes;
+import io.hotshard.server.http.HttpPipeline;
+import io.hotshard.server.http.HttpRouter;
+import io.hotshard.server.node.DataDirectory;
+import io.hotshard.server.node.Node;
+import io.hotshard.server.node.NodeTls;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A node as its configuration directory describes it, with its HTTP API. */
+public final class Server implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
+
+    private final DataDirectory data;
+    private final Node node;
+    /** One for each loop that serves HTTP, so that a forwarded call stays on its thread. */
+    private final List<HotshardClient> forwardingClients;
+
+    private Server(NodeConfig config, Catalog catalog, DataDirectory data, @Nullable NodeTls tls) {
+        this.data = data;
+        this.node = Node.startNode("node-" + config.nodeId(), config, catalog, data, tls);
+        ClusterFile cluster =
+                config.cluster().createClusterFile(config.credentials(), tls == null ? null : tls.getCaCertificate());
+        this.forwardingClients = node.getClientEventLoops().stream()
+                .map(loop -> HotshardClient.create(cluster, ClientOptions.DEFAULT, loop))
+                .toList();
+    }
+
+    /** Checks the configuration, warms up, and returns once the node listens on both ports. */
+    public static Server startServer(NodeDirectory directory) throws IOException {
+        NodeConfig config = directory.readConfig();
+        Application application = loadApplication(directory, config);
+        Catalog catalog = new Catalog(application);
+        NodeTls tls = config.cluster().usesTls() ? NodeTls.loadCertificates(directory) : null;
+        DataDirectory data = DataDirectory.openDirectory(
+                directory.path().resolve(config.dataDirectory()), config, directory.getFirstStartMarker());
+        Server server = null;
+        try {
+            new WarmUp(config, application, tls)
+                    .runOnScratchCluster(data.getPath().resolve("warm-up"));
+            server = new Server(config, catalog, data, tls);
+            server.serveHttp(config.credentials(), catalog);
+        } catch (IOException | RuntimeException e) {
+            if (server != null) {
+                server.close();
+            }
+            data.close();
+            throw e;
+        }
+        LOGGER.info(
+                "nodeId={} listens on {} and {}",
+                config.nodeId(),
+                config.getAddress().formatAddress(),
+                config.getAddress().formatHttpUrl(tls != null));
+        return server;
+    }
+
+    /** Hands the node's leaderships to other nodes, so that {@link #close} interrupts no shard. */
+    public void drainReplicas() {
+        node.drainReplicas();
+    }
+
+    @Override
+    public void close() throws IOException {
+        forwardingClients.forEach(HotshardClient::close);
+        node.close();
+        data.close();
+    }
+
+    private void serveHttp(Credentials credentials, Catalog catalog) {
+        HttpRouter router = new HttpRouter(credentials.applicationToken(), credentials.adminToken());
+        new FunctionRoutes(() -> catalog, this::getCurrentLoopClient).addTo(router);
+        new OperatorRoutes(node).addTo(router);
+        node.bindHttpPort(pipeline -> HttpPipeline.installHandlers(pipeline, router));
+    }
+
+    private HotshardClient getCurrentLoopClient() {
+        for (HotshardClient client : forwardingClients) {
+            if (client.getEventLoop().inEventLoop()) {
+                return client;
+            }
+        }
+        return forwardingClients.getFirst();
+    }
+
+    private static Application loadApplication(NodeDirectory directory, NodeConfig config) throws IOException {
+        Path jarFile = config.applicationJar() == null ? null : directory.path().resolve(config.applicationJar());
+        try {
+            return Applications.loadApplication(jarFile);
+        } catch (ConfigurationException e) {
+            throw directory.createKeyError("applicationJar", String.valueOf(e.getMessage()));
+        }
+    }
+}

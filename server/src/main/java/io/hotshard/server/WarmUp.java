@@ -1,0 +1,107 @@
+package io.hotshard.server;
+
+import io.hotshard.api.Application;
+import io.hotshard.api.Call;
+import io.hotshard.api.Catalog;
+import io.hotshard.client.HotshardClient;
+import io.hotshard.client.core.ClientOptions;
+import io.hotshard.server.config.NodeConfig;
+import io.hotshard.server.config.Setting;
+import io.hotshard.server.node.NodeTls;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the application's typical calls through a scratch cluster, so that the JIT has compiled the paths of leaders,
+ * followers and loans before the first real request. See journal/warm-up.md.
+ */
+final class WarmUp {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
+    private static final int CONCURRENT_ROUND_COUNT = 2;
+
+    private final Application application;
+    private final @Nullable NodeTls tls;
+    private final Duration duration;
+    private final long loopCount;
+    private final LongAdder resultCount = new LongAdder();
+    private int nextRound;
+
+    WarmUp(NodeConfig config, Application application, @Nullable NodeTls tls) {
+        this.application = application;
+        this.tls = tls;
+        this.duration = Duration.ofMillis(config.getSetting(Setting.WARM_UP_MS));
+        this.loopCount = config.getSetting(Setting.EVENT_LOOP_COUNT);
+    }
+
+    /** Returns the number of calls that had a result. A failure costs only speed, so it is logged and not thrown. */
+    long runOnScratchCluster(Path directory) {
+        long startNs = System.nanoTime();
+        try {
+            // A node that was killed while warming up has left its files.
+            ScratchCluster.deleteRecursively(directory);
+            if (duration.isPositive() && !application.createWarmUpCalls(0).isEmpty()) {
+                runCluster(directory, startNs);
+                long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
+                LOGGER.info("Warmed up with {} calls in {} ms", resultCount.sum(), elapsedMs);
+            }
+        } catch (IOException | RuntimeException e) {
+            LOGGER.warn("The warm-up failed, so the first requests will be slow", e);
+        }
+        return resultCount.sum();
+    }
+
+    private void runCluster(Path directory, long startNs) throws IOException {
+        try (ScratchCluster cluster = new ScratchCluster(directory, tls)) {
+            cluster.startNodes(new Catalog(application), loopCount);
+            try (HotshardClient client = HotshardClient.connect(cluster.getClusterFile(), ClientOptions.DEFAULT)) {
+                long endNs = startNs + duration.toNanos();
+                awaitRound(startNextRound(client), endNs);
+                runRounds(client, endNs);
+            }
+        }
+    }
+
+    private void runRounds(HotshardClient client, long endNs) {
+        Queue<CompletableFuture<?>> rounds = new ArrayDeque<>();
+        while (System.nanoTime() - endNs < 0) {
+            rounds.add(startNextRound(client));
+            if (rounds.size() == CONCURRENT_ROUND_COUNT) {
+                awaitRound(rounds.remove(), endNs);
+            }
+        }
+    }
+
+    private CompletableFuture<?> startNextRound(HotshardClient client) {
+        return submitCalls(client, application.createWarmUpCalls(nextRound++));
+    }
+
+    private CompletableFuture<?> submitCalls(HotshardClient client, List<Call<?, ?>> calls) {
+        return CompletableFuture.allOf(
+                calls.stream().map(call -> submitCall(client, call)).toArray(CompletableFuture<?>[]::new));
+    }
+
+    private <A extends Record, V extends Record> CompletableFuture<?> submitCall(
+            HotshardClient client, Call<A, V> call) {
+        return client.callAsync(call.function(), call.arguments()).thenCompose(result -> {
+            resultCount.increment();
+            return submitCalls(client, call.followUps().apply(result));
+        });
+    }
+
+    /** Waits for round, at most until endNs. A call may end in an error, since that path needs compiling too. */
+    private static void awaitRound(CompletableFuture<?> round, long endNs) {
+        round.orTimeout(endNs - System.nanoTime(), TimeUnit.NANOSECONDS)
+                .exceptionally(_ -> null)
+                .join();
+    }
+}

@@ -1,0 +1,124 @@
+package io.hotshard.server.node;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.FrameType;
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.Hello;
+import io.hotshard.server.config.Credentials;
+import io.hotshard.server.config.NodeConfig;
+import io.hotshard.server.config.Setting;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.socket.SocketChannel;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides from its HELLO whether an accepted connection is a client's or a peer's. The client limit applies only
+ * after that, and silent connections displace each other, so neither can lock a peer out. Thread-safe.
+ */
+final class Authenticator {
+    private static final int MIN_PENDING_LIMIT = 1024;
+
+    private final Credentials credentials;
+    private final long helloTimeoutMs;
+    private final byte[] directoryFrame;
+    private final FrameRouter router;
+    private final PeerLinks peers;
+    private final ConnectionLimit clientLimit;
+    /** The connections that have not authenticated, oldest first. Guarded by this. */
+    private final SequencedSet<Connection> pendingConnections = new LinkedHashSet<>();
+
+    Authenticator(NodeConfig config, Directory directory, FrameRouter router, PeerLinks peers) {
+        this.credentials = config.credentials();
+        this.helloTimeoutMs = config.getSetting(Setting.HELLO_TIMEOUT_MS);
+        this.directoryFrame = directory.encodeFrame();
+        this.router = router;
+        this.peers = peers;
+        this.clientLimit = new ConnectionLimit(config.getIntSetting(Setting.MAX_CLIENT_CONNECTIONS));
+    }
+
+    int getClientCount() {
+        return clientLimit.getOpenCount();
+    }
+
+    void acceptChannel(SocketChannel channel, NodeLoop loop) {
+        Connection connection = new Connection(channel, loop);
+        Sockets.installFrameCodec(channel);
+        channel.pipeline().addLast(new HelloHandler(connection));
+        addPendingConnection(connection);
+    }
+
+    private synchronized void addPendingConnection(Connection connection) {
+        pendingConnections.add(connection);
+        if (pendingConnections.size() > Math.max(MIN_PENDING_LIMIT, clientLimit.getMaxCount())) {
+            pendingConnections.removeFirst().closeNow();
+        }
+    }
+
+    private synchronized void removePendingConnection(Connection connection) {
+        pendingConnections.remove(connection);
+    }
+
+    private final class HelloHandler extends FrameHandler {
+        private final Future<?> timeoutTimer;
+        private boolean helloReceived;
+
+        HelloHandler(Connection connection) {
+            super(connection);
+            Runnable expireHello = () -> connection.closeWithError(
+                    ErrorCode.TIMEOUT, "no HELLO arrived within helloTimeoutMs=" + helloTimeoutMs);
+            timeoutTimer =
+                    connection.getChannel().eventLoop().schedule(expireHello, helloTimeoutMs, TimeUnit.MILLISECONDS);
+        }
+
+        @Override
+        void handleFrame(FrameType type, byte[] frame) {
+            if (type != FrameType.HELLO || helloReceived) {
+                throw createTypeError(type, "expected; a connection starts with one HELLO");
+            }
+            helloReceived = true;
+            Hello hello = Hello.decodeFrame(frame);
+            if (hello.nodeId() == Frames.NO_NODE) {
+                admitClient(hello.token());
+            } else {
+                admitPeer(hello);
+            }
+        }
+
+        /** Follows authentication, or the closing of the channel. */
+        @Override
+        public void handlerRemoved(ChannelHandlerContext context) {
+            timeoutTimer.cancel(false);
+            removePendingConnection(connection);
+        }
+
+        private void admitClient(String token) {
+            SocketChannel channel = connection.getChannel();
+            boolean administrator = credentials.isAdminToken(token);
+            if (!administrator && !credentials.isApplicationToken(token)) {
+                connection.closeWithError(ErrorCode.UNAUTHENTICATED, "the token is not one of this cluster");
+            } else if (!clientLimit.admitChannel(channel)) {
+                connection.closeWithError(
+                        ErrorCode.OVERLOADED, "the node has maxClientConnections=" + clientLimit.getMaxCount());
+            } else {
+                Sockets.configureClientConnection(channel);
+                channel.pipeline()
+                        .replace(this, null, new ClientHandler(connection, router, directoryFrame, administrator));
+                connection.sendFrame(directoryFrame);
+            }
+        }
+
+        private void admitPeer(Hello hello) {
+            if (!credentials.isNodeSecret(hello.token())) {
+                connection.closeWithError(ErrorCode.UNAUTHENTICATED, "the node secret is not that of this cluster");
+            } else if (!peers.isPeerNodeId(hello.nodeId())) {
+                connection.closeWithError(ErrorCode.INVALID_ARGUMENT, "nodeId=" + hello.nodeId() + " is not a peer");
+            } else {
+                peers.adoptChannel(hello.nodeId(), connection.getChannel());
+            }
+        }
+    }
+}

@@ -1,0 +1,47 @@
+package io.hotshard.server.node;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Outcome;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.FrameType;
+import io.hotshard.protocol.ReplyFrame;
+import io.netty.channel.ChannelHandlerContext;
+
+/** Serves an authenticated client. */
+final class ClientHandler extends FrameHandler {
+    private static final CallError EXPORT_REFUSAL =
+            new CallError(ErrorCode.PERMISSION_DENIED, Outcome.NOT_APPLIED, "an export requires the admin token");
+
+    private final FrameRouter router;
+    private final byte[] directoryFrame;
+    private final boolean administrator;
+
+    ClientHandler(Connection connection, FrameRouter router, byte[] directoryFrame, boolean administrator) {
+        super(connection);
+        this.router = router;
+        this.directoryFrame = directoryFrame;
+        this.administrator = administrator;
+    }
+
+    @Override
+    void handleFrame(FrameType type, byte[] frame) {
+        switch (type) {
+            case CALLS -> router.routeClientFrame(connection, frame);
+            case DIRECTORY_REQUEST -> connection.sendFrame(directoryFrame);
+            case EXPORT -> {
+                if (administrator) {
+                    router.routeClientFrame(connection, frame);
+                } else {
+                    connection.sendFrame(ReplyFrame.refuseFrame(frame, EXPORT_REFUSAL));
+                }
+            }
+            default -> throw createTypeError(type, "a frame that a client sends after HELLO");
+        }
+    }
+
+    /** A client that does not read its replies gets no more calls accepted. */
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+        context.channel().config().setAutoRead(context.channel().isWritable());
+    }
+}

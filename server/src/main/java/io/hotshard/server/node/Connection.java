@@ -1,0 +1,124 @@
+package io.hotshard.server.node;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Outcome;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.engine.ClientConnection;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.FrameType;
+import io.hotshard.protocol.Frames;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.TooLongFrameException;
+import java.io.IOException;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The sending side of a client's or a peer's socket. Thread-safe. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, and its handler sees that.
+final class Connection implements ClientConnection {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
+    /** Replies to calls that were already accepted can pass the channel's water mark, by at most this much. */
+    private static final long MAX_EXCESS_BYTES = 2L * Frames.MAX_NODE_FRAME_BYTES;
+    /** Closing with unread input resets the connection, which could discard the error before it is read. */
+    private static final long LINGER_MS = 1_000;
+
+    private final SocketChannel channel;
+    private final NodeLoop loop;
+    private boolean flushScheduled;
+    private volatile boolean closing;
+
+    Connection(SocketChannel channel, NodeLoop loop) {
+        this.channel = channel;
+        this.loop = loop;
+    }
+
+    SocketChannel getChannel() {
+        return channel;
+    }
+
+    @Override
+    public void sendFrame(byte[] frame) {
+        if (loop.isCurrentThread()) {
+            writeFrame(frame);
+        } else {
+            loop.execute(() -> writeFrame(frame));
+        }
+    }
+
+    @Override
+    public boolean isWritable() {
+        return !closing && channel.isWritable();
+    }
+
+    /** Returns whether input is to be ignored, because an error has ended the conversation. */
+    boolean isClosing() {
+        return closing;
+    }
+
+    /** Loop thread only. */
+    void flushFrames() {
+        flushScheduled = false;
+        channel.flush();
+    }
+
+    void closeNow() {
+        closing = true;
+        channel.close();
+    }
+
+    /** Sends CONNECTION_ERROR after the frames that are already queued, and closes the connection. */
+    void closeWithError(ErrorCode code, String message) {
+        if (!loop.isCurrentThread()) {
+            loop.execute(() -> closeWithError(code, message));
+        } else if (!closing) {
+            closing = true;
+            LOGGER.debug("Closing the connection of {}: {}", channel.remoteAddress(), message);
+            ByteWriter frame = new ByteWriter();
+            Frames.writeHeader(frame, FrameType.CONNECTION_ERROR, Frames.NO_SHARD);
+            new CallError(code, Outcome.NOT_APPLIED, message).encode(frame);
+            channel.writeAndFlush(frame.toByteArray()).addListener(_ -> channel.shutdownOutput());
+            channel.eventLoop().schedule(this::closeNow, LINGER_MS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    /** Closes the connection, and tells the other side if its input was the cause. */
+    void closeForException(Throwable cause) {
+        switch (cause) {
+            case TooLongFrameException e -> closeWithError(ErrorCode.TOO_LARGE, String.valueOf(e.getMessage()));
+            case MalformedDataException e ->
+                closeWithError(ErrorCode.INVALID_ARGUMENT, "malformed frame: " + e.getMessage());
+            case IOException _, DecoderException _ -> {
+                LOGGER.debug("The connection of {} failed", channel.remoteAddress(), cause);
+                closeNow();
+            }
+            default -> {
+                LOGGER.error("Unexpected failure on the connection of {}", channel.remoteAddress(), cause);
+                closeNow();
+            }
+        }
+    }
+
+    private void writeFrame(byte[] frame) {
+        if (closing || !channel.isActive()) {
+            return;
+        }
+        channel.write(frame, channel.voidPromise());
+        if (!channel.isWritable()) {
+            relieveBacklog();
+        } else if (!flushScheduled) {
+            flushScheduled = true;
+            loop.scheduleFlush(this);
+        }
+    }
+
+    /** Flushes early, so that a large burst is not mistaken for a receiver that has stopped reading. */
+    private void relieveBacklog() {
+        channel.flush();
+        if (channel.bytesBeforeWritable() > MAX_EXCESS_BYTES) {
+            closeNow();
+        }
+    }
+}

@@ -1,0 +1,136 @@
+package io.hotshard.server.node;
+
+import io.hotshard.cluster.ShardReplica;
+import io.hotshard.protocol.Directory;
+import io.hotshard.server.config.ConfigFiles;
+import io.hotshard.server.config.ConfigurationException;
+import io.hotshard.server.config.NodeConfig;
+import io.hotshard.storage.disk.FileSystem;
+import io.hotshard.storage.disk.LocalFileSystem;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * A node's replica state, locked against a second process: one directory per shard, and an empty file whose name
+ * identifies the cluster and the node. No damage to the content of a file can change that name.
+ */
+public final class DataDirectory implements AutoCloseable {
+    private static final String OWNER_PREFIX = "owner-";
+    private static final int LAYOUT_VERSION = 1;
+
+    private final Path path;
+    private final FileChannel lockFile;
+    private final List<Integer> shardIds;
+
+    private DataDirectory(Path path, FileChannel lockFile, List<Integer> shardIds) {
+        this.path = path;
+        this.lockFile = lockFile;
+        this.shardIds = shardIds;
+    }
+
+    /**
+     * Locks path for the node of config, and creates what is missing. New replicas are founding members of the cluster
+     * only if firstStartMarker exists and path never belonged to the node. The marker is gone when this returns, so
+     * replicas that are created later rejoin through their leaders.
+     */
+    public static DataDirectory openDirectory(Path path, NodeConfig config, Path firstStartMarker) throws IOException {
+        Files.createDirectories(path);
+        FileChannel lockFile =
+                FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        try {
+            DataDirectory directory = new DataDirectory(path, lockFile, findHostedShardIds(config));
+            directory.acquireLock();
+            directory.createLayout(config, firstStartMarker);
+            return directory;
+        } catch (IOException | RuntimeException e) {
+            lockFile.close();
+            throw e;
+        }
+    }
+
+    public Path getPath() {
+        return path;
+    }
+
+    /** Returns the shards of which the node has a replica. */
+    List<Integer> getShardIds() {
+        return shardIds;
+    }
+
+    FileSystem getShardFiles(int shardId) {
+        return new LocalFileSystem(getShardPath(shardId));
+    }
+
+    @Override
+    public void close() throws IOException {
+        lockFile.close();
+    }
+
+    private void acquireLock() throws IOException {
+        String message = "data directory " + path + " is in use by a running node; stop it, or change dataDirectory";
+        try {
+            if (lockFile.tryLock() == null) {
+                throw new ConfigurationException(message);
+            }
+        } catch (OverlappingFileLockException e) {
+            throw new ConfigurationException(message, e);
+        }
+    }
+
+    private void createLayout(NodeConfig config, Path firstStartMarker) throws IOException {
+        String ownerName = "%sv%d-cluster-%s-node-%d"
+                .formatted(OWNER_PREFIX, LAYOUT_VERSION, config.cluster().id(), config.nodeId());
+        boolean owned = isOwnedBy(ownerName);
+        boolean founding = !owned && Files.exists(firstStartMarker);
+        for (int shardId : shardIds) {
+            Files.createDirectories(getShardPath(shardId));
+            if (founding && getShardFiles(shardId).listFiles().isEmpty()) {
+                ShardReplica.format(getShardFiles(shardId));
+            }
+        }
+        ConfigFiles.syncPath(path);
+        if (!owned) {
+            Files.createFile(path.resolve(ownerName));
+            ConfigFiles.syncPath(path);
+            ConfigFiles.syncPath(path.resolve(".."));
+        }
+        if (Files.deleteIfExists(firstStartMarker)) {
+            ConfigFiles.syncPath(firstStartMarker.resolveSibling("."));
+        }
+    }
+
+    /** Returns false for a directory without an owner, and refuses one that has another owner. */
+    private boolean isOwnedBy(String ownerName) throws IOException {
+        List<String> ownerNames = new LocalFileSystem(path)
+                .listFiles().stream()
+                        .filter(name -> name.startsWith(OWNER_PREFIX))
+                        .toList();
+        for (String name : ownerNames) {
+            if (!name.equals(ownerName)) {
+                throw new ConfigurationException("data directory " + path
+                        + " belongs to another cluster or node: it has "
+                        + name + ", not " + ownerName + "; set dataDirectory in node.json to this node's directory, or"
+                        + " to an empty one");
+            }
+        }
+        return !ownerNames.isEmpty();
+    }
+
+    private Path getShardPath(int shardId) {
+        return path.resolve("shard-" + shardId);
+    }
+
+    private static List<Integer> findHostedShardIds(NodeConfig config) {
+        Directory directory = config.cluster().createDirectory();
+        return IntStream.range(0, directory.getShardCount())
+                .filter(shardId -> directory.getReplicaNodeIds(shardId).contains(config.nodeId()))
+                .boxed()
+                .toList();
+    }
+}

@@ -1,0 +1,143 @@
+package io.hotshard.server.node;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Outcome;
+import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.ReplyFrame;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Passes each frame to the replica that its header names: inline on that replica's loop, and otherwise through a
+ * bounded hand-off. Clients and peers have separate bounds. Thread-safe once all replicas are added.
+ */
+final class FrameRouter {
+    private record Route(ReplicaHost replica, AtomicLong queuedClientBytes, AtomicLong queuedPeerBytes) {}
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(FrameRouter.class);
+    private static final long MAX_QUEUED_CLIENT_BYTES = 16L * Frames.MAX_CLIENT_FRAME_BYTES;
+    private static final long MAX_QUEUED_PEER_BYTES = 2L * Frames.MAX_NODE_FRAME_BYTES;
+    /** The heap that a queued frame occupies besides its content. */
+    private static final int FRAME_OVERHEAD_BYTES = 64;
+
+    private static final int OVERLOAD_RETRY_DELAY_MS = 10;
+
+    private final int nodeId;
+    private final Directory directory;
+    private final @Nullable Route[] routesByShardId;
+    private final List<ReplicaHost> replicas = new ArrayList<>();
+
+    FrameRouter(int nodeId, Directory directory) {
+        this.nodeId = nodeId;
+        this.directory = directory;
+        this.routesByShardId = new Route[directory.getShardCount()];
+    }
+
+    void addReplica(ReplicaHost replica) {
+        routesByShardId[replica.getShardId()] = new Route(replica, new AtomicLong(), new AtomicLong());
+        replicas.add(replica);
+    }
+
+    List<ReplicaHost> getReplicas() {
+        return replicas;
+    }
+
+    @Nullable
+    ReplicaHost findReplica(int shardId) {
+        Route route = findRoute(shardId);
+        return route == null ? null : route.replica();
+    }
+
+    void routeClientFrame(Connection connection, byte[] frame) {
+        Route route = findRoute(Frames.getShardId(frame));
+        if (route == null) {
+            refuseAsUnavailable(connection, frame);
+        } else if (route.replica().getLoop().isCurrentThread()) {
+            deliverClientFrame(route.replica(), connection, frame);
+        } else if (reserveBytes(route.queuedClientBytes(), frame, MAX_QUEUED_CLIENT_BYTES)) {
+            route.replica().getLoop().execute(() -> {
+                releaseBytes(route.queuedClientBytes(), frame);
+                deliverClientFrame(route.replica(), connection, frame);
+            });
+        } else {
+            String message = "more than " + MAX_QUEUED_CLIENT_BYTES + " bytes of calls wait for the shard's thread";
+            CallError error = new CallError(
+                    ErrorCode.OVERLOADED, Outcome.NOT_APPLIED, message, OVERLOAD_RETRY_DELAY_MS, Frames.NO_NODE, 0);
+            connection.sendFrame(ReplyFrame.refuseFrame(frame, error));
+        }
+    }
+
+    /** source is null for a frame of a local replica, which is always queued so that its sender is not re-entered. */
+    void routePeerFrame(int senderNodeId, @Nullable Connection source, byte[] frame) {
+        Route route = findRoute(Frames.getShardId(frame));
+        if (route == null) {
+            return;
+        }
+        if (source != null && route.replica().getLoop().isCurrentThread()) {
+            deliverPeerFrame(route.replica(), senderNodeId, source, frame);
+        } else if (reserveBytes(route.queuedPeerBytes(), frame, MAX_QUEUED_PEER_BYTES)) {
+            route.replica().getLoop().execute(() -> {
+                releaseBytes(route.queuedPeerBytes(), frame);
+                deliverPeerFrame(route.replica(), senderNodeId, source, frame);
+            });
+        }
+    }
+
+    void reportPeerDisconnect(int peerNodeId) {
+        for (ReplicaHost replica : replicas) {
+            replica.getLoop().execute(() -> replica.handlePeerDisconnect(peerNodeId));
+        }
+    }
+
+    private void deliverClientFrame(ReplicaHost replica, Connection connection, byte[] frame) {
+        try {
+            if (!replica.receiveClientFrame(connection, frame)) {
+                refuseAsUnavailable(connection, frame);
+            }
+        } catch (MalformedDataException e) {
+            connection.closeForException(e);
+        }
+    }
+
+    private static void deliverPeerFrame(
+            ReplicaHost replica, int senderNodeId, @Nullable Connection source, byte[] frame) {
+        try {
+            replica.receivePeerFrame(senderNodeId, frame);
+        } catch (MalformedDataException e) {
+            LOGGER.warn("nodeId={} sent a malformed frame to shardId={}", senderNodeId, replica.getShardId(), e);
+            if (source != null) {
+                source.closeForException(e);
+            }
+        }
+    }
+
+    private void refuseAsUnavailable(Connection connection, byte[] frame) {
+        String message = "nodeId=" + nodeId + " has no open replica of shardId=" + Frames.getShardId(frame);
+        CallError error = new CallError(
+                ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, message, 0, Frames.NO_NODE, directory.getVersion());
+        connection.sendFrame(ReplyFrame.refuseFrame(frame, error));
+    }
+
+    private @Nullable Route findRoute(int shardId) {
+        return shardId >= 0 && shardId < routesByShardId.length ? routesByShardId[shardId] : null;
+    }
+
+    private static boolean reserveBytes(AtomicLong queuedBytes, byte[] frame, long maxBytes) {
+        if (queuedBytes.get() >= maxBytes) {
+            return false;
+        }
+        queuedBytes.addAndGet((long) frame.length + FRAME_OVERHEAD_BYTES);
+        return true;
+    }
+
+    private static void releaseBytes(AtomicLong queuedBytes, byte[] frame) {
+        queuedBytes.addAndGet(-((long) frame.length + FRAME_OVERHEAD_BYTES));
+    }
+}

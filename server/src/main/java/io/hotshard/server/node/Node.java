@@ -1,0 +1,187 @@
+package io.hotshard.server.node;
+
+import io.hotshard.api.Catalog;
+import io.hotshard.api.InvalidArgumentException;
+import io.hotshard.api.PartitionKind;
+import io.hotshard.api.Table;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.client.net.SystemClock;
+import io.hotshard.cluster.ShardEnvironment;
+import io.hotshard.cluster.ShardOptions;
+import io.hotshard.cluster.ShardReplica;
+import io.hotshard.cluster.ShardStatus;
+import io.hotshard.protocol.Directory;
+import io.hotshard.server.admin.NodeStatus;
+import io.hotshard.server.admin.NodeStatus.ClosedShard;
+import io.hotshard.server.config.NodeConfig;
+import io.hotshard.server.config.Setting;
+import io.netty.channel.ChannelPipeline;
+import io.netty.channel.EventLoop;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One node's replicas, connected to real sockets, disks and clocks. Thread-safe. */
+public final class Node implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+    private static final SecureRandom SEEDS = new SecureRandom();
+    private static final long DRAIN_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    private final NodeConfig config;
+    private final Catalog catalog;
+    private final Directory directory;
+    private final NodeLoops loops;
+    private final FrameRouter router;
+    private final PeerLinks peers;
+    private final Authenticator authenticator;
+    private final Listeners listeners;
+    private volatile boolean draining;
+
+    private Node(String name, NodeConfig config, Catalog catalog, @Nullable NodeTls tls) {
+        this.config = config;
+        this.catalog = catalog;
+        this.directory = config.cluster().createDirectory();
+        this.loops = new NodeLoops(name, config.getIntSetting(Setting.EVENT_LOOP_COUNT));
+        this.router = new FrameRouter(config.nodeId(), directory);
+        this.peers = new PeerLinks(config, directory, tls, loops.getPeerLoop(), router);
+        this.authenticator = new Authenticator(config, directory, router, peers);
+        this.listeners = new Listeners(config.findBindHost(), tls, loops);
+    }
+
+    /** Returns once the node listens; its replicas load in the background. name prefixes the names of its threads. */
+    public static Node startNode(
+            String name, NodeConfig config, Catalog catalog, DataDirectory data, @Nullable NodeTls tls) {
+        Node node = new Node(name, config, catalog, tls);
+        node.addReplicas(name, data);
+        try {
+            node.listeners.bindPort(config.getAddress().port(), node.authenticator::acceptChannel);
+        } catch (RuntimeException e) {
+            node.loops.stopLoops();
+            throw e;
+        }
+        node.peers.startDialing();
+        node.router.getReplicas().forEach(ReplicaHost::startHosting);
+        return node;
+    }
+
+    /** Listens on the HTTP port. installer adds the handlers of each connection. */
+    public void bindHttpPort(Consumer<ChannelPipeline> installer) {
+        ConnectionLimit limit = new ConnectionLimit(config.getIntSetting(Setting.MAX_CLIENT_CONNECTIONS));
+        listeners.bindPort(config.getAddress().httpPort(), (channel, _) -> {
+            if (limit.admitChannel(channel)) {
+                installer.accept(channel.pipeline());
+            } else {
+                var _ = channel.close();
+            }
+        });
+    }
+
+    /** Returns the loops that serve the connections of clients, HTTP included. */
+    public List<EventLoop> getClientEventLoops() {
+        return loops.getClientLoops().stream().map(NodeLoop::getEventLoop).toList();
+    }
+
+    public Directory getDirectory() {
+        return directory;
+    }
+
+    public boolean isDraining() {
+        return draining;
+    }
+
+    public CompletableFuture<NodeStatus> collectStatus() {
+        List<CompletableFuture<ShardStatus>> reports = router.getReplicas().stream()
+                .map(replica -> replica.submitAction(ShardReplica::getStatus))
+                .toList();
+        return CompletableFuture.allOf(reports.toArray(CompletableFuture<?>[]::new))
+                .handle((_, _) -> createStatus(reports));
+    }
+
+    /** Runs command on the thread of a replica. The future fails with UNAVAILABLE if the replica is not open. */
+    public CompletableFuture<?> submitCommand(int shardId, Consumer<ShardReplica> command) {
+        ReplicaHost host = router.findReplica(shardId);
+        if (host == null) {
+            throw new InvalidArgumentException("nodeId=" + config.nodeId() + " has no replica of shardId=" + shardId);
+        }
+        return host.submitAction(replica -> {
+            command.accept(replica);
+            return replica;
+        });
+    }
+
+    /** Hands over all leaderships, and waits for that for at most drainTimeoutMs. */
+    public void drainReplicas() {
+        draining = true;
+        for (ReplicaHost replica : router.getReplicas()) {
+            var _ = submitCommand(replica.getShardId(), ShardReplica::startDraining);
+        }
+        long deadlineNs =
+                System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(config.getSetting(Setting.DRAIN_TIMEOUT_MS));
+        while (collectStatus().join().shards().stream().anyMatch(Node::isHandoverPossible)) {
+            if (System.nanoTime() - deadlineNs > 0) {
+                LOGGER.warn("Stopping while still leading, after drainTimeoutMs");
+                return;
+            }
+            LockSupport.parkNanos(DRAIN_POLL_INTERVAL_NS);
+        }
+    }
+
+    /** Stops without a handover. Returns when no thread uses the data directory. */
+    @Override
+    public void close() {
+        peers.stopDialing();
+        listeners.closeAll();
+        router.getReplicas().stream().map(ReplicaHost::stopHosting).toList().forEach(CompletableFuture::join);
+        loops.stopLoops();
+    }
+
+    private void addReplicas(String name, DataDirectory data) {
+        ShardOptions options = config.createShardOptions(data.getShardIds().size());
+        for (int shardId : data.getShardIds()) {
+            NodeLoop loop = loops.getReplicaLoop(router.getReplicas().size());
+            ReplicaHost.Opener opener = disk -> ShardReplica.open(
+                    config.nodeId(),
+                    shardId,
+                    directory,
+                    catalog,
+                    options,
+                    new ShardEnvironment(peers, disk, SystemClock.INSTANCE, new SplittableRandom(SEEDS.nextLong())));
+            router.addReplica(new ReplicaHost(shardId, name, loop, data.getShardFiles(shardId), opener));
+        }
+    }
+
+    private NodeStatus createStatus(List<CompletableFuture<ShardStatus>> reports) {
+        List<ShardStatus> shards = new ArrayList<>();
+        List<ClosedShard> closedShards = new ArrayList<>();
+        for (int index = 0; index < reports.size(); index++) {
+            CompletableFuture<ShardStatus> report = reports.get(index);
+            if (report.isCompletedExceptionally()) {
+                String reason = String.valueOf(report.exceptionNow().getMessage());
+                closedShards.add(new ClosedShard(router.getReplicas().get(index).getShardId(), reason));
+            } else {
+                shards.add(report.resultNow());
+            }
+        }
+        List<String> partitionKinds = Stream.concat(
+                        catalog.getTables().stream().map(Table::getPartitionKind),
+                        catalog.getFunctions().stream().map(TransactionFunction::getHomeKind))
+                .map(PartitionKind::getName)
+                .distinct()
+                .toList();
+        return new NodeStatus(config.nodeId(), authenticator.getClientCount(), partitionKinds, shards, closedShards);
+    }
+
+    /** Only a leader has followers. */
+    private static boolean isHandoverPossible(ShardStatus shard) {
+        return shard.replica().followers().stream().anyMatch(follower -> follower.reachable() && follower.verified());
+    }
+}

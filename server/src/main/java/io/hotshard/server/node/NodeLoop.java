@@ -1,0 +1,104 @@
+package io.hotshard.server.node;
+
+import io.hotshard.client.net.SystemClock;
+import io.hotshard.client.net.Transports;
+import io.netty.channel.EventLoop;
+import io.netty.channel.ManualIoEventLoop;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * One thread that repeats four steps: read the ready sockets, run the queued tasks, poll the replicas that had input
+ * or are due, and flush the connections that were written. So all input of an iteration shares one batch and one
+ * write per socket. The thread blocks in the selector whenever no replica has work left.
+ */
+final class NodeLoop implements Executor {
+    private static final long NO_WAIT = -1;
+    private static final long MAX_WAIT_NS = TimeUnit.SECONDS.toNanos(1);
+    /** Other loops can queue tasks without pause, and must not postpone the poll. */
+    private static final long TASK_BUDGET_NS = TimeUnit.MICROSECONDS.toNanos(500);
+
+    private final ManualIoEventLoop eventLoop;
+    private final List<ReplicaHost> replicas = new ArrayList<>();
+    private final Queue<Connection> unflushedConnections = new ArrayDeque<>();
+
+    private NodeLoop() {
+        eventLoop = new ManualIoEventLoop(null, Transports.createIoHandlerFactory());
+    }
+
+    static NodeLoop startLoop(String threadName) {
+        NodeLoop loop = new NodeLoop();
+        Thread thread = new FastThreadLocalThread(loop::runIterations, threadName);
+        loop.eventLoop.setOwningThread(thread);
+        thread.setDaemon(true);
+        thread.start();
+        return loop;
+    }
+
+    EventLoop getEventLoop() {
+        return eventLoop;
+    }
+
+    boolean isCurrentThread() {
+        return eventLoop.inEventLoop();
+    }
+
+    /** Queues task, even on the loop's own thread. */
+    @Override
+    public void execute(Runnable task) {
+        eventLoop.execute(task);
+    }
+
+    /** Loop thread only. */
+    void addReplica(ReplicaHost replica) {
+        replicas.add(replica);
+    }
+
+    /** Flushes connection at the end of this iteration. Loop thread only. */
+    void scheduleFlush(Connection connection) {
+        unflushedConnections.add(connection);
+    }
+
+    /** Closes the loop's channels and waits for its thread to end. */
+    void stopLoop() {
+        eventLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly(MAX_WAIT_NS, TimeUnit.NANOSECONDS);
+    }
+
+    private void runIterations() {
+        while (!eventLoop.isTerminated()) {
+            eventLoop.run(computeWaitNs(), TASK_BUDGET_NS);
+            pollReplicas();
+            flushConnections();
+        }
+    }
+
+    private long computeWaitNs() {
+        long nowNs = SystemClock.INSTANCE.getMonotonicNs();
+        long deadlineNs = nowNs + MAX_WAIT_NS;
+        for (int index = 0; index < replicas.size(); index++) {
+            deadlineNs = Math.min(deadlineNs, replicas.get(index).getPollDeadlineNs());
+        }
+        return deadlineNs > nowNs ? deadlineNs - nowNs : NO_WAIT;
+    }
+
+    private void pollReplicas() {
+        long nowNs = SystemClock.INSTANCE.getMonotonicNs();
+        for (int index = 0; index < replicas.size(); index++) {
+            ReplicaHost replica = replicas.get(index);
+            if (replica.getPollDeadlineNs() <= nowNs) {
+                replica.pollReplica();
+            }
+        }
+    }
+
+    private void flushConnections() {
+        while (!unflushedConnections.isEmpty()) {
+            unflushedConnections.remove().flushFrames();
+        }
+    }
+}

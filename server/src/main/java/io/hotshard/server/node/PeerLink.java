@@ -1,0 +1,157 @@
+package io.hotshard.server.node;
+
+import io.hotshard.protocol.Hello;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * This node's connection to one peer. Either side can dial. If both did, both send on the connection that the lower
+ * node ID dialed, so that TCP acknowledgements travel with data. Peer loop only.
+ */
+final class PeerLink {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PeerLink.class);
+    private static final int MAX_PENDING_BYTES = 1024 * 1024;
+
+    private final int peerNodeId;
+    private final boolean eager;
+    private final boolean prefersDialed;
+    private final NodeLoop loop;
+    private final PeerDialer dialer;
+    private final FrameRouter router;
+    private final Backoff dialBackoff = new Backoff(5, 250);
+    /** The frames that wait for a connection. */
+    private final List<byte[]> pendingFrames = new ArrayList<>();
+
+    private long pendingBytes;
+    private @Nullable Connection dialed;
+    private @Nullable Connection accepted;
+    /** Whether a dial is in progress, or waits for its backoff. */
+    private boolean dialing;
+
+    private String loggedFailure = "";
+
+    /** An eager link reconnects by itself; any other, when it has a frame to send. */
+    PeerLink(int nodeId, int peerNodeId, boolean eager, NodeLoop loop, PeerDialer dialer, FrameRouter router) {
+        this.peerNodeId = peerNodeId;
+        this.eager = eager;
+        this.prefersDialed = nodeId < peerNodeId;
+        this.loop = loop;
+        this.dialer = dialer;
+        this.router = router;
+    }
+
+    int getPeerNodeId() {
+        return peerNodeId;
+    }
+
+    boolean isExpectedPeer(Hello hello) {
+        return hello.nodeId() == peerNodeId && dialer.isNodeSecret(hello.token());
+    }
+
+    /** Drops frame if too many bytes already wait for the peer. */
+    void sendFrame(byte[] frame) {
+        Connection connection = findActiveConnection();
+        if (connection == null) {
+            if (pendingBytes < MAX_PENDING_BYTES) {
+                pendingFrames.add(frame);
+                pendingBytes += frame.length;
+            }
+            dialIfNeeded();
+        } else if (connection.isWritable()) {
+            connection.sendFrame(frame);
+        }
+    }
+
+    void dialIfNeeded() {
+        if (!dialing && findActiveConnection() == null && (eager || !pendingFrames.isEmpty())) {
+            dialing = true;
+            dialer.dialPeer(this);
+        }
+    }
+
+    void addDialedConnection(Connection connection) {
+        dialing = false;
+        dialed = connection;
+        startUsing(connection);
+    }
+
+    void addAcceptedConnection(Connection connection) {
+        if (accepted != null) {
+            // The peer dials only when it has no connection, so the old one is half-open.
+            accepted.closeNow();
+            router.reportPeerDisconnect(peerNodeId);
+        }
+        accepted = connection;
+        startUsing(connection);
+    }
+
+    void removeConnection(Connection connection, String reason) {
+        boolean wasActive = connection == findActiveConnection();
+        if (connection == dialed) {
+            dialed = null;
+        } else if (connection == accepted) {
+            accepted = null;
+        }
+        if (wasActive) {
+            reportFailure(reason);
+            if (!dialing) {
+                scheduleDial();
+            }
+        }
+    }
+
+    void handleDialFailure(String reason) {
+        if (findActiveConnection() == null) {
+            clearPendingFrames();
+            reportFailure(reason);
+        }
+        scheduleDial();
+    }
+
+    private void startUsing(Connection connection) {
+        Sockets.configurePeerConnection(connection.getChannel());
+        dialBackoff.resetDelay();
+        if (!loggedFailure.isEmpty()) {
+            LOGGER.info("Connected to nodeId={}", peerNodeId);
+            loggedFailure = "";
+        }
+        pendingFrames.forEach(connection::sendFrame);
+        clearPendingFrames();
+    }
+
+    private void reportFailure(String reason) {
+        if (dialer.isStopped()) {
+            return;
+        }
+        router.reportPeerDisconnect(peerNodeId);
+        if (!reason.equals(loggedFailure)) {
+            loggedFailure = reason;
+            LOGGER.info("No connection to nodeId={}: {}", peerNodeId, reason);
+        }
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The timer is never cancelled; the task checks the state.
+    private void scheduleDial() {
+        dialing = true;
+        Runnable dialTask = () -> {
+            dialing = false;
+            dialIfNeeded();
+        };
+        if (!dialer.isStopped()) {
+            loop.getEventLoop().schedule(dialTask, dialBackoff.advanceDelayMs(), TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void clearPendingFrames() {
+        pendingFrames.clear();
+        pendingBytes = 0;
+    }
+
+    private @Nullable Connection findActiveConnection() {
+        return dialed != null && (prefersDialed || accepted == null) ? dialed : accepted;
+    }
+}

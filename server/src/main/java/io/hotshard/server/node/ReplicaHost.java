@@ -1,0 +1,227 @@
+package io.hotshard.server.node;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.HotshardException;
+import io.hotshard.api.Outcome;
+import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.client.net.SystemClock;
+import io.hotshard.cluster.ShardReplica;
+import io.hotshard.storage.disk.Disk;
+import io.hotshard.storage.disk.FileSystem;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps one replica running on one loop. After a failure it closes the replica and reopens it from its files, with
+ * backoff. Opening and closing block, so each runs on a thread of its own. All fields belong to the loop's thread.
+ */
+final class ReplicaHost {
+    @FunctionalInterface
+    interface Opener {
+        ShardReplica openReplica(Disk disk) throws IOException;
+    }
+
+    private record OpenReplica(ShardReplica replica, ThreadDisk disk, long openedNs) {}
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaHost.class);
+    private static final long POLL_NOW = 0;
+    private static final long POLL_NEVER = Long.MAX_VALUE;
+    /** A replica that fails after running this long is reopened without the delay of its earlier failures. */
+    private static final long STABLE_PERIOD_NS = TimeUnit.SECONDS.toNanos(30);
+
+    private final int shardId;
+    private final String threadPrefix;
+    private final NodeLoop loop;
+    private final FileSystem files;
+    private final Opener opener;
+    private final Backoff reopenBackoff = new Backoff(100, 5_000);
+    private final CompletableFuture<@Nullable Void> stopFuture = new CompletableFuture<>();
+    private @Nullable OpenReplica open;
+    private @Nullable Future<?> reopenTimer;
+    private String closedReason = "loading";
+    private long pollDeadlineNs = POLL_NEVER;
+    private boolean stopping;
+
+    ReplicaHost(int shardId, String threadPrefix, NodeLoop loop, FileSystem files, Opener opener) {
+        this.shardId = shardId;
+        this.threadPrefix = threadPrefix + "-shard-" + shardId;
+        this.loop = loop;
+        this.files = files;
+        this.opener = opener;
+    }
+
+    int getShardId() {
+        return shardId;
+    }
+
+    NodeLoop getLoop() {
+        return loop;
+    }
+
+    /** Any thread. */
+    void startHosting() {
+        loop.execute(() -> {
+            loop.addReplica(this);
+            beginOpen();
+        });
+    }
+
+    /** Closes the replica for good. Any thread. */
+    CompletableFuture<?> stopHosting() {
+        loop.execute(() -> {
+            stopping = true;
+            if (open != null) {
+                beginClose(open, "stopping");
+            } else if (reopenTimer != null && reopenTimer.cancel(false)) {
+                stopFuture.complete(null);
+            }
+        });
+        return stopFuture;
+    }
+
+    /** Runs action on the loop. The future fails with UNAVAILABLE unless the replica is open. Any thread. */
+    <T> CompletableFuture<T> submitAction(Function<ShardReplica, T> action) {
+        CompletableFuture<T> result = new CompletableFuture<>();
+        loop.execute(() -> {
+            OpenReplica current = open;
+            if (current != null) {
+                runInput(() -> result.complete(action.apply(current.replica())));
+            }
+            if (!result.isDone()) {
+                result.completeExceptionally(
+                        new HotshardException(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, closedReason));
+            }
+        });
+        return result;
+    }
+
+    /** Returns false if the replica is not open. MalformedDataException propagates, and has changed nothing. */
+    boolean receiveClientFrame(Connection connection, byte[] frame) {
+        if (open == null) {
+            return false;
+        }
+        pollDeadlineNs = POLL_NOW;
+        try {
+            open.replica().receiveClientFrame(connection, frame);
+        } catch (MalformedDataException e) {
+            throw e;
+        } catch (RuntimeException | Error e) {
+            handleFailure(e);
+        }
+        return true;
+    }
+
+    /** Drops frame if the replica is not open. MalformedDataException propagates, and has changed nothing. */
+    void receivePeerFrame(int senderNodeId, byte[] frame) {
+        if (open == null) {
+            return;
+        }
+        pollDeadlineNs = POLL_NOW;
+        try {
+            open.replica().receivePeerFrame(senderNodeId, frame);
+        } catch (MalformedDataException e) {
+            throw e;
+        } catch (RuntimeException | Error e) {
+            handleFailure(e);
+        }
+    }
+
+    void handlePeerDisconnect(int nodeId) {
+        OpenReplica current = open;
+        if (current != null) {
+            runInput(() -> current.replica().handlePeerDisconnect(nodeId));
+        }
+    }
+
+    long getPollDeadlineNs() {
+        return open == null ? POLL_NEVER : pollDeadlineNs;
+    }
+
+    void pollReplica() {
+        try {
+            if (open != null) {
+                pollDeadlineNs = open.replica().poll();
+            }
+        } catch (RuntimeException | Error e) {
+            handleFailure(e);
+        }
+    }
+
+    private void runInput(Runnable input) {
+        pollDeadlineNs = POLL_NOW;
+        try {
+            input.run();
+        } catch (RuntimeException | Error e) {
+            handleFailure(e);
+        }
+    }
+
+    private void handleFailure(Throwable cause) {
+        LOGGER.error("shardId={} failed, and will be reopened from {}", shardId, files, cause);
+        if (open != null) {
+            if (SystemClock.INSTANCE.getMonotonicNs() - open.openedNs() > STABLE_PERIOD_NS) {
+                reopenBackoff.resetDelay();
+            }
+            beginClose(open, "failed: " + cause);
+        }
+    }
+
+    private void beginOpen() {
+        reopenTimer = null;
+        ThreadDisk disk = new ThreadDisk(
+                files, threadPrefix, callback -> loop.execute(() -> runInput(callback)), this::handleFailure);
+        startThread("open", () -> {
+            try {
+                ShardReplica replica = opener.openReplica(disk);
+                loop.execute(() -> finishOpen(new OpenReplica(replica, disk, SystemClock.INSTANCE.getMonotonicNs())));
+            } catch (IOException | RuntimeException | Error e) {
+                LOGGER.error("shardId={} cannot be opened from {}", shardId, files, e);
+                disk.stopTasks();
+                loop.execute(() -> finishClose("cannot be opened: " + e));
+            }
+        });
+    }
+
+    private void finishOpen(OpenReplica opened) {
+        open = opened;
+        pollDeadlineNs = POLL_NOW;
+        if (stopping) {
+            beginClose(opened, "stopping");
+        }
+    }
+
+    private void beginClose(OpenReplica closing, String reason) {
+        open = null;
+        closedReason = reason;
+        closing.disk().stopTasks();
+        startThread("close", () -> {
+            try {
+                closing.disk().waitUntilIdle();
+                closing.replica().close();
+            } catch (InterruptedException | RuntimeException e) {
+                LOGGER.error("shardId={} did not close cleanly", shardId, e);
+            }
+            loop.execute(() -> finishClose(reason));
+        });
+    }
+
+    private void finishClose(String reason) {
+        closedReason = reason;
+        if (stopping) {
+            stopFuture.complete(null);
+        } else {
+            reopenTimer = loop.getEventLoop()
+                    .schedule(this::beginOpen, reopenBackoff.advanceDelayMs(), TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void startThread(String purpose, Runnable work) {
+        Thread.ofPlatform().name(threadPrefix + "-" + purpose).daemon().start(work);
+    }
+}
