@@ -56,7 +56,7 @@ public final class Server implements AutoCloseable {
                     .runOnScratchCluster(data.getPath().resolve("warm-up"));
             server = new Server(config, catalog, data, tls);
             server.serveHttp(config.credentials(), catalog);
-        } catch (IOException | RuntimeException e) {
+        } catch (RuntimeException e) {
             if (server != null) {
                 server.close();
             }
