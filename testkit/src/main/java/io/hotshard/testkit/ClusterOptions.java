@@ -7,6 +7,7 @@ import java.util.random.RandomGenerator;
  * The shape and settings of a simulated cluster.
  *
  * @param maxLatencyMs the longest one-way delay of a frame without faults
+ * @param maxDiskDelayMs the longest delay before a disk task, and before its callback, without faults
  */
 public record ClusterOptions(
         int nodeCount,
@@ -14,16 +15,17 @@ public record ClusterOptions(
         int replicaCount,
         int clientCount,
         double maxLatencyMs,
+        double maxDiskDelayMs,
         ShardOptions shardOptions) {
     private static final int KIB = 1024;
     private static final long DAY_MS = 24 * 3_600_000L;
 
     /** Draws settings so small that a few hundred requests cause rollovers, checkpoints, result files and refusals. */
-    public static ClusterOptions drawOptions(RandomGenerator random) {
+    public static ClusterOptions drawOptions(RandomGenerator random, boolean allowsShortRetention) {
         int replicaCount = random.nextInt(4) == 0 ? 5 : 3;
         ShardOptions shardOptions = new ShardOptions(
                 EventQueue.START_WALL_TIME_MS,
-                random.nextInt(5) == 0 ? random.nextLong(3000, 10_000) : DAY_MS,
+                allowsShortRetention && random.nextInt(5) == 0 ? random.nextLong(3000, 10_000) : DAY_MS,
                 1024L * KIB * KIB,
                 (4L * KIB) << random.nextInt(6),
                 (4L * KIB) << random.nextInt(8),
@@ -37,6 +39,7 @@ public record ClusterOptions(
                 replicaCount,
                 random.nextInt(2, 5),
                 0.1 * (1 << random.nextInt(7)),
+                0.25 * (1 << random.nextInt(7)),
                 shardOptions);
     }
 }

@@ -15,6 +15,10 @@ public enum Fault {
     PAUSE,
     EXECUTOR_STALL,
     CLOCK_JUMP,
+    /** A node's monotonic clock runs slowly, so that its timeouts expire late. */
+    SLOW_CLOCK,
+    /** A node with a slow clock is cut off together with the first client. A leader goes on believing that it leads. */
+    STALE_LEADER,
     /** Nodes and clients are divided into two sides. */
     PARTITION,
     /** One node can only send, or only receive. */
@@ -33,5 +37,10 @@ public enum Fault {
     /** A node restarts with an earlier copy of a replica's directory. */
     ROLLED_BACK_DISK,
     /** A random part of a shard's hashes moves to another shard. The directory is not told. */
-    RANGE_MOVE
+    RANGE_MOVE;
+
+    /** Returns whether the fault destroys data that was synced. */
+    boolean damagesDisk() {
+        return this == BIT_FLIP || this == EMPTY_DISK || this == ROLLED_BACK_DISK;
+    }
 }

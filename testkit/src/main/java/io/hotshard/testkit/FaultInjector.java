@@ -7,6 +7,7 @@ import io.hotshard.testkit.SimulatedNetwork.FrameFaults;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.random.RandomGenerator;
 
 /** Injects faults at random times, half of them into leaders, and ends each after a while. Faults overlap. */
@@ -22,6 +23,7 @@ final class FaultInjector {
     private final RandomGenerator random;
     private final List<Fault> enabledFaults;
     private final double maxGapMs;
+    private final double minDurationMs;
 
     /** Logged time follows a majority of clocks and never goes back, so only one clock may be far off. */
     private final SimulatedNode wrongClockNode;
@@ -36,7 +38,8 @@ final class FaultInjector {
         this.network = cluster.getNetwork();
         this.random = random;
         this.enabledFaults = enabledFaults;
-        maxGapMs = 250 << random.nextInt(4);
+        maxGapMs = 400 << random.nextInt(4);
+        minDurationMs = random.nextBoolean() ? 10 : 300;
         wrongClockNode = pickElement(cluster.getNodes());
     }
 
@@ -46,10 +49,13 @@ final class FaultInjector {
 
     void scheduleNextFault() {
         events.schedule(events.drawDurationNs(maxGapMs / 50, maxGapMs), () -> {
-            if (!stopped && !enabledFaults.isEmpty()) {
-                SimulatedShard shard = pickElement(cluster.getShards());
-                ReplicaHost leader = random.nextBoolean() ? shard.findLeader() : null;
-                injectFault(pickElement(enabledFaults), shard, leader == null ? pickElement(shard.getHosts()) : leader);
+            // Data is most at risk directly after its acknowledgement.
+            if (random.nextBoolean()) {
+                cluster.getRequests().runAfterNextResult(this::injectRandomFault);
+            } else {
+                injectRandomFault();
+            }
+            if (!stopped) {
                 scheduleNextFault();
             }
         });
@@ -60,6 +66,14 @@ final class FaultInjector {
         stopped = true;
         while (!pendingRepairs.isEmpty()) {
             pendingRepairs.removeFirst().run();
+        }
+    }
+
+    private void injectRandomFault() {
+        if (!stopped && !enabledFaults.isEmpty()) {
+            SimulatedShard shard = pickElement(cluster.getShards());
+            ReplicaHost leader = random.nextBoolean() ? shard.findLeader() : null;
+            injectFault(pickElement(enabledFaults), shard, leader == null ? pickElement(shard.getHosts()) : leader);
         }
     }
 
@@ -92,7 +106,18 @@ final class FaultInjector {
                 node.setWallOffsetMs(random.nextLong(-maxJumpMs, maxJumpMs));
                 scheduleRepair(() -> node.setWallOffsetMs(0));
             }
-            case PARTITION, ONE_WAY_PARTITION, LINK_FAILURES -> blockLinks(fault, node.getNodeId());
+            case SLOW_CLOCK -> slowDownClock(node);
+            case STALE_LEADER -> {
+                slowDownClock(node);
+                partitionNetwork(
+                        (1L << node.getNodeId()) | (1L << cluster.getNodes().size()), true, true);
+            }
+            case PARTITION -> partitionNetwork((1L << node.getNodeId()) | random.nextLong(), true, true);
+            case ONE_WAY_PARTITION -> {
+                boolean blocksOutgoing = random.nextBoolean();
+                partitionNetwork(1L << node.getNodeId(), blocksOutgoing, !blocksOutgoing);
+            }
+            case LINK_FAILURES -> blockLinks((_, _) -> random.nextInt(4) == 0);
             case UNRELIABLE_FRAMES -> {
                 network.setFrameFaults(new FrameFaults(drawFaultRate(), drawFaultRate(), drawFaultRate()));
                 scheduleRepair(() -> network.setFrameFaults(FrameFaults.NONE));
@@ -125,18 +150,19 @@ final class FaultInjector {
         scheduleRepair(node::startProcess);
     }
 
-    private void blockLinks(Fault fault, int nodeId) {
-        // Bit i is set if endpoint i is on the side of nodeId.
-        long side = 1L << nodeId | (fault == Fault.PARTITION ? random.nextLong() & random.nextLong() : 0);
-        boolean blocksOutgoing = fault == Fault.PARTITION || random.nextBoolean();
-        boolean blocksIncoming = fault == Fault.PARTITION || !blocksOutgoing;
+    /** Blocks the links between two sides. Bit i of side is set if endpoint i is inside. */
+    private void partitionNetwork(long side, boolean blocksOutgoing, boolean blocksIncoming) {
+        blockLinks((sender, receiver) -> {
+            boolean senderInside = ((side >> sender) & 1) == 1;
+            boolean receiverInside = ((side >> receiver) & 1) == 1;
+            return senderInside != receiverInside && (senderInside ? blocksOutgoing : blocksIncoming);
+        });
+    }
+
+    private void blockLinks(BiPredicate<Integer, Integer> selectsLink) {
         for (int sender = 0; sender < network.getEndpointCount(); sender++) {
             for (int receiver = 0; receiver < network.getEndpointCount(); receiver++) {
-                boolean senderInside = (side >> sender & 1) == 1;
-                boolean crossesSides = senderInside != ((side >> receiver & 1) == 1);
-                if (fault == Fault.LINK_FAILURES
-                        ? random.nextInt(4) == 0
-                        : crossesSides && (senderInside ? blocksOutgoing : blocksIncoming)) {
+                if (selectsLink.test(sender, receiver)) {
                     network.blockLink(sender, receiver);
                 }
             }
@@ -155,6 +181,11 @@ final class FaultInjector {
                 random.nextBoolean() ? owned.firstHash() : middleHash,
                 random.nextBoolean() ? owned.lastHash() : middleHash,
                 random.nextInt(cluster.getShards().size())));
+    }
+
+    private void slowDownClock(SimulatedNode node) {
+        node.setClockSlowdown(2 << random.nextInt(5));
+        scheduleRepair(() -> node.setClockSlowdown(1));
     }
 
     private void flipBit(SimulatedShard shard, ReplicaHost host) {
@@ -177,7 +208,7 @@ final class FaultInjector {
 
     private void scheduleRepair(Runnable repair) {
         pendingRepairs.add(repair);
-        events.schedule(events.drawDurationNs(10, MAX_FAULT_DURATION_MS), () -> {
+        events.schedule(events.drawDurationNs(minDurationMs, MAX_FAULT_DURATION_MS), () -> {
             if (pendingRepairs.remove(repair)) {
                 repair.run();
             }

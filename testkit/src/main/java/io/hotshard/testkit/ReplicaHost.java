@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Holds one replica's files across restarts, and drives the replica as a server does. */
 final class ReplicaHost {
+    private static final int MAX_DISK_DELAY_MS = 1000;
+
     private final SimulatedCluster cluster;
     private final SimulatedNode node;
     private final int shardId;
@@ -71,7 +73,9 @@ final class ReplicaHost {
     }
 
     long drawDiskDelayNs() {
-        return (long) (diskSlowdown * events.drawDurationNs(0.02, 1));
+        double maxDelayMs =
+                Math.min(MAX_DISK_DELAY_MS, diskSlowdown * cluster.getOptions().maxDiskDelayMs());
+        return events.drawDurationNs(maxDelayMs / 50, maxDelayMs);
     }
 
     void flipRandomBit() {
@@ -116,6 +120,10 @@ final class ReplicaHost {
             input.accept(replica);
             pollTimer.requestPoll();
         }
+    }
+
+    void requestPoll() {
+        pollTimer.requestPoll();
     }
 
     void handleDiskError(IOException error) {

@@ -28,6 +28,11 @@ public final class Requests {
     private final EventQueue events;
     private final List<SimulatedClient> clients;
     private final RandomGenerator random;
+
+    /** If set, the first client makes no writes, so a stale leader that only it reaches has no write to wait for. */
+    private final boolean firstClientReadOnly;
+
+    private final List<Runnable> actionsAfterNextResult = new ArrayList<>();
     private int pendingCallCount;
     private int resultCount;
 
@@ -35,11 +40,13 @@ public final class Requests {
         this.events = events;
         this.clients = clients;
         this.random = random;
+        firstClientReadOnly = clients.size() > 1 && random.nextBoolean();
     }
 
     /**
      * Starts a request, and passes the outcome of each of its calls to listener. It is retried until it has a result,
-     * expires, or is abandoned after NOT_APPLIED. Some requests are sent again, during or long after the first call.
+     * expires, or is abandoned after only NOT_APPLIED errors.
+     * Some requests are sent again, during or long after the first call.
      */
     public <A extends Record, V extends Record> void submitRequest(
             TransactionFunction<A, V> function, A arguments, Consumer<CallOutcome<V>> listener) {
@@ -58,6 +65,10 @@ public final class Requests {
         events.runUntil(() -> !outcomes.isEmpty(), 4 * MAX_TIMEOUT_MS, () -> "the client never ended " + function);
         outcomes.getFirst().requireResult();
         return outcomes.getFirst();
+    }
+
+    void runAfterNextResult(Runnable action) {
+        actionsAfterNextResult.add(action);
     }
 
     int getPendingCallCount() {
@@ -83,6 +94,9 @@ public final class Requests {
             @Override
             public void handleResult(Result<V> result) {
                 resultCount++;
+                if (!actionsAfterNextResult.isEmpty()) {
+                    events.schedule(0, actionsAfterNextResult.removeFirst());
+                }
                 listener.accept(new CallOutcome<>(requestId, startNs, events.getMonotonicNs(), result, null));
             }
 
@@ -91,7 +105,9 @@ public final class Requests {
                 listener.accept(new CallOutcome<>(requestId, startNs, events.getMonotonicNs(), null, error));
             }
         };
-        clients.get(random.nextInt(clients.size())).submitCall(function, arguments, requestId, timeoutNs, callback);
+        int minClientIndex = firstClientReadOnly && !function.isReadOnly() ? 1 : 0;
+        clients.get(random.nextInt(minClientIndex, clients.size()))
+                .submitCall(function, arguments, requestId, timeoutNs, callback);
     }
 
     private final class Request<A extends Record, V extends Record> {
@@ -100,6 +116,7 @@ public final class Requests {
         private final Consumer<CallOutcome<V>> listener;
         private final @Nullable RequestId requestId;
         private @Nullable Object firstAnswer;
+        private boolean mayBeApplied;
 
         Request(TransactionFunction<A, V> function, A arguments, Consumer<CallOutcome<V>> listener) {
             this.function = function;
@@ -124,7 +141,8 @@ public final class Requests {
             } else if (FINAL_ERRORS.contains(error.getErrorCode())) {
                 checkAnswer(error.getErrorCode());
             } else if (error.getErrorCode().isRetryable()) {
-                if (error.getOutcome() == Outcome.UNKNOWN || random.nextInt(4) > 0) {
+                mayBeApplied |= error.getOutcome() == Outcome.UNKNOWN;
+                if (mayBeApplied || random.nextInt(4) > 0) {
                     scheduleCall(events.drawDurationNs(1, MAX_RETRY_DELAY_MS));
                 }
             } else if (error.getErrorCode() != ErrorCode.REQUEST_EXPIRED) {

@@ -60,6 +60,12 @@ public final class SimulatedCluster implements AutoCloseable {
         events.runFor(durationMs);
     }
 
+    /** Cuts the power of all nodes, and starts them again. */
+    public void restartAfterPowerLoss() {
+        nodes.forEach(node -> node.crashProcess(true));
+        nodes.forEach(SimulatedNode::startProcess);
+    }
+
     /** Runs until every shard has a leader, and all its replicas are verified and caught up. */
     public void waitUntilHealthy(long timeoutMs) {
         events.runUntil(

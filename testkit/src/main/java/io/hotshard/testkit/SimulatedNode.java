@@ -28,7 +28,9 @@ final class SimulatedNode implements Clock, PeerNetwork {
     private boolean running;
     private boolean paused;
     private int startCount;
-    private long monotonicOffsetNs;
+    private long clockBaseNs;
+    private long clockBaseSimulatedNs;
+    private int clockSlowdown = 1;
     private long wallOffsetMs;
     private @Nullable Runnable armedCrash;
 
@@ -64,7 +66,7 @@ final class SimulatedNode implements Clock, PeerNetwork {
 
     @Override
     public long getMonotonicNs() {
-        return events.getMonotonicNs() + monotonicOffsetNs;
+        return clockBaseNs + (events.getMonotonicNs() - clockBaseSimulatedNs) / clockSlowdown;
     }
 
     @Override
@@ -73,7 +75,16 @@ final class SimulatedNode implements Clock, PeerNetwork {
     }
 
     long toSimulatedTimeNs(long monotonicNs) {
-        return monotonicNs == Long.MAX_VALUE ? monotonicNs : Math.max(0, monotonicNs) - monotonicOffsetNs;
+        return monotonicNs == Long.MAX_VALUE
+                ? monotonicNs
+                : clockBaseSimulatedNs + (Math.max(clockBaseNs, monotonicNs) - clockBaseNs) * clockSlowdown;
+    }
+
+    /** Makes the monotonic clock run factor times slower than true time. */
+    void setClockSlowdown(int factor) {
+        setMonotonicNs(getMonotonicNs());
+        clockSlowdown = factor;
+        getHosts().forEach(ReplicaHost::requestPoll);
     }
 
     void setWallOffsetMs(long offsetMs) {
@@ -93,7 +104,7 @@ final class SimulatedNode implements Clock, PeerNetwork {
         running = true;
         startCount++;
         // The origin of the monotonic clock is arbitrary, and may be recent.
-        monotonicOffsetNs = events.drawDurationNs(1, 1e9) - events.getMonotonicNs();
+        setMonotonicNs(events.drawDurationNs(1, 1e9));
         getHosts().forEach(host -> schedule(events.drawDurationNs(0.1, 20), host::openReplica));
     }
 
@@ -190,5 +201,10 @@ final class SimulatedNode implements Clock, PeerNetwork {
     @Override
     public String toString() {
         return "node " + nodeId;
+    }
+
+    private void setMonotonicNs(long monotonicNs) {
+        clockBaseNs = monotonicNs;
+        clockBaseSimulatedNs = events.getMonotonicNs();
     }
 }

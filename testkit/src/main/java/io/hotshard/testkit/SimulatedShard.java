@@ -98,12 +98,28 @@ final class SimulatedShard {
         }
     }
 
+    /** Compares the rows of the followers that have applied a leader's whole log, and so have passed any fuzzy state. */
+    void checkCaughtUpFollowers() {
+        ReplicaHost leader = findLeader();
+        if (leader == null) {
+            return;
+        }
+        ReplicaStatus leaderStatus = Objects.requireNonNull(leader.findStatus()).replica();
+        checkEqualRows(hosts.stream()
+                .filter(host -> host != leader && hasAppliedLog(host.findStatus(), leaderStatus))
+                .toList());
+    }
+
     /** Compares the replicas' rows. The shard must be idle. */
     void checkEqualRows() {
-        List<Long> digests = hosts.stream()
+        checkEqualRows(hosts);
+    }
+
+    private void checkEqualRows(List<ReplicaHost> comparedHosts) {
+        List<Long> digests = comparedHosts.stream()
                 .map(host -> Objects.requireNonNull(host.findReplica()).computeRowDigest())
                 .toList();
-        if (digests.stream().distinct().count() != 1) {
+        if (digests.stream().distinct().count() > 1) {
             throw new AssertionError("the replicas have different rowDigests=" + digests + describeReplicas());
         }
     }
@@ -126,6 +142,12 @@ final class SimulatedShard {
                 .map(ReplicaHost::findStatus)
                 .filter(Objects::nonNull)
                 .toList();
+    }
+
+    private static boolean hasAppliedLog(@Nullable ShardStatus status, ReplicaStatus leader) {
+        return status != null
+                && status.replica().term() == leader.term()
+                && status.replica().appliedIndex() == leader.lastIndex();
     }
 
     private static boolean leadsHealthyFollowers(ShardStatus status) {

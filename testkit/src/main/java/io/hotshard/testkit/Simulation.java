@@ -47,7 +47,7 @@ public final class Simulation {
     public static Summary runSeed(long seed, Function<RandomGenerator, Workload> workloadFactory) {
         SplittableRandom random = new SplittableRandom(seed);
         Workload workload = workloadFactory.apply(random.split());
-        ClusterOptions options = ClusterOptions.drawOptions(random);
+        ClusterOptions options = ClusterOptions.drawOptions(random, workload.allowsExpiredRequests());
         try (SimulatedCluster cluster = new SimulatedCluster(random.nextLong(), workload.getApplication(), options)) {
             return new Simulation(random, workload, cluster).runPhases();
         }
@@ -55,9 +55,11 @@ public final class Simulation {
 
     private Summary runPhases() {
         // With few kinds of fault, each is frequent enough to hit the rare states that the others would mask.
-        double faultProbability = random.nextDouble(0.1, 0.7);
+        double faultProbability = random.nextDouble(0.08, 0.5);
+        // A lost disk together with a restart can block a shard for the rest of the safety phase.
+        boolean damagesDisks = random.nextInt(5) < 2;
         List<Fault> faults = Arrays.stream(Fault.values())
-                .filter(_ -> random.nextDouble() < faultProbability)
+                .filter(fault -> random.nextDouble() < faultProbability && (damagesDisks || !fault.damagesDisk()))
                 .toList();
         events.trace("{} with faults={}", cluster.getOptions(), faults);
         cluster.waitUntilHealthy(RECOVERY_TIMEOUT_MS);
@@ -65,7 +67,7 @@ public final class Simulation {
         FaultInjector injector = new FaultInjector(cluster, random.split(), faults);
         injector.scheduleNextFault();
         scheduleTraffic(1 << random.nextInt(5));
-        runWithChecks(random.nextInt(2000, 6000));
+        runWithChecks(random.nextInt(2000, 8000));
         events.trace("the faults end");
         injector.stopFaults();
         runLivenessPhase();
@@ -95,6 +97,7 @@ public final class Simulation {
         for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += CHECK_INTERVAL_MS) {
             events.runFor(CHECK_INTERVAL_MS);
             cluster.getShards().forEach(SimulatedShard::checkSingleLeaderPerTerm);
+            cluster.getShards().forEach(SimulatedShard::checkCaughtUpFollowers);
             if (events.isTracing()) {
                 events.trace("status:{}", cluster.describeShards());
             }
@@ -116,6 +119,11 @@ public final class Simulation {
                 () -> requests.getPendingCallCount() + " requests have no result:" + cluster.describeShards());
         runWithChecks(2 * SCHEDULED_CALL_HORIZON_MS);
         cluster.waitUntilIdle(RECOVERY_TIMEOUT_MS);
+        if (random.nextBoolean()) {
+            // The remaining checks then see what the disks hold.
+            cluster.restartAfterPowerLoss();
+            cluster.waitUntilHealthy(RECOVERY_TIMEOUT_MS);
+        }
         workload.checkInvariants(requests);
         cluster.waitUntilIdle(RECOVERY_TIMEOUT_MS);
         cluster.getShards().forEach(SimulatedShard::checkEqualRows);

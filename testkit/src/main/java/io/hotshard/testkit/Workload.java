@@ -6,6 +6,11 @@ import io.hotshard.api.Application;
 public interface Workload {
     Application getApplication();
 
+    /** Returns whether the invariants can be checked although some requests expire with an unknown outcome. */
+    default boolean allowsExpiredRequests() {
+        return false;
+    }
+
     /** Creates the initial data, before any fault. */
     default void loadData(Requests requests) {}
 

@@ -25,12 +25,18 @@ public final class ListAppendWorkload implements Workload {
     private final Set<Long> observedElements = new HashSet<>();
 
     public ListAppendWorkload(RandomGenerator random) {
-        generator = new TransactionGenerator(random, random.nextInt(2, 9), random.nextInt(1, 5));
+        generator =
+                new TransactionGenerator(random, random.nextInt(2, 9), random.nextInt(1, 5), random.nextDouble(0.8));
     }
 
     @Override
     public Application getApplication() {
         return new ListAppendApplication();
+    }
+
+    @Override
+    public boolean allowsExpiredRequests() {
+        return true;
     }
 
     @Override

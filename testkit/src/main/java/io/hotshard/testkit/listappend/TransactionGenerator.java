@@ -23,10 +23,13 @@ public final class TransactionGenerator {
     private final RandomGenerator random;
     private final int partitionCount;
     private final int windowKeyCount;
+    private final double readOnlyFraction;
     private final Map<ListKey, Integer> appendCounts = new HashMap<>();
     private long lastElement;
 
-    public TransactionGenerator(RandomGenerator random, int partitionCount, int windowKeyCount) {
+    public TransactionGenerator(
+            RandomGenerator random, int partitionCount, int windowKeyCount, double readOnlyFraction) {
+        this.readOnlyFraction = readOnlyFraction;
         this.random = random;
         this.partitionCount = partitionCount;
         this.windowKeyCount = windowKeyCount;
@@ -34,7 +37,7 @@ public final class TransactionGenerator {
 
     public Transaction generateTransaction() {
         long homePartitionId = random.nextInt(partitionCount);
-        boolean readOnly = random.nextInt(4) == 0;
+        boolean readOnly = random.nextDouble() < readOnlyFraction;
         List<Operation> operations = new ArrayList<>();
         for (int remaining = random.nextInt(MAX_OPERATION_COUNT); remaining >= 0; remaining--) {
             operations.add(generateOperation(homePartitionId, readOnly));

@@ -1,0 +1,70 @@
+package io.hotshard.testkit;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
+import io.hotshard.testkit.SeedRunner.SeedResult;
+import io.hotshard.testkit.Simulation.Summary;
+import io.hotshard.testkit.listappend.ListAppendWorkload;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.random.RandomGenerator;
+import org.junit.jupiter.api.Test;
+
+/** Runs a fixed quick set of seeds, or those that scripts/simulate selects. */
+class SimulationTest {
+    private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 0);
+    private static final int SEED_COUNT = Integer.getInteger("simulation.seedCount", 250);
+    private static final int THREAD_COUNT = Integer.getInteger("simulation.threadCount", 2);
+
+    @Test
+    void keepsListAppendHistoriesStrictlySerializable() {
+        runSeeds("list-append", ListAppendWorkload::new);
+    }
+
+    @Test
+    void keepsTicketingInvariants() {
+        runSeeds("ticketing", TicketingWorkload::new);
+    }
+
+    @Test
+    void replaysASeedIdentically() {
+        for (Function<RandomGenerator, Workload> workload :
+                List.<Function<RandomGenerator, Workload>>of(ListAppendWorkload::new, TicketingWorkload::new)) {
+            List<SeedResult> results = SeedRunner.runSeeds(0, 15, THREAD_COUNT, workload);
+            assertEquals(results, SeedRunner.runSeeds(0, 15, THREAD_COUNT, workload));
+            assertNotEquals(
+                    results.get(0).summary().digest(), results.get(1).summary().digest());
+        }
+    }
+
+    private static void runSeeds(String workloadName, Function<RandomGenerator, Workload> workloadFactory) {
+        List<SeedResult> results = SeedRunner.runSeeds(FIRST_SEED, SEED_COUNT, THREAD_COUNT, workloadFactory);
+        List<SeedResult> failures =
+                results.stream().filter(result -> result.failure() != null).toList();
+        if (!failures.isEmpty()) {
+            throw new AssertionError(
+                    "seeds %s failed; replay the first with: scripts/simulate %s %d"
+                            .formatted(
+                                    failures.stream()
+                                            .map(SeedResult::seed)
+                                            .limit(50)
+                                            .toList(),
+                                    workloadName,
+                                    failures.getFirst().seed()),
+                    failures.getFirst().failure());
+        }
+        List<Summary> summaries = results.stream()
+                .map(SeedResult::summary)
+                .map(Objects::requireNonNull)
+                .toList();
+        System.out.printf(
+                "%s: %d seeds passed, with %d results, %d faults and %d forced recoveries%n",
+                workloadName,
+                summaries.size(),
+                summaries.stream().mapToLong(Summary::resultCount).sum(),
+                summaries.stream().mapToLong(Summary::faultCount).sum(),
+                summaries.stream().mapToLong(Summary::forcedRecoveryCount).sum());
+    }
+}
