@@ -44,6 +44,11 @@
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.hotshard</groupId>
+      <artifactId>hotshard-ticketing</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

@@ -58,7 +58,7 @@ final class ScratchCluster implements AutoCloseable {
                 4 * MIB);
         Files.createDirectories(directory);
         for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
-            String name = "warm-up-" + nodeId;
+            String name = "warm-up." + nodeId;
             NodeConfig config =
                     new NodeConfig(NodeConfig.VERSION, nodeId, name, null, null, settings, credentials, cluster);
             Path marker = Files.createFile(directory.resolve("first-start"));
@@ -69,11 +69,6 @@ final class ScratchCluster implements AutoCloseable {
 
     ClusterFile getClusterFile() {
         return cluster.createClusterFile(credentials, tls == null ? null : tls.getCaCertificate());
-    }
-
-    /** Stops one node without a handover, so that the others fail over. */
-    void stopOneNode() {
-        nodes.removeLast().close();
     }
 
     /** Stops the nodes and deletes their files. */

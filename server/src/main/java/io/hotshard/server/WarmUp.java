@@ -27,14 +27,13 @@ import org.slf4j.LoggerFactory;
  */
 final class WarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
-    private static final int CONCURRENT_ROUND_COUNT = 2;
+    private static final int CONCURRENT_ROUND_COUNT = 8;
 
     private final Application application;
     private final @Nullable NodeTls tls;
     private final Duration duration;
     private final long loopCount;
     private final LongAdder resultCount = new LongAdder();
-    private int nextRound;
 
     WarmUp(NodeConfig config, Application application, @Nullable NodeTls tls) {
         this.application = application;
@@ -64,25 +63,25 @@ final class WarmUp {
         try (ScratchCluster cluster = new ScratchCluster(directory, tls)) {
             cluster.startNodes(new Catalog(application), loopCount);
             try (HotshardClient client = HotshardClient.connect(cluster.getClusterFile(), ClientOptions.DEFAULT)) {
-                long endNs = startNs + duration.toNanos();
-                awaitRound(startNextRound(client), endNs);
-                runRounds(client, endNs);
+                runRounds(client, startNs + duration.toNanos());
             }
         }
     }
 
     private void runRounds(HotshardClient client, long endNs) {
         Queue<CompletableFuture<?>> rounds = new ArrayDeque<>();
-        while (System.nanoTime() - endNs < 0) {
-            rounds.add(startNextRound(client));
-            if (rounds.size() == CONCURRENT_ROUND_COUNT) {
+        for (int round = 0; System.nanoTime() - endNs < 0; round++) {
+            List<Call<?, ?>> calls = application.createWarmUpCalls(round);
+            if (calls.isEmpty()) {
+                break;
+            }
+            rounds.add(submitCalls(client, calls));
+            // Round 0 creates the data that the others use.
+            if (round == 0 || rounds.size() == CONCURRENT_ROUND_COUNT) {
                 awaitRound(rounds.remove(), endNs);
             }
         }
-    }
-
-    private CompletableFuture<?> startNextRound(HotshardClient client) {
-        return submitCalls(client, application.createWarmUpCalls(nextRound++));
+        rounds.forEach(round -> awaitRound(round, endNs));
     }
 
     private CompletableFuture<?> submitCalls(HotshardClient client, List<Call<?, ?>> calls) {

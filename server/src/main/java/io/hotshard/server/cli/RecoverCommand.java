@@ -2,12 +2,15 @@ package io.hotshard.server.cli;
 
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.ClusterStatus;
+import io.hotshard.server.admin.ClusterStatus.ReplicaState;
 import io.hotshard.server.admin.ClusterStatus.ReplicaSummary;
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;
 import io.hotshard.server.config.ConfigurationException;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -31,21 +34,14 @@ final class RecoverCommand extends ClusterCommand {
     public Integer call() throws IOException {
         AdminClient admin = new AdminClient(readClusterFile());
         ShardSummary shard = getUnavailableShard(admin.getClusterStatus());
-        List<Integer> runningNodeIds = shard.replicas().stream()
-                .filter(ReplicaSummary::hasOpenState)
-                .map(ReplicaSummary::nodeId)
-                .toList();
-        if (runningNodeIds.size() <= shard.replicas().size() / 2) {
-            throw new ConfigurationException("shardId=" + shardId + " runs only on nodes " + runningNodeIds
-                    + "; start a majority of its replicas, with an empty data directory where the disk is lost");
-        }
-        getErrorOutput().print(RISK.formatted(shardId, shard.problem(), runningNodeIds));
+        List<Integer> trustedNodeIds = selectTrustedNodeIds(shard);
+        getErrorOutput().print(RISK.formatted(shardId, shard.problem(), trustedNodeIds));
         if (!dataLossAccepted) {
             getErrorOutput().println("Nothing was changed. To proceed, repeat the command with --accept-data-loss.");
             return FAILURE;
         }
         getErrorOutput().flush();
-        for (int nodeId : runningNodeIds) {
+        for (int nodeId : trustedNodeIds) {
             admin.forceVerification(nodeId, shardId);
         }
         admin.waitForStatus(
@@ -54,6 +50,27 @@ final class RecoverCommand extends ClusterCommand {
                 ELECTION_TIMEOUT);
         getOutput().println("Shard " + shardId + " serves again.");
         return SUCCESS;
+    }
+
+    /**
+     * Returns the intact replicas, and only as many rejoining ones as a majority needs. More of those could elect one
+     * of themselves, which would erase the intact data.
+     */
+    private static List<Integer> selectTrustedNodeIds(ShardSummary shard) {
+        Predicate<ReplicaSummary> rejoining = replica -> replica.state() == ReplicaState.REJOINING;
+        List<ReplicaSummary> running =
+                shard.replicas().stream().filter(ReplicaSummary::hasOpenState).toList();
+        int majority = shard.replicas().size() / 2 + 1;
+        if (running.size() < majority) {
+            throw new ConfigurationException("shardId=" + shard.shardId() + " has " + running.size()
+                    + " running replicas; start " + majority + ", with an empty data directory where the disk is lost");
+        }
+        long intactCount = running.stream().filter(rejoining.negate()).count();
+        return running.stream()
+                .sorted(Comparator.comparing(rejoining::test))
+                .limit(Math.max(majority, intactCount))
+                .map(ReplicaSummary::nodeId)
+                .toList();
     }
 
     private ShardSummary getUnavailableShard(ClusterStatus status) throws IOException {

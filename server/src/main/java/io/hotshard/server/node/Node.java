@@ -52,7 +52,7 @@ public final class Node implements AutoCloseable {
         this.directory = config.cluster().createDirectory();
         this.loops = new NodeLoops(name, config.getIntSetting(Setting.EVENT_LOOP_COUNT));
         this.router = new FrameRouter(config.nodeId(), directory);
-        this.peers = new PeerLinks(config, directory, tls, loops.getPeerLoop(), router);
+        this.peers = new PeerLinks(name, config, directory, tls, loops.getPeerLoop(), router);
         this.authenticator = new Authenticator(config, directory, router, peers);
         this.listeners = new Listeners(config.findBindHost(), tls, loops);
     }

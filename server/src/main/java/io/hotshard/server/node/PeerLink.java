@@ -6,14 +6,12 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * This node's connection to one peer. Either side can dial. If both did, both send on the connection that the lower
  * node ID dialed, so that TCP acknowledgements travel with data. Peer loop only.
  */
 final class PeerLink {
-    private static final Logger LOGGER = LoggerFactory.getLogger(PeerLink.class);
     private static final int MAX_PENDING_BYTES = 1024 * 1024;
 
     private final int peerNodeId;
@@ -22,6 +20,7 @@ final class PeerLink {
     private final NodeLoop loop;
     private final PeerDialer dialer;
     private final FrameRouter router;
+    private final Logger logger;
     private final Backoff dialBackoff = new Backoff(5, 250);
     /** The frames that wait for a connection. */
     private final List<byte[]> pendingFrames = new ArrayList<>();
@@ -35,7 +34,15 @@ final class PeerLink {
     private String loggedFailure = "";
 
     /** An eager link reconnects by itself; any other, when it has a frame to send. */
-    PeerLink(int nodeId, int peerNodeId, boolean eager, NodeLoop loop, PeerDialer dialer, FrameRouter router) {
+    PeerLink(
+            int nodeId,
+            int peerNodeId,
+            boolean eager,
+            NodeLoop loop,
+            PeerDialer dialer,
+            FrameRouter router,
+            Logger logger) {
+        this.logger = logger;
         this.peerNodeId = peerNodeId;
         this.eager = eager;
         this.prefersDialed = nodeId < peerNodeId;
@@ -116,7 +123,7 @@ final class PeerLink {
         Sockets.configurePeerConnection(connection.getChannel());
         dialBackoff.resetDelay();
         if (!loggedFailure.isEmpty()) {
-            LOGGER.info("Connected to nodeId={}", peerNodeId);
+            logger.info("Connected to nodeId={}", peerNodeId);
             loggedFailure = "";
         }
         pendingFrames.forEach(connection::sendFrame);
@@ -130,7 +137,7 @@ final class PeerLink {
         router.reportPeerDisconnect(peerNodeId);
         if (!reason.equals(loggedFailure)) {
             loggedFailure = reason;
-            LOGGER.info("No connection to nodeId={}: {}", peerNodeId, reason);
+            logger.info("No connection to nodeId={}: {}", peerNodeId, reason);
         }
     }
 

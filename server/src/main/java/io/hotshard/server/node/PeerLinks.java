@@ -10,6 +10,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The links from this node to all others. Thread-safe. */
 final class PeerLinks implements PeerNetwork {
@@ -22,7 +24,13 @@ final class PeerLinks implements PeerNetwork {
     private final PeerDialer dialer;
     private final List<PeerLink> links;
 
-    PeerLinks(NodeConfig config, Directory directory, @Nullable NodeTls tls, NodeLoop loop, FrameRouter router) {
+    PeerLinks(
+            String nodeName,
+            NodeConfig config,
+            Directory directory,
+            @Nullable NodeTls tls,
+            NodeLoop loop,
+            FrameRouter router) {
         this.nodeId = config.nodeId();
         this.loop = loop;
         this.router = router;
@@ -32,11 +40,13 @@ final class PeerLinks implements PeerNetwork {
                 .filter(nodeIds -> nodeIds.contains(nodeId))
                 .flatMap(List::stream)
                 .collect(Collectors.toSet());
+        // The name lets the log configuration silence the nodes of a warm-up.
+        Logger logger = LoggerFactory.getLogger(nodeName + ".PeerLink");
         boolean fullMesh = directory.getNodeCount() <= MAX_FULL_MESH_NODE_COUNT;
         this.links = IntStream.range(0, directory.getNodeCount())
                 .mapToObj(peerId -> {
                     boolean eager = peerId != nodeId && (fullMesh || replicaPeerIds.contains(peerId));
-                    return new PeerLink(nodeId, peerId, eager, loop, dialer, router);
+                    return new PeerLink(nodeId, peerId, eager, loop, dialer, router, logger);
                 })
                 .toList();
     }

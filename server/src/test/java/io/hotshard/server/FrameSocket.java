@@ -1,0 +1,90 @@
+package io.hotshard.server;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.client.ClusterFile;
+import io.hotshard.client.net.Addresses;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.FrameType;
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.Hello;
+import io.hotshard.protocol.ReplyFrame;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+
+/** A blocking connection that sends arbitrary frames to node 0. */
+final class FrameSocket implements AutoCloseable {
+    final Socket socket;
+    private final DataInputStream input;
+
+    FrameSocket(ClusterFile cluster) throws IOException {
+        InetSocketAddress address = Addresses.parseAddress(cluster.getNode(0).address());
+        socket = new Socket(address.getHostString(), address.getPort());
+        socket.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
+        socket.setTcpNoDelay(true);
+        input = new DataInputStream(socket.getInputStream());
+    }
+
+    static FrameSocket connectClient(ClusterFile cluster, String token) throws IOException {
+        FrameSocket client = new FrameSocket(cluster);
+        client.sendFrame(new Hello(Frames.NO_NODE, token).encodeFrame());
+        assertEquals(FrameType.DIRECTORY, Frames.getType(client.receiveFrame()));
+        return client;
+    }
+
+    static byte[] createEmptyFrame(FrameType type, int shardId) {
+        ByteWriter writer = new ByteWriter();
+        Frames.writeHeader(writer, type, shardId);
+        return writer.toByteArray();
+    }
+
+    void sendFrame(byte[] frame) throws IOException {
+        sendBytes(frame.length, frame);
+    }
+
+    void sendBytes(int declaredLength, byte[] content) throws IOException {
+        ByteWriter writer = new ByteWriter();
+        writer.writeInt(declaredLength);
+        writer.writeBytes(content);
+        socket.getOutputStream().write(writer.toByteArray());
+    }
+
+    byte[] receiveFrame() throws IOException {
+        return input.readNBytes(Integer.reverseBytes(input.readInt()));
+    }
+
+    /** Returns the error that answers the one call of the last frame. */
+    CallError receiveCallError() throws IOException {
+        byte[] frame = receiveFrame();
+        assertEquals(FrameType.REPLIES, Frames.getType(frame));
+        ReplyFrame replies = new ReplyFrame(frame);
+        replies.readNextReply();
+        assertTrue(replies.isError());
+        return CallError.decode(replies.getBody());
+    }
+
+    void assertClosedWithError(ErrorCode expectedCode, String expectedText) throws IOException {
+        byte[] frame = receiveFrame();
+        assertEquals(FrameType.CONNECTION_ERROR, Frames.getType(frame));
+        CallError error = CallError.decode(Frames.readBody(frame));
+        assertEquals(expectedCode, error.code(), error.message());
+        assertTrue(error.message().contains(expectedText), error.message());
+        assertEquals(-1, input.read(), "end of stream after CONNECTION_ERROR");
+    }
+
+    /** Ends the output, and discards input until the node closes the connection. */
+    void finishConversation() throws IOException {
+        socket.shutdownOutput();
+        input.readAllBytes();
+    }
+
+    @Override
+    public void close() throws IOException {
+        socket.close();
+    }
+}

@@ -1,0 +1,121 @@
+package io.hotshard.server;
+
+import io.hotshard.client.ClusterFile;
+import io.hotshard.client.HotshardClient;
+import io.hotshard.server.admin.AdminClient;
+import io.hotshard.server.admin.ClusterStatus;
+import io.hotshard.server.config.ClusterConfig;
+import io.hotshard.server.config.ClusterInitializer;
+import io.hotshard.server.config.LoopbackPorts;
+import io.hotshard.server.config.NodeAddress;
+import io.hotshard.server.config.NodeDirectory;
+import io.hotshard.server.config.Transport;
+import io.hotshard.ticketing.DepositRequest;
+import io.hotshard.ticketing.Functions;
+import io.hotshard.ticketing.TransferFundsRequest;
+import io.hotshard.ticketing.WalletRequest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+
+/** Servers of the ticketing application in this process, with one shard for each. */
+public final class TestCluster implements AutoCloseable {
+    public static final Duration TIMEOUT = Duration.ofSeconds(60);
+    public static final int FAN_COUNT = 12;
+    public static final long DEPOSIT_CENTS = 100;
+
+    public final ClusterFile file;
+    public final AdminClient admin;
+    private final Path directory;
+    private final Map<Integer, Server> servers = new HashMap<>();
+
+    /** Writes the configuration, and starts no node. Nodes are addressed by host name. */
+    public TestCluster(Path directory, int nodeCount, Transport transport, Map<String, Long> overrides)
+            throws IOException {
+        Map<String, Long> settings =
+                new HashMap<>(Map.of("warmUpMs", 0L, "eventLoopCount", 1L, "logSegmentBytes", 1L << 18));
+        settings.putAll(overrides);
+        List<NodeAddress> addresses =
+                LoopbackPorts.createAddresses(LoopbackPorts.findFreeBasePort(nodeCount), nodeCount).stream()
+                        .map(address -> new NodeAddress("localhost", address.port(), address.httpPort(), null))
+                        .toList();
+        ClusterConfig config = ClusterConfig.createCluster(addresses, nodeCount, nodeCount, transport);
+        this.directory = directory;
+        this.file = new ClusterInitializer(config, settings, "data", null).writeCluster(directory);
+        this.admin = new AdminClient(file);
+    }
+
+    public TestCluster startAllNodes() throws IOException {
+        for (int nodeId = 0; nodeId < file.nodes().size(); nodeId++) {
+            if (!servers.containsKey(nodeId)) {
+                startNode(nodeId);
+            }
+        }
+        admin.waitUntilHealthy(TIMEOUT);
+        return this;
+    }
+
+    public void startNode(int nodeId) throws IOException {
+        servers.put(nodeId, Server.startServer(getNodeDirectory(nodeId)));
+    }
+
+    public Server getServer(int nodeId) {
+        return servers.get(nodeId);
+    }
+
+    public void stopNode(int nodeId) throws IOException {
+        servers.remove(nodeId).close();
+    }
+
+    public void deleteData(int nodeId) throws IOException {
+        ScratchCluster.deleteRecursively(getNodeDirectory(nodeId).path().resolve("data"));
+    }
+
+    public NodeDirectory getNodeDirectory(int nodeId) {
+        return NodeDirectory.locateInCluster(directory, nodeId);
+    }
+
+    public ClusterStatus waitForStatus(Predicate<ClusterStatus> condition) throws IOException {
+        return admin.waitForStatus(status -> !status.shards().isEmpty() && condition.test(status), TIMEOUT);
+    }
+
+    /** Gives each fan DEPOSIT_CENTS, and passes one cent around all of them, which takes loans between the shards. */
+    public void fundWallets() {
+        try (HotshardClient client = HotshardClient.connect(file)) {
+            for (long fanId = 0; fanId < FAN_COUNT; fanId++) {
+                client.call(Functions.DEPOSIT_FUNDS, new DepositRequest(fanId, DEPOSIT_CENTS))
+                        .getValue();
+            }
+            for (long fanId = 0; fanId < FAN_COUNT; fanId++) {
+                client.call(Functions.TRANSFER_FUNDS, new TransferFundsRequest(fanId, (fanId + 1) % FAN_COUNT, 1))
+                        .getValue();
+            }
+        }
+    }
+
+    public List<Long> readBalances() {
+        try (HotshardClient client = HotshardClient.connect(file)) {
+            return LongStream.range(0, FAN_COUNT)
+                    .mapToObj(fanId -> client.call(Functions.GET_WALLET, new WalletRequest(fanId))
+                            .getValue()
+                            .balanceCents())
+                    .toList();
+        }
+    }
+
+    public static List<Long> getFundedBalances() {
+        return LongStream.range(0, FAN_COUNT).mapToObj(_ -> DEPOSIT_CENTS).toList();
+    }
+
+    @Override
+    public void close() throws IOException {
+        for (int nodeId : List.copyOf(servers.keySet())) {
+            stopNode(nodeId);
+        }
+    }
+}

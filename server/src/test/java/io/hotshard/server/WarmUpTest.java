@@ -1,0 +1,65 @@
+package io.hotshard.server;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import io.hotshard.api.Application;
+import io.hotshard.api.Call;
+import io.hotshard.api.Table;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.server.config.NodeDirectory;
+import io.hotshard.server.config.Transport;
+import io.hotshard.server.node.NodeTls;
+import io.hotshard.ticketing.DepositRequest;
+import io.hotshard.ticketing.Functions;
+import io.hotshard.ticketing.TicketingApplication;
+import io.hotshard.ticketing.TransferFundsRequest;
+import io.hotshard.ticketing.WalletRequest;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class WarmUpTest {
+    private static final int ROUND_COUNT = 20;
+
+    /** Each round after the first transfers from the wallet that round 0 funds, and then reads the recipient's. */
+    private static final class FiniteApplication implements Application {
+        @Override
+        public List<Table<?>> getTables() {
+            return new TicketingApplication().getTables();
+        }
+
+        @Override
+        public List<TransactionFunction<?, ?>> getFunctions() {
+            return new TicketingApplication().getFunctions();
+        }
+
+        @Override
+        public List<Call<?, ?>> createWarmUpCalls(int round) {
+            if (round == 0) {
+                return List.of(new Call<>(Functions.DEPOSIT_FUNDS, new DepositRequest(0, ROUND_COUNT)));
+            }
+            Call<?, ?> transfer = new Call<>(
+                    Functions.TRANSFER_FUNDS,
+                    new TransferFundsRequest(0, round, 1),
+                    result -> result.isOk()
+                            ? List.of(new Call<>(Functions.GET_WALLET, new WalletRequest(round)))
+                            : List.of());
+            return round < ROUND_COUNT ? List.of(transfer) : List.of();
+        }
+    }
+
+    @Test
+    void runsRoundsAndFollowUpsOverTlsAndDeletesItsFiles(@TempDir Path directory) throws IOException {
+        Map<String, Long> settings = Map.of("warmUpMs", TestCluster.TIMEOUT.toMillis());
+        NodeDirectory node = new TestCluster(directory, 1, Transport.TLS, settings).getNodeDirectory(0);
+        Path scratchDirectory = directory.resolve("scratch");
+        WarmUp warmUp = new WarmUp(node.readConfig(), new FiniteApplication(), NodeTls.loadCertificates(node));
+        assertEquals(1 + 2 * (ROUND_COUNT - 1), warmUp.runOnScratchCluster(scratchDirectory));
+        assertFalse(Files.exists(scratchDirectory));
+    }
+}

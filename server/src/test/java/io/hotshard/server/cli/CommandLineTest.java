@@ -1,0 +1,159 @@
+package io.hotshard.server.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.hotshard.api.RequestId;
+import io.hotshard.server.TestCluster;
+import io.hotshard.server.config.LoopbackPorts;
+import io.hotshard.server.config.Transport;
+import io.hotshard.server.local.LocalCluster;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class CommandLineTest {
+    private record Execution(int exitCode, String output, String errorOutput) {}
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void localClusterKeepsResultsOverKillAndRestart() throws IOException {
+        runToSuccess("local start --directory DIR --set warmUpMs=0 --base-port " + LoopbackPorts.findFreeBasePort(3));
+        try (LocalCluster cluster = LocalCluster.openCluster(directory)) {
+            String deposit = "call depositFunds {\"fanId\":7,\"amountCents\":5} --cluster FILE --request-id "
+                    + RequestId.generate();
+            JsonNode result = runForJson(deposit);
+            assertEquals(5, result.get("balanceCents").asInt());
+            assertTrue(runForJson("status --json --cluster FILE").get("healthy").asBoolean());
+
+            int leaderNodeId = runForJson("locate fan:7 --json --cluster FILE")
+                    .required("leaderNodeId")
+                    .intValue();
+            cluster.killNode(leaderNodeId);
+            assertEquals(result, runForJson(deposit));
+            assertFalse(
+                    runForJson("status --json --cluster FILE").get("healthy").asBoolean());
+            runToSuccess("local start-node --directory DIR --node " + leaderNodeId);
+            cluster.getAdminClient().waitUntilHealthy(TestCluster.TIMEOUT);
+
+            runToSuccess("local stop --directory DIR");
+            assertFailure("status --cluster FILE", "");
+            assertFailure("local start --directory DIR --nodes 4", "was created with --nodes 3, not 4");
+            runToSuccess("local start --directory DIR");
+            assertEquals(result, runForJson(deposit));
+        }
+    }
+
+    @Test
+    void localStartNamesBusyPortAndCreatesNothing() throws IOException {
+        int basePort = LoopbackPorts.findFreeBasePort(3);
+        try (ServerSocket socket = new ServerSocket(basePort + 3, 1, InetAddress.getLoopbackAddress())) {
+            assertFailure(
+                    "local start --directory DIR --base-port " + basePort,
+                    "port " + socket.getLocalPort() + " is in use");
+        }
+        assertFalse(Files.exists(directory.resolve("cluster.json")));
+    }
+
+    @Test
+    void initRefusesBadLayout() {
+        assertFailure("init --directory DIR --hosts a,b --replicas 3", "replicaCount=3");
+        assertFailure("init --directory DIR --hosts a,a:7401", "shares a port");
+        assertFailure("init --directory DIR --hosts a:port", "HOST[:PORT][/ZONE]");
+        assertFailure("init --directory DIR --hosts a --set speed=1", "settings.speed is unknown");
+        assertFailure("server --config DIR", "node.json does not exist");
+    }
+
+    @Test
+    void recoverNeedsConfirmationAndResumesShard() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 3, Transport.LOOPBACK, Map.of()).startAllNodes()) {
+            cluster.fundWallets();
+            assertFailure("recover --cluster FILE --shard 0 --accept-data-loss", "needs no recovery");
+            cluster.close();
+            cluster.startNode(0);
+            cluster.startNode(1);
+            cluster.waitForStatus(status -> status.shards().stream()
+                    .allMatch(shard -> shard.neededNodeIds().equals(List.of(2))));
+            assertTrue(runToSuccess("status --cluster FILE").contains("shard 0: unavailable until it has node 2 back"));
+
+            assertFailure("recover --cluster FILE --shard 0", "ACKNOWLEDGED TRANSACTIONS CAN BE LOST");
+            assertFalse(
+                    cluster.admin.getNodeStatus(0).shards().getFirst().replica().verified());
+            for (int shardId = 0; shardId < 3; shardId++) {
+                runToSuccess("recover --cluster FILE --accept-data-loss --shard " + shardId);
+            }
+            assertEquals(TestCluster.getFundedBalances(), cluster.readBalances());
+        }
+    }
+
+    @Test
+    void recoverKeepsTheOnlyIntactReplica() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 3, Transport.LOOPBACK, Map.of()).startAllNodes()) {
+            cluster.fundWallets();
+            cluster.admin.waitUntilHealthy(TestCluster.TIMEOUT);
+            cluster.close();
+            cluster.deleteData(0);
+            cluster.deleteData(1);
+            for (int nodeId = 0; nodeId < 3; nodeId++) {
+                cluster.startNode(nodeId);
+            }
+            cluster.waitForStatus(status -> status.shards().stream()
+                    .allMatch(shard -> shard.neededNodeIds().isEmpty()));
+            for (int shardId = 0; shardId < 3; shardId++) {
+                runToSuccess("recover --cluster FILE --accept-data-loss --shard " + shardId);
+            }
+            cluster.admin.waitUntilHealthy(TestCluster.TIMEOUT);
+            assertEquals(TestCluster.getFundedBalances(), cluster.readBalances());
+        }
+    }
+
+    private JsonNode runForJson(String command) throws IOException {
+        return new ObjectMapper().readTree(runToSuccess(command));
+    }
+
+    private String runToSuccess(String command) {
+        Execution execution = runCommand(command);
+        assertEquals(0, execution.exitCode(), execution.errorOutput());
+        return execution.output();
+    }
+
+    private void assertFailure(String command, String expectedText) {
+        Execution execution = runCommand(command);
+        assertEquals(1, execution.exitCode(), execution.toString());
+        assertTrue(execution.errorOutput().contains(expectedText), execution.errorOutput());
+    }
+
+    /** Splits command at spaces. DIR and FILE stand for the cluster's directory and its cluster file. */
+    private Execution runCommand(String command) {
+        Map<String, String> paths = Map.of(
+                "DIR",
+                directory.toString(),
+                "FILE",
+                directory.resolve("cluster.json").toString());
+        String[] arguments = Pattern.compile(" ")
+                .splitAsStream(command)
+                .map(word -> paths.getOrDefault(word, word))
+                .toArray(String[]::new);
+        StringWriter output = new StringWriter();
+        StringWriter errorOutput = new StringWriter();
+        int exitCode = Main.createCommandLine()
+                .setOut(new PrintWriter(output))
+                .setErr(new PrintWriter(errorOutput))
+                .execute(arguments);
+        return new Execution(exitCode, output.toString(), errorOutput.toString());
+    }
+}

@@ -1,0 +1,122 @@
+package io.hotshard.server.config;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.Application;
+import io.hotshard.api.Table;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.client.ClusterFile;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import java.util.jar.JarEntry;
+import java.util.jar.JarOutputStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+public final class ConfigurationTest {
+    public static final class EmptyApplication implements Application {
+        @Override
+        public List<Table<?>> getTables() {
+            return List.of();
+        }
+
+        @Override
+        public List<TransactionFunction<?, ?>> getFunctions() {
+            return List.of();
+        }
+    }
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void remoteHostsGetTlsAndOwnerOnlySecrets() throws IOException {
+        ClusterFile cluster = writeCluster("a.invalid", "b.invalid:8000", "[2001:db8::1]:9000/west");
+        assertEquals(
+                List.of("https://a.invalid:7401", "https://b.invalid:8001", "https://[2001:db8::1]:9001"),
+                cluster.nodes().stream().map(ClusterFile.Node::httpUrl).toList());
+        assertNull(ClusterFile.readFile(directory.resolve("client.json")).adminToken());
+        for (String name : List.of("cluster.json", "client.json", "ca.key", "node-1/node.json", "node-1/node.key")) {
+            assertEquals(
+                    "rw-------",
+                    PosixFilePermissions.toString(Files.getPosixFilePermissions(directory.resolve(name))),
+                    name);
+        }
+    }
+
+    @Test
+    void refusesToOverwriteCluster() throws IOException {
+        writeCluster("localhost");
+        assertThrows(ConfigurationException.class, () -> writeCluster("localhost"));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            "warmUpMs" : 0    | "warmupMs" : 0                          | settings.warmupMs is unknown; use one of
+            "warmUpMs" : 0    | "warmUpMs" : -1                         | settings.warmUpMs=-1 is out of range; use a value from 0
+            "warmUpMs" : 0    | "warmUpMs" : "soon"                     | key settings.warmUpMs:
+            "nodeId" : 0      | "nodeId" : 3                            | nodeId=3 must be an index of cluster.nodes
+            "nodeId" : 0      | "nodeId" : 0, "colour" : 1              | key colour: unknown key; use one of
+            "nodeId" : 0      | "nodeId" : 0, "listenHost" : "0.0.0.0"  | cluster.transport=LOOPBACK cannot listen on host 0.0.0.0
+            "nodeId" : 0,     | ''                                      | key nodeId:
+            "nodeId" : 0      | "nodeId" : 0,                           | line 3:
+            "version" : 1     | "version" : 2                           | version=2 is not the supported version=1
+            "port" : 7400     | "port" : 70000                          | key cluster.nodes.0: port=70000
+            """)
+    void errorNamesFileAndKey(String original, String replacement, String expectedText) throws IOException {
+        writeCluster("localhost");
+        NodeDirectory node = NodeDirectory.locateInCluster(directory, 0);
+        Files.writeString(
+                node.getConfigFile(), Files.readString(node.getConfigFile()).replace(original, replacement));
+        String message =
+                assertThrows(ConfigurationException.class, node::readConfig).getMessage();
+        assertTrue(message.startsWith(node.getConfigFile() + ": ") && message.contains(expectedText), message);
+    }
+
+    @Test
+    void interleavesZonesSoThatNoShardDependsOnOne() {
+        List<NodeAddress> nodes = parseAddresses("a1/a", "a2/a", "b1/b", "b2/b", "c1/c", "c2/c");
+        assertEquals(
+                6,
+                Zones.findExposedShardIds(ClusterConfig.createCluster(nodes, 6, 3, Transport.TLS))
+                        .size());
+        List<NodeAddress> interleaved = Zones.interleaveZones(nodes);
+        assertEquals(
+                List.of(), Zones.findExposedShardIds(ClusterConfig.createCluster(interleaved, 6, 3, Transport.TLS)));
+    }
+
+    @Test
+    void configuredJarReplacesBundledApplication() throws IOException {
+        Path jarFile = directory.resolve("application.jar");
+        try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(jarFile))) {
+            jar.putNextEntry(new JarEntry("META-INF/services/" + Application.class.getName()));
+            jar.write(EmptyApplication.class.getName().getBytes(StandardCharsets.UTF_8));
+        }
+        assertEquals(
+                EmptyApplication.class, Applications.loadApplication(jarFile).getClass());
+        assertEquals(
+                "TicketingApplication",
+                Applications.loadApplication(null).getClass().getSimpleName());
+    }
+
+    private ClusterFile writeCluster(String... hosts) throws IOException {
+        List<NodeAddress> nodes = parseAddresses(hosts);
+        ClusterConfig cluster = ClusterConfig.createCluster(nodes, 1, 1, Transport.selectDefault(nodes));
+        return new ClusterInitializer(cluster, Map.of("warmUpMs", 0L), "data", null).writeCluster(directory);
+    }
+
+    private static List<NodeAddress> parseAddresses(String... hosts) {
+        return Stream.of(hosts).map(NodeAddress::parseAddress).toList();
+    }
+}

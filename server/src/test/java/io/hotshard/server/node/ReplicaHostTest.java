@@ -1,0 +1,106 @@
+package io.hotshard.server.node;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.hotshard.api.Catalog;
+import io.hotshard.client.net.SystemClock;
+import io.hotshard.cluster.Placement;
+import io.hotshard.cluster.ShardEnvironment;
+import io.hotshard.cluster.ShardOptions;
+import io.hotshard.cluster.ShardReplica;
+import io.hotshard.storage.disk.Disk;
+import io.hotshard.storage.disk.LocalFileSystem;
+import io.hotshard.ticketing.TicketingApplication;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+final class ReplicaHostTest {
+    private final NodeLoop loop = NodeLoop.startLoop("test-loop");
+    private final AtomicInteger openCount = new AtomicInteger();
+    private final AtomicInteger remainingOpenFailures = new AtomicInteger();
+    private volatile Disk disk;
+    private ReplicaHost host;
+
+    @BeforeEach
+    void startHost(@TempDir Path directory) throws Exception {
+        LocalFileSystem files = new LocalFileSystem(directory);
+        ShardReplica.format(files);
+        host = new ReplicaHost(0, "test", loop, files, this::openReplica);
+        host.startHosting();
+        waitUntilServing(1);
+    }
+
+    @AfterEach
+    void stopHost() {
+        host.stopHosting().join();
+        loop.stopLoop();
+    }
+
+    @Test
+    void reopensAfterDiskFailureAndRunsNoLaterTask() throws InterruptedException {
+        AtomicBoolean laterWorkRan = new AtomicBoolean();
+        remainingOpenFailures.set(2);
+        host.submitAction(replica -> {
+                    disk.submit(
+                            Disk.Queue.LOG,
+                            _ -> {
+                                throw new IOException("No space left on device");
+                            },
+                            _ -> laterWorkRan.set(true));
+                    disk.submit(Disk.Queue.LOG, _ -> laterWorkRan.getAndSet(true), _ -> {});
+                    return replica;
+                })
+                .join();
+        waitUntilServing(2);
+        assertEquals(false, laterWorkRan.get());
+        assertEquals(-1, remainingOpenFailures.get());
+    }
+
+    @Test
+    void reopensAfterExceptionOnItsThread() throws InterruptedException {
+        assertThrows(
+                CompletionException.class,
+                () -> host.submitAction(_ -> {
+                            throw new IllegalStateException("violated invariant");
+                        })
+                        .join());
+        waitUntilServing(2);
+        assertEquals(2, openCount.get());
+    }
+
+    private ShardReplica openReplica(Disk newDisk) throws IOException {
+        if (remainingOpenFailures.getAndDecrement() > 0) {
+            throw new IOException("No space left on device");
+        }
+        disk = newDisk;
+        openCount.incrementAndGet();
+        return ShardReplica.open(
+                0,
+                0,
+                Placement.createDirectory(List.of("localhost:1"), 1, 1),
+                new Catalog(new TicketingApplication()),
+                ShardOptions.createDefault(System.currentTimeMillis(), Long.MAX_VALUE),
+                new ShardEnvironment((_, _) -> {}, newDisk, SystemClock.INSTANCE, new SplittableRandom()));
+    }
+
+    private void waitUntilServing(int expectedOpenCount) throws InterruptedException {
+        while (openCount.get() < expectedOpenCount
+                || !host.submitAction(replica -> replica.getStatus().serving())
+                        .exceptionally(_ -> false)
+                        .join()) {
+            Thread.sleep(5);
+        }
+    }
+}
