@@ -94,8 +94,11 @@ public final class ShardReplica implements AutoCloseable {
         this.leadership = new LeadershipPolicy(engine, resources, voterNodeIds.getFirst());
     }
 
-    /** Marks an empty directory as a founding replica of a new cluster. Without this, it rejoins through a leader. */
-    public static void format(FileSystem files) throws IOException {
+    /**
+     * Marks an empty directory as one of the founding replicas of a new shard, all of which get the same voterNodeIds,
+     * the preferred leader first. Without this, a replica has no configuration and joins through a leader.
+     */
+    public static void format(FileSystem files, List<Integer> voterNodeIds) throws IOException {
         SegmentedLog.format(files, RaftReplica.createFoundingHardState());
     }
 
@@ -158,6 +161,11 @@ public final class ShardReplica implements AutoCloseable {
      */
     public boolean startMove(ShardRange range) {
         return engine.startMove(range);
+    }
+
+    /** See {@link Replica#changeMembership}. */
+    public boolean changeMembership(long version, List<Integer> voterNodeIds) {
+        return replica.changeMembership(version, voterNodeIds);
     }
 
     /** Hands leadership to another replica and stops standing for election, in preparation for a shutdown. */

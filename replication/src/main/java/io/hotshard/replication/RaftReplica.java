@@ -283,6 +283,16 @@ public final class RaftReplica implements Replica {
     }
 
     @Override
+    public boolean changeMembership(long version, List<Integer> voterNodeIds) {
+        return false;
+    }
+
+    @Override
+    public int getPreferredLeaderNodeId() {
+        return context.options.voterNodeIds().getFirst();
+    }
+
+    @Override
     public void setElectable(boolean electable) {
         context.setElectable(electable);
     }
@@ -312,6 +322,7 @@ public final class RaftReplica implements Replica {
                 log.getLastIndex(),
                 getCommitIndex(),
                 getAppliedPosition().index(),
-                role instanceof Leader leader ? leader.getFollowerStatuses() : List.of());
+                role instanceof Leader leader ? leader.getFollowerStatuses() : List.of(),
+                new MembershipStatus(context.options.voterNodeIds(), List.of(), List.of(), 0, true, 0, false));
     }
 }

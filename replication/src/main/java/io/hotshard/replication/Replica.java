@@ -1,6 +1,7 @@
 package io.hotshard.replication;
 
 import io.hotshard.storage.log.LogPosition;
+import java.util.List;
 
 /** One replica of a shard's log. It performs no I/O and no method blocks. Shard thread only. */
 public interface Replica {
@@ -49,6 +50,21 @@ public interface Replica {
 
     /** Returns whether a transfer is in progress. The state machine should start no new batch meanwhile. */
     boolean isTransferringLeadership();
+
+    /**
+     * Starts replacing the voters with voterNodeIds, the preferred leader first. New nodes catch up as learners, and
+     * one joint change follows. A change of leader can abandon the learners, so the caller repeats this until a status
+     * reports version as committed.
+     *
+     * @param version orders the requests, so that a stale one cannot undo a later one; the founding voters have 0. A
+     *     higher version replaces a change that is still in its learner stage.
+     * @return whether this replica leads, and the change to version is in progress or complete
+     * @throws IllegalArgumentException if voterNodeIds is empty, too long or has a duplicate
+     */
+    boolean changeMembership(long version, List<Integer> voterNodeIds);
+
+    /** Returns the first voter of the latest configuration, or -1 if this replica has none. */
+    int getPreferredLeaderNodeId();
 
     /** While false, this replica does not stand for election. It still votes. */
     void setElectable(boolean electable);

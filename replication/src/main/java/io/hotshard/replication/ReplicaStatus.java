@@ -7,7 +7,7 @@ import java.util.List;
  *
  * @param leaderNodeId -1 if unknown
  * @param verified whether the replica holds its own committed incarnation entry
- * @param followers empty unless the replica leads
+ * @param followers the other voters and the learners; empty unless the replica leads
  */
 public record ReplicaStatus(
         Role role,
@@ -17,7 +17,8 @@ public record ReplicaStatus(
         long lastIndex,
         long commitIndex,
         long appliedIndex,
-        List<FollowerStatus> followers) {
+        List<FollowerStatus> followers,
+        MembershipStatus membership) {
     public enum Role {
         /** Started with an empty or damaged directory; does not vote until it has caught up. */
         REJOINING,

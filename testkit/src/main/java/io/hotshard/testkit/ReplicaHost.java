@@ -36,7 +36,7 @@ final class ReplicaHost {
         files = new MemoryFileSystem(random.nextLong());
         pollTimer = new PollTimer(events, random, node::execute, this::pollReplica);
         try {
-            ShardReplica.format(files);
+            ShardReplica.format(files, cluster.getDirectory().getReplicaNodeIds(shardId));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -91,7 +91,9 @@ public final class DataDirectory implements AutoCloseable {
         for (int shardId : shardIds) {
             Files.createDirectories(getShardPath(shardId));
             if (founding && getShardFiles(shardId).listFiles().isEmpty()) {
-                ShardReplica.format(getShardFiles(shardId));
+                ShardReplica.format(
+                        getShardFiles(shardId),
+                        config.cluster().createDirectory().getReplicaNodeIds(shardId));
             }
         }
         ConfigFiles.syncPath(path);

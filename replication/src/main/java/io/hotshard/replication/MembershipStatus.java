@@ -1,0 +1,24 @@
+package io.hotshard.replication;
+
+import java.util.List;
+
+/**
+ * The latest configuration that a replica holds. Of two committed ones, that with the higher index is the later.
+ *
+ * @param voterNodeIds the preferred leader first; empty if the replica has no configuration yet
+ * @param outgoingVoterNodeIds the previous voters during a joint change, and otherwise empty
+ * @param learnerNodeIds the nodes that are catching up in order to become voters; empty unless the replica leads
+ * @param index the log index of the configuration entry; 0 for the founding voters
+ * @param committed whether the replica knows that this entry is committed
+ * @param committedVersion the version of the latest change that the replica knows to be complete, or -1
+ * @param removed whether the replica knows of a complete change, of committedVersion, that excludes it, and no leader
+ *     is adding it again. A voter of a later version can report this until its leader reaches it.
+ */
+public record MembershipStatus(
+        List<Integer> voterNodeIds,
+        List<Integer> outgoingVoterNodeIds,
+        List<Integer> learnerNodeIds,
+        long index,
+        boolean committed,
+        long committedVersion,
+        boolean removed) {}
