@@ -160,6 +160,7 @@ final class TrafficSender {
         boolean mayBeApplied = error.getOutcome() == Outcome.UNKNOWN || call.twin != null || call.hasFailed;
         if (!call.hasFailed) {
             call.status = error.getOutcome() == Outcome.UNKNOWN ? Status.UNANSWERED : Status.REFUSED;
+            measurements.recordError(error);
             measureCall(call, nowUs);
         }
         // The audit needs the outcome of every write, and a follow-up that is dropped would leak its seats.

@@ -1,5 +1,6 @@
 package io.hotshard.bench.measurement;
 
+import io.hotshard.api.HotshardException;
 import io.hotshard.bench.history.CallRecord;
 import io.hotshard.bench.history.Status;
 import io.hotshard.bench.measurement.Tally.Counter;
@@ -27,6 +28,8 @@ public final class Measurements {
     private final BitSet paidMilliseconds;
     /** The milliseconds in which a hot call that was scheduled before the fault got its result after it. */
     private final BitSet backlogMilliseconds;
+
+    private String firstError = "";
 
     public Measurements(int durationSeconds) {
         windows = new Tally[durationSeconds + 1];
@@ -85,6 +88,17 @@ public final class Measurements {
         }
     }
 
+    /** Keeps one error as the example for the report. */
+    public void recordError(HotshardException error) {
+        if (firstError.isEmpty()) {
+            firstError = error.getErrorCode() + ": " + error.getMessage();
+        }
+    }
+
+    String getFirstError() {
+        return firstError;
+    }
+
     public Tally getWindow(int second) {
         return windows[second];
     }
@@ -109,11 +123,13 @@ public final class Measurements {
         for (int index = 0; index < allTallies.size(); index++) {
             allTallies.get(index).mergeFrom(other.allTallies.get(index));
         }
+        firstError = firstError.isEmpty() ? other.firstError : firstError;
         paidMilliseconds.or(other.paidMilliseconds);
         backlogMilliseconds.or(other.backlogMilliseconds);
     }
 
     public void writeTo(DataOutput output) throws IOException {
+        output.writeUTF(firstError);
         for (Tally tally : allTallies) {
             tally.writeTo(output);
         }
@@ -125,6 +141,8 @@ public final class Measurements {
     }
 
     public void mergeFrom(DataInput input) throws IOException {
+        String otherError = input.readUTF();
+        firstError = firstError.isEmpty() ? otherError : firstError;
         for (Tally tally : allTallies) {
             tally.mergeFrom(input);
         }

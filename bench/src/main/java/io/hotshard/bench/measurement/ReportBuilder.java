@@ -66,7 +66,8 @@ public final class ReportBuilder {
         List<String> reasons = new ArrayList<>();
         long errorCount = total.getCount(Counter.HOT_ERRORS) + total.getCount(Counter.BACKGROUND_ERRORS);
         if (errorCount > 0 && !workload.allowRefusals()) {
-            reasons.add(errorCount + " requests were shed or unanswered");
+            reasons.add(
+                    errorCount + " requests were shed or unanswered, for example with " + measurements.getFirstError());
         }
         double sendLagMs = total.getPercentileMs(Latency.SEND_LAG, 99);
         if (sendLagMs > workload.maxSendLagMs()) {
