@@ -23,6 +23,7 @@ public final class ShardMetadata {
         this.retentionMs = retentionMs;
         if (rows.get(SystemTables.PARTITION_HASH, SystemTables.METADATA, 0, 0, encoded) == RowStore.ABSENT) {
             expiryFloorMs = clusterCreationTimeMs - retentionMs;
+            timeMs = clusterCreationTimeMs;
         } else {
             ByteReader reader = new ByteReader(encoded.getArray(), 0, encoded.getLength());
             expiryFloorMs = reader.readLong();
