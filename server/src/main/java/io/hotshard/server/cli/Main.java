@@ -5,6 +5,7 @@ import io.hotshard.server.config.ConfigurationException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.util.Objects;
 import java.util.ServiceLoader;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -47,13 +48,15 @@ public final class Main {
 
     /** Prints an expected failure as one message. A defect keeps its stack trace. */
     private static int reportFailure(Exception failure, CommandLine command, ParseResult parseResult) throws Exception {
-        Exception cause = failure instanceof UncheckedIOException unchecked ? unchecked.getCause() : failure;
+        Exception cause = failure instanceof UncheckedIOException unchecked
+                ? Objects.requireNonNull(unchecked.getCause())
+                : failure;
         String message = switch (cause) {
             case HotshardException e -> e.getErrorCode() + ": " + e.getMessage();
             // Its message is often only a path.
             case FileSystemException e -> e.getClass().getSimpleName() + ": " + e.getMessage();
             case IOException _, ConfigurationException _, IllegalArgumentException _ -> cause.getMessage();
-            case null, default -> throw failure;
+            default -> throw failure;
         };
         command.getErr().println("hotshard: " + message);
         return CommandLine.ExitCode.SOFTWARE;

@@ -17,12 +17,6 @@ import picocli.CommandLine.Option;
 @Command(name = "recover", description = "Forces an unavailable shard to resume. Can lose acknowledged transactions.")
 final class RecoverCommand extends ClusterCommand {
     private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(30);
-    private static final String RISK = """
-            Shard %d is %s.
-            Recovery trusts the replicas on nodes %s as they are. If one of their disks was emptied, damaged or
-            restored from a copy, ACKNOWLEDGED TRANSACTIONS CAN BE LOST for good, a retry can take effect twice, and
-            rows that were lent between shards can disagree. Bringing a missing node back with its data has no such risk.
-            """;
 
     @Option(names = "--shard", paramLabel = "ID", required = true, description = "The unavailable shard.")
     private int shardId;
@@ -35,7 +29,7 @@ final class RecoverCommand extends ClusterCommand {
         AdminClient admin = new AdminClient(readClusterFile());
         ShardSummary shard = getUnavailableShard(admin.getClusterStatus());
         List<Integer> trustedNodeIds = selectTrustedNodeIds(shard);
-        getErrorOutput().print(RISK.formatted(shardId, shard.problem(), trustedNodeIds));
+        getErrorOutput().print(describeRisk(shard, trustedNodeIds));
         if (!dataLossAccepted) {
             getErrorOutput().println("Nothing was changed. To proceed, repeat the command with --accept-data-loss.");
             return FAILURE;
@@ -71,6 +65,15 @@ final class RecoverCommand extends ClusterCommand {
                 .limit(Math.max(majority, intactCount))
                 .map(ReplicaSummary::nodeId)
                 .toList();
+    }
+
+    private static String describeRisk(ShardSummary shard, List<Integer> trustedNodeIds) {
+        return """
+            Shard %d is %s.
+            Recovery trusts the replicas on nodes %s as they are. If one of their disks was emptied, damaged or
+            restored from a copy, ACKNOWLEDGED TRANSACTIONS CAN BE LOST for good, a retry can take effect twice, and
+            rows that were lent between shards can disagree. Bringing a missing node back with its data has no such risk.
+            """.formatted(shard.shardId(), shard.problem(), trustedNodeIds);
     }
 
     private ShardSummary getUnavailableShard(ClusterStatus status) throws IOException {

@@ -47,7 +47,7 @@ public final class LoopbackPorts {
         List<ServerSocket> sockets = new ArrayList<>();
         try {
             while (sockets.size() < 2 * nodeCount) {
-                sockets.add(new ServerSocket(0, 1, InetAddress.getAllByName(SCRATCH_HOST)[0]));
+                sockets.add(new ServerSocket(0, 1, InetAddress.ofLiteral(SCRATCH_HOST)));
             }
             return IntStream.range(0, nodeCount)
                     .mapToObj(nodeId -> new NodeAddress(
@@ -65,7 +65,7 @@ public final class LoopbackPorts {
 
     public static boolean isPortFree(int port) {
         try (ServerSocket socket = new ServerSocket()) {
-            socket.bind(new InetSocketAddress(NodeAddress.LOOPBACK_HOST, port));
+            socket.bind(new InetSocketAddress(InetAddress.ofLiteral(NodeAddress.LOOPBACK_HOST), port));
             return true;
         } catch (IOException e) {
             return false;
