@@ -36,7 +36,7 @@ final class ReplicaHostTest {
     @BeforeEach
     void startHost(@TempDir Path directory) throws Exception {
         LocalFileSystem files = new LocalFileSystem(directory);
-        ShardReplica.format(files);
+        ShardReplica.format(files, List.of(0));
         host = new ReplicaHost(0, "test", loop, files, this::openReplica);
         host.startHosting();
         waitUntilServing(1);
