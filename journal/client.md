@@ -22,6 +22,18 @@ The silence threshold is 25 ms although no election starts before 200 ms. With 1
 election would wait that long at the old leader. On simulated time, `FailoverTest` has 10,000 calls answered within
 5 ms of the election after a crash and within 30 ms after silence, each sent to the new leader once.
 
+On three local processes at 20,000 deposits/s, with the machine loaded by others, every deposit applied exactly once:
+
+| Fault | Longest gap between results (ms) | From the socket's close to the next result (ms) |
+|---|---|---|
+| SIGSTOP | 229, 251, 218 | |
+| SIGKILL | 176, 120, 101 | not measured |
+| SIGKILL, second series | 98, 110, 117 | 15, 23, 25 |
+
+The assumption that a killed process closes its sockets at once was wrong: a separate connection saw the close 83 to
+92 ms after the last result. The likely cause, not confirmed, is that Linux frees the process's memory (750 MB here)
+before it closes its files.
+
 Probing is polling: 300 clients at 3 ms send a follower up to 100,000 probes/s during an election. If that slows
 elections on small machines, a replica could hold a probe until it knows the leader.
 
