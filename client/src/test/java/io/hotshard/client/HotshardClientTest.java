@@ -122,7 +122,7 @@ class HotshardClientTest {
         });
         assertEquals(2 * MockNode.ROWS_PER_SHARD, rows.size());
         assertEquals(rows.size(), Set.copyOf(rows).size());
-        assertTrue(rows.contains(new Entry(1, MockNode.ROWS_PER_SHARD - 1, "text")));
+        assertTrue(rows.contains(new Entry(MockNode.getAccountId(1), MockNode.ROWS_PER_SHARD - 1, "text")));
     }
 
     @Test

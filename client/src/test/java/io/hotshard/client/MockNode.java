@@ -67,6 +67,11 @@ final class MockNode implements AutoCloseable {
         address = "127.0.0.1:" + bindFreePort(bootstrap);
     }
 
+    /** Returns the account that holds the rows of shardId. Its hash lies in that shard's range. */
+    static long getAccountId(int shardId) {
+        return EchoApplication.ACCOUNT.getPartitionId(shardId == 0 ? Long.MIN_VALUE / 2 : Long.MAX_VALUE / 2);
+    }
+
     ClusterFile createClusterFile(String token, String adminToken, String caCertificate) {
         return new ClusterFile(
                 token, adminToken, caCertificate, List.of(new ClusterFile.Node(0, address, "unused", null, null)));
@@ -151,7 +156,7 @@ final class MockNode implements AutoCloseable {
             exportedPageCount.incrementAndGet();
             ExportFrame request = ExportFrame.decodeFrame(frame);
             int shardId = Frames.getShardId(frame);
-            Entry row = new Entry(shardId, Math.max(0, request.firstKey()), "text");
+            Entry row = new Entry(getAccountId(shardId), Math.max(0, request.firstKey()), "text");
             ByteWriter value = new ByteWriter();
             ENTRIES.getRowCodec().encodeValue(row, value);
             ByteWriter reply = new ByteWriter();
