@@ -30,10 +30,6 @@ final class LogFiles {
         return Long.parseLong(segmentName.substring(SEGMENT_PREFIX.length()));
     }
 
-    static ByteBuffer readAll(FileSystem files, String fileName) throws IOException {
-        return readPrefix(files, fileName, Integer.MAX_VALUE);
-    }
-
     static ByteBuffer readPrefix(FileSystem files, String fileName, int maxBytes) throws IOException {
         try (OpenFile file = files.openFile(fileName)) {
             return readRange(file, 0, (int) Math.min(file.getSize(), maxBytes));
@@ -41,7 +37,11 @@ final class LogFiles {
     }
 
     static ByteBuffer readRange(OpenFile file, int startOffset, int endOffset) throws IOException {
-        ByteBuffer bytes = ByteBuffer.allocate(endOffset - startOffset);
+        return fillBuffer(file, startOffset, ByteBuffer.allocate(endOffset - startOffset));
+    }
+
+    /** Reads into bytes up to its limit, without moving its position, and returns it. */
+    static ByteBuffer fillBuffer(OpenFile file, int startOffset, ByteBuffer bytes) throws IOException {
         for (int start = 0; start < bytes.limit(); start += MAX_READ_BYTES) {
             file.read((long) startOffset + start, bytes.slice(start, Math.min(MAX_READ_BYTES, bytes.limit() - start)));
         }

@@ -84,9 +84,9 @@ final class LogIndex {
     void addRecord(LogRecord record) {
         segments.getLast().addRecord(record);
         if (record.kind() == LogRecord.Kind.TRUNCATION) {
-            removeEntriesAfter(record.getPosition());
-        } else if (record.entry().term() != termStarts.getLast().term()) {
-            termStarts.add(record.getPosition());
+            removeEntriesAfter(record.position());
+        } else if (record.position().term() != termStarts.getLast().term()) {
+            termStarts.add(record.position());
         }
     }
 

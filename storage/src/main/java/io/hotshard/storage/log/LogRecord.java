@@ -18,8 +18,10 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * @param startsGroup whether all earlier records were durable before this one was written
+ * @param payload a view that is never consumed, so that a recovery can verify records without copying them
  */
-record LogRecord(Kind kind, long sequence, int offset, boolean startsGroup, LogEntry entry) {
+record LogRecord(
+        Kind kind, long sequence, int offset, boolean startsGroup, LogPosition position, int type, ByteBuffer payload) {
     static final int HEADER_BYTES = 43;
 
     enum Kind {
@@ -42,19 +44,25 @@ record LogRecord(Kind kind, long sequence, int offset, boolean startsGroup, LogE
     private static final int STARTS_GROUP_FIELD = 42;
 
     int getEndOffset() {
-        return offset + HEADER_BYTES + entry.payload().length;
+        return offset + HEADER_BYTES + payload.limit();
     }
 
-    LogPosition getPosition() {
-        return new LogPosition(entry.term(), entry.index());
+    LogEntry copyEntry() {
+        byte[] bytes = new byte[payload.limit()];
+        payload.get(0, bytes);
+        return new LogEntry(position.term(), position.index(), type, bytes);
     }
 
     /** Appends all but the payload to output. */
     void writeHeader(ByteBuffer output) {
         int start = output.position();
-        output.putInt(0).putInt(offset).putLong(sequence).putLong(entry.term()).putLong(entry.index());
-        output.putInt(entry.payload().length).putInt(computeChecksum(ByteBuffer.wrap(entry.payload())));
-        output.put((byte) kind.ordinal()).put((byte) entry.type()).put((byte) (startsGroup ? 1 : 0));
+        output.putInt(0)
+                .putInt(offset)
+                .putLong(sequence)
+                .putLong(position.term())
+                .putLong(position.index());
+        output.putInt(payload.limit()).putInt(computeChecksum(payload));
+        output.put((byte) kind.ordinal()).put((byte) type).put((byte) (startsGroup ? 1 : 0));
         output.putInt(start, computeHeaderChecksum(output, start));
     }
 
@@ -69,18 +77,18 @@ record LogRecord(Kind kind, long sequence, int offset, boolean startsGroup, LogE
         if (payloadLength < 0 || payloadLength > input.limit() - start - HEADER_BYTES || kindOrdinal >= KINDS.length) {
             return null;
         }
-        byte[] payload = new byte[payloadLength];
-        input.get(start + HEADER_BYTES, payload);
-        if (computeChecksum(ByteBuffer.wrap(payload)) != input.getInt(start + PAYLOAD_CHECKSUM_FIELD)) {
+        ByteBuffer payload = input.slice(start + HEADER_BYTES, payloadLength);
+        if (computeChecksum(payload) != input.getInt(start + PAYLOAD_CHECKSUM_FIELD)) {
             return null;
         }
-        LogEntry entry = new LogEntry(
-                input.getLong(start + TERM_FIELD),
-                input.getLong(start + INDEX_FIELD),
+        return new LogRecord(
+                KINDS[kindOrdinal],
+                input.getLong(start + SEQUENCE_FIELD),
+                offset,
+                input.get(start + STARTS_GROUP_FIELD) != 0,
+                new LogPosition(input.getLong(start + TERM_FIELD), input.getLong(start + INDEX_FIELD)),
                 Byte.toUnsignedInt(input.get(start + TYPE_FIELD)),
                 payload);
-        boolean startsGroup = input.get(start + STARTS_GROUP_FIELD) != 0;
-        return new LogRecord(KINDS[kindOrdinal], input.getLong(start + SEQUENCE_FIELD), offset, startsGroup, entry);
     }
 
     /** Returns whether a group of a segment from minSequence on starts after offset, which proves offset durable. */
@@ -95,10 +103,10 @@ record LogRecord(Kind kind, long sequence, int offset, boolean startsGroup, LogE
         return false;
     }
 
-    /** Returns the CRC32C of the remainder of bytes, and consumes it. */
+    /** Returns the CRC32C of the remainder of bytes. */
     static int computeChecksum(ByteBuffer bytes) {
         CRC32C checksum = new CRC32C();
-        checksum.update(bytes);
+        checksum.update(bytes.duplicate());
         return (int) checksum.getValue();
     }
 

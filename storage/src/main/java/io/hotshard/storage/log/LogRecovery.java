@@ -26,6 +26,7 @@ final class LogRecovery {
     private final NavigableMap<Long, StoredSegment> segmentsBySequence = new TreeMap<>();
     private final List<String> headerlessFileNames = new ArrayList<>();
     private LogIndex index = new LogIndex(LogPosition.ORIGIN);
+    private ByteBuffer fileBuffer = ByteBuffer.allocate(0);
     private int lastGroupOffset;
 
     private LogRecovery(FileSystem files) {
@@ -80,7 +81,7 @@ final class LogRecovery {
                     || !stored.header().previousPosition().equals(index.getLastPosition())) {
                 return false;
             }
-            ByteBuffer bytes = LogFiles.readAll(files, stored.fileName());
+            ByteBuffer bytes = readFile(stored.fileName());
             // A recovery shortens the last segment, so no file is assumed to be longer than its records.
             index.addSegment(new SegmentFile(stored.fileName(), true, 0), sequence);
             replayRecords(bytes, getLastSegment());
@@ -106,8 +107,8 @@ final class LogRecovery {
 
     private boolean continuesLog(LogRecord record) {
         return switch (record.kind()) {
-            case ENTRY -> record.entry().index() == index.getLastIndex() + 1;
-            case TRUNCATION -> record.entry().index() < index.getLastIndex();
+            case ENTRY -> record.position().index() == index.getLastIndex() + 1;
+            case TRUNCATION -> record.position().index() < index.getLastIndex();
             case SEGMENT_HEADER -> false;
         };
     }
@@ -115,7 +116,7 @@ final class LogRecovery {
     private boolean hasLostNewestHeader() throws IOException {
         long nextSequence = segmentsBySequence.isEmpty() ? 0 : segmentsBySequence.lastKey() + 1;
         for (String fileName : headerlessFileNames) {
-            if (LogRecord.hasGroupAfter(LogFiles.readAll(files, fileName), 0, nextSequence)) {
+            if (LogRecord.hasGroupAfter(readFile(fileName), 0, nextSequence)) {
                 return true;
             }
         }
@@ -148,6 +149,17 @@ final class LogRecovery {
             }
         }
         files.syncDirectory();
+    }
+
+    /** Returns the file's bytes, which are valid until the next call. */
+    private ByteBuffer readFile(String fileName) throws IOException {
+        try (OpenFile file = files.openFile(fileName)) {
+            int size = Math.toIntExact(file.getSize());
+            if (size > fileBuffer.capacity()) {
+                fileBuffer = ByteBuffer.allocate(size + size / 8);
+            }
+            return LogFiles.fillBuffer(file, 0, fileBuffer.slice(0, size));
+        }
     }
 
     private Segment getLastSegment() {

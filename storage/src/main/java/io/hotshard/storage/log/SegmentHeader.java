@@ -22,8 +22,7 @@ record SegmentHeader(long sequence, long firstSequence, LogPosition previousPosi
     LogRecord toRecord() {
         ByteBuffer payload = ByteBuffer.allocate(PAYLOAD_BYTES);
         payload.putInt(FORMAT_VERSION).putLong(firstSequence).putInt(previousEndOffset);
-        LogEntry entry = new LogEntry(previousPosition.term(), previousPosition.index(), 0, payload.array());
-        return new LogRecord(LogRecord.Kind.SEGMENT_HEADER, sequence, 0, true, entry);
+        return new LogRecord(LogRecord.Kind.SEGMENT_HEADER, sequence, 0, true, previousPosition, 0, payload.flip());
     }
 
     /** Returns the header of a file, or null if it has no intact one. */
@@ -32,8 +31,8 @@ record SegmentHeader(long sequence, long firstSequence, LogPosition previousPosi
         if (record == null || record.kind() != LogRecord.Kind.SEGMENT_HEADER) {
             return null;
         }
-        ByteBuffer payload = ByteBuffer.wrap(record.entry().payload());
+        ByteBuffer payload = record.payload().duplicate();
         LogFiles.checkVersion(fileName, payload.getInt(), FORMAT_VERSION);
-        return new SegmentHeader(record.sequence(), payload.getLong(), record.getPosition(), payload.getInt());
+        return new SegmentHeader(record.sequence(), payload.getLong(), record.position(), payload.getInt());
     }
 }

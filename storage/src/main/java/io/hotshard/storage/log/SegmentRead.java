@@ -36,7 +36,7 @@ record SegmentRead(String fileName, long sequence, int[] startOffsets, int endOf
             if (record == null || record.sequence() != sequence) {
                 throw new IOException(fileName + " has a damaged record at offset=" + offset);
             }
-            entries.add(record.entry());
+            entries.add(record.copyEntry());
         }
         return entries;
     }

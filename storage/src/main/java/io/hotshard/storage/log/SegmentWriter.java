@@ -50,13 +50,13 @@ final class SegmentWriter {
             writeBuffer(0);
         }
         record.writeHeader(buffer);
-        byte[] payload = record.entry().payload();
-        for (int offset = 0; offset < payload.length; ) {
+        ByteBuffer payload = record.payload();
+        for (int offset = 0; offset < payload.limit(); ) {
             if (!buffer.hasRemaining()) {
                 writeBuffer(0);
             }
-            int length = Math.min(buffer.remaining(), payload.length - offset);
-            buffer.put(payload, offset, length);
+            int length = Math.min(buffer.remaining(), payload.limit() - offset);
+            buffer.put(payload.slice(offset, length));
             offset += length;
         }
     }

@@ -4,6 +4,7 @@ import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -255,7 +256,14 @@ public final class SegmentedLog implements Log, AutoCloseable {
         if (offset > SegmentHeader.RECORD_BYTES && recordBytes > segmentBytes - offset) {
             queueNewSegment();
         }
-        LogRecord record = new LogRecord(kind, lastSequence, getLastSegment().getEndOffset(), !groupOpen, entry);
+        LogRecord record = new LogRecord(
+                kind,
+                lastSequence,
+                getLastSegment().getEndOffset(),
+                !groupOpen,
+                new LogPosition(entry.term(), entry.index()),
+                entry.type(),
+                ByteBuffer.wrap(entry.payload()));
         index.addRecord(record);
         queuedWrites.add(_ -> writer.writeRecord(record));
         queuedBytes += recordBytes;

@@ -32,7 +32,7 @@ record VoteFile(byte[] hardState, boolean logDamaged) {
             return null;
         }
         ByteBuffer bytes = LogFiles.readPrefix(files, NAME, HEADER_BYTES + MAX_HARD_STATE_BYTES);
-        if (bytes.limit() < HEADER_BYTES || bytes.getInt() != LogRecord.computeChecksum(bytes.slice())) {
+        if (bytes.limit() < HEADER_BYTES || bytes.getInt() != LogRecord.computeChecksum(bytes)) {
             return null;
         }
         LogFiles.checkVersion(NAME, bytes.getInt(), FORMAT_VERSION);

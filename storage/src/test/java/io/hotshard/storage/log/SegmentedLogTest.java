@@ -98,10 +98,10 @@ class SegmentedLogTest {
     @Test
     void rejectsAnUnknownFormatVersion() {
         LogRecord record = new SegmentHeader(1, 1, LogPosition.ORIGIN, 0).toRecord();
-        ByteBuffer.wrap(record.entry().payload()).putInt(9);
+        record.payload().putInt(0, 9);
         ByteBuffer bytes = ByteBuffer.allocate(SegmentHeader.RECORD_BYTES);
         record.writeHeader(bytes);
-        files.restoreFiles(Map.of("log-1", bytes.put(record.entry().payload()).array()));
+        files.restoreFiles(Map.of("log-1", bytes.put(record.payload()).array()));
         IOException error = assertThrows(IOException.class, () -> SegmentedLog.open(disk, SEGMENT_BYTES));
         assertEquals("log-1 has format version=9, but this build reads version=1", error.getMessage());
     }
