@@ -39,6 +39,9 @@ public final class RateSearch {
             if (passed) {
                 best = last;
                 passedRate = (double) rate;
+            } else if (steps.size() == 1) {
+                // The servers may have been cold, and a failed rate bounds the rest of the search, so it is repeated.
+                continue;
             } else {
                 failedRate = (double) rate;
             }

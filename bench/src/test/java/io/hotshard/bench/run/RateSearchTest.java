@@ -29,6 +29,14 @@ class RateSearchTest {
     }
 
     @Test
+    void repeatsFailedFirstStepBeforeHalvingRate() throws Exception {
+        Report report = RateSearch.findHighestRate(workload, rate -> createReport(rate, rate > 50, List.of()));
+        assertEquals(
+                List.of(100L, 100L, 50L),
+                report.search().stream().map(Report.SearchStep::rate).limit(3).toList());
+    }
+
+    @Test
     void keepsViolationOfStepThatIsNotReported() throws Exception {
         Report report = RateSearch.findHighestRate(
                 workload, rate -> createReport(rate, false, rate > 100 ? List.of("violation") : List.of()));
