@@ -14,7 +14,17 @@ public final class Catalog {
     /** Open addressing by function ID, so that a lookup allocates nothing. */
     private final @Nullable TransactionFunction<?, ?>[] functionSlots;
 
+    private final long version;
+    private final FunctionMonitor monitor;
+
     public Catalog(Application application) {
+        this(application, 0, FunctionMonitor.NONE);
+    }
+
+    /** version grows with every deploy, a rollback included. */
+    public Catalog(Application application, long version, FunctionMonitor monitor) {
+        this.version = version;
+        this.monitor = monitor;
         tables = List.copyOf(application.getTables());
         functions = List.copyOf(application.getFunctions());
         for (Table<?> table : tables) {
@@ -33,6 +43,14 @@ public final class Catalog {
             }
             functionSlots[slot] = function;
         }
+    }
+
+    public long getVersion() {
+        return version;
+    }
+
+    public FunctionMonitor getMonitor() {
+        return monitor;
     }
 
     public List<Table<?>> getTables() {

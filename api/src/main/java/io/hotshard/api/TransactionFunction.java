@@ -88,7 +88,7 @@ public final class TransactionFunction<A extends Record, V extends Record> {
         return rejections;
     }
 
-    /** Returns a codec that rejects truncated arguments and trailing bytes. */
+    /** Returns a codec that rejects truncated arguments and trailing bytes other than zero. */
     public Codec<A> getArgumentCodec() {
         return argumentCodec;
     }

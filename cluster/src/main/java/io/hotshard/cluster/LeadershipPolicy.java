@@ -4,7 +4,7 @@ import io.hotshard.engine.ShardEngine;
 import io.hotshard.protocol.Frames;
 import io.hotshard.replication.Replica;
 
-/** Hands leadership away before a shutdown or from a full disk, and back to the preferred replica in a quiet period. */
+/** Hands leadership away before a shutdown, from a full disk or from an outdated application, and back to the preferred replica in a quiet period. */
 final class LeadershipPolicy {
     private static final long CHECK_INTERVAL_NS = 250_000_000;
     private static final long DRAIN_RETRY_INTERVAL_NS = 10_000_000;
@@ -41,13 +41,14 @@ final class LeadershipPolicy {
         nextCheckNs = nowNs + (draining ? DRAIN_RETRY_INTERVAL_NS : CHECK_INTERVAL_NS);
         boolean quiet = engine.getLoggedBatchCount() - lastBatchCount <= MAX_QUIET_BATCH_COUNT;
         lastBatchCount = engine.getLoggedBatchCount();
-        replica.setElectable(!draining);
+        boolean electable = !draining && !engine.isCatalogStale();
+        replica.setElectable(electable);
         if (!engine.isServing() || replica.isTransferringLeadership()) {
             servingSinceNs = nowNs;
             return;
         }
         long servingNs = nowNs - servingSinceNs;
-        if (draining || (resources.isDiskFull() && servingNs >= FULL_DISK_TRANSFER_DELAY_NS)) {
+        if (!electable || (resources.isDiskFull() && servingNs >= FULL_DISK_TRANSFER_DELAY_NS)) {
             replica.transferLeadership(Frames.NO_NODE);
         } else if (quiet && servingNs >= 2 * CHECK_INTERVAL_NS && replica.getLeaderNodeId() != preferredNodeId) {
             replica.transferLeadership(preferredNodeId);

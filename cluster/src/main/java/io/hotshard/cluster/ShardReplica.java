@@ -168,6 +168,15 @@ public final class ShardReplica implements AutoCloseable {
         return replica.changeMembership(version, voterNodeIds);
     }
 
+    /**
+    /**
+     * Switches to a newer version of the application. Calls that have started end under their own version. A replica
+     * executes nothing, and avoids leading, while its version is below one that its shard has executed.
+     */
+    public void updateCatalog(Catalog catalog) {
+        engine.updateCatalog(catalog);
+    }
+
     /** Hands leadership to another replica and stops standing for election, in preparation for a shutdown. */
     public void startDraining() {
         leadership.startDraining();

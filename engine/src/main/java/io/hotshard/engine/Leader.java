@@ -1,5 +1,6 @@
 package io.hotshard.engine;
 
+import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.codec.ByteReader;
@@ -52,6 +53,7 @@ final class Leader {
     private final Moves moves;
     private final Executor executor;
     private final AdmissionQueue.CallHandler callHandler = this::startCall;
+    private long catalogVersion;
     private long nextTimerNs;
 
     Leader(
@@ -88,6 +90,16 @@ final class Leader {
                 loans::hasLentRows,
                 () -> limits.getLogRefusal() == null && limits.getGrowthRefusal() == null));
         this.executor = new Executor(context, directory, pipeline, metadata, ownership, loans, callStatistics);
+    }
+
+    void updateCatalog(Catalog catalog) {
+        catalogVersion = catalog.getVersion();
+        metadata.raiseCatalogVersion(catalogVersion);
+        executor.updateCatalog(catalog);
+    }
+
+    boolean isCatalogStale() {
+        return catalogVersion < metadata.getCatalogVersion();
     }
 
     void updateDirectory(Directory directory) {
@@ -154,6 +166,7 @@ final class Leader {
             runRound(nowNs);
             nowNs = clock.getMonotonicNs();
         }
+        executor.clearOverrun();
         if (!replica.isTransferringLeadership() && pipeline.getCloseDeadlineNs() <= nowNs) {
             pipeline.closeBatch(nowNs);
         }
@@ -188,7 +201,12 @@ final class Leader {
     }
 
     private boolean hasWork() {
-        return !pipeline.isOpenBatchFull() && (executor.canResumeCall() || !queue.isEmpty() || executor.hasDueCalls());
+        return canStartCall() && (executor.canResumeCall() || !queue.isEmpty() || executor.hasDueCalls());
+    }
+
+    /** A slow function ends the slice, because a round of such calls would outlast the election timeout. */
+    private boolean canStartCall() {
+        return !pipeline.isOpenBatchFull() && !executor.hasOverrun();
     }
 
     /** Gives each source of work a turn. Parked calls get the longest, because they hold other shards' rows. */
@@ -198,17 +216,17 @@ final class Leader {
         }
         for (int count = 0; count < 2 * CALLS_PER_TURN && executor.canResumeCall(); count++) {
             executor.resumeCall();
-            if (pipeline.isOpenBatchFull()) {
+            if (!canStartCall()) {
                 return;
             }
         }
-        for (int count = 0; count < CALLS_PER_TURN && !queue.isEmpty() && !pipeline.isOpenBatchFull(); ) {
+        for (int count = 0; count < CALLS_PER_TURN && !queue.isEmpty() && canStartCall(); ) {
             count += queue.serveTurn(CALLS_PER_TURN, nowNs, callHandler);
         }
     }
 
     private boolean startCall(ClientConnection connection, CallFrame frame, long arrivalNs) {
         executor.startCall(connection, frame, arrivalNs);
-        return !pipeline.isOpenBatchFull();
+        return canStartCall();
     }
 }

@@ -1,5 +1,6 @@
 package io.hotshard.engine;
 
+import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.codec.ByteWriter;
@@ -34,11 +35,13 @@ public final class ShardEngine implements StateMachine {
     private final ByteWriter scratch = new ByteWriter();
     private final Replica replica;
     private Directory directory;
+    private Catalog catalog;
     private @Nullable Leader leader;
     private long stalledUntilNs;
 
     public ShardEngine(EngineContext context, Function<StateMachine, Replica> replicaFactory) {
         this.context = context;
+        this.catalog = context.catalog();
         this.directory = context.foundingDirectory();
         this.queue = new AdmissionQueue(context.shardId(), context.maxQueuedBytes());
         this.replica = replicaFactory.apply(this);
@@ -96,6 +99,22 @@ public final class ShardEngine implements StateMachine {
         return leader == null ? null : leader.getRangeStatus();
     }
 
+    /** Ignores a catalog that is not newer than the current one. */
+    public void updateCatalog(Catalog newCatalog) {
+        if (newCatalog.getVersion() > catalog.getVersion()) {
+            catalog = newCatalog;
+            if (leader != null) {
+                leader.updateCatalog(newCatalog);
+            }
+        }
+    }
+
+    /** Returns whether the shard has executed a newer version of the application than this replica has. */
+    public boolean isCatalogStale() {
+        return catalog.getVersion()
+                < ShardMetadata.readCatalogVersion(context.store().getRows(), scratch);
+    }
+
     public void stallExecutor(long durationMs) {
         stalledUntilNs = context.clock().getMonotonicNs() + durationMs * 1_000_000;
     }
@@ -105,11 +124,11 @@ public final class ShardEngine implements StateMachine {
         long nowNs = context.clock().getMonotonicNs();
         callStatistics.advanceWindow(nowNs);
         if (leader != null) {
-            leader.runSlice(canExecute(nowNs));
+            leader.runSlice(canExecute(leader, nowNs));
         }
         long deadlineNs = replica.poll();
         if (leader != null) {
-            return Math.min(deadlineNs, leader.finishSlice(canExecute(nowNs)));
+            return Math.min(deadlineNs, leader.finishSlice(canExecute(leader, nowNs)));
         }
         if (!queue.isEmpty() && !isElected()) {
             queue.refuseAll(createNotLeaderError());
@@ -129,6 +148,7 @@ public final class ShardEngine implements StateMachine {
     @Override
     public void startLeading(long term) {
         leader = new Leader(context, () -> directory, term, replica, queue, callStatistics, pipelineStatistics);
+        leader.updateCatalog(catalog);
     }
 
     @Override
@@ -165,8 +185,8 @@ public final class ShardEngine implements StateMachine {
         return replica.getLeaderNodeId() == context.nodeId();
     }
 
-    private boolean canExecute(long nowNs) {
-        return nowNs >= stalledUntilNs && !replica.isTransferringLeadership();
+    private boolean canExecute(Leader currentLeader, long nowNs) {
+        return nowNs >= stalledUntilNs && !replica.isTransferringLeadership() && !currentLeader.isCatalogStale();
     }
 
     private CallError createNotLeaderError() {

@@ -16,7 +16,7 @@ public abstract class GeneratedCodec {
     public enum Mode {
         /** Any trailing component can be missing, and trailing bytes are ignored. */
         EVOLVABLE,
-        /** Optional trailing components can be missing, and trailing bytes are an error. */
+        /** Optional trailing components can be missing, and trailing bytes other than zero are an error. */
         ARGUMENTS,
         /** No component can be missing, and trailing bytes belong to the enclosing value. */
         NESTED
@@ -55,9 +55,13 @@ public abstract class GeneratedCodec {
     }
 
     protected final void checkEndOfInput(ByteReader reader) {
-        if (mode == Mode.ARGUMENTS && reader.hasRemaining()) {
-            throw new MalformedDataException(reader.getRemainingBytes() + " bytes follow the last component of "
-                    + schema.recordType().getSimpleName());
+        // A zero byte is an absent optional component of a later version.
+        while (mode == Mode.ARGUMENTS && reader.hasRemaining()) {
+            int byteCount = reader.getRemainingBytes();
+            if (reader.readByte() != 0) {
+                throw new MalformedDataException(byteCount + " bytes follow the last component of "
+                        + schema.recordType().getSimpleName());
+            }
         }
     }
 

@@ -4,17 +4,20 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.storage.rows.RowStore;
 
-/** A shard's time, request expiry floor and ID counter. Every logged batch ends with their current values. */
+/** A shard's time, expiry floor, ID counter and catalog version. Every logged batch ends with their current values. */
 public final class ShardMetadata {
     private static final long NANOS_PER_MILLI = 1_000_000;
     /** Limits how many stored results a wall clock that jumps ahead can expire. */
     private static final int MAX_FLOOR_SPEED = 2;
+
+    private static final int CATALOG_VERSION_OFFSET = 3 * Long.BYTES;
 
     private final long retentionMs;
     private final ByteWriter encoded = new ByteWriter();
     private long timeMs;
     private long expiryFloorMs;
     private long lastId;
+    private long catalogVersion;
     private long loggedTimeMs;
     private boolean loggingRequired;
     private long floorUpdatedMs;
@@ -29,6 +32,7 @@ public final class ShardMetadata {
             expiryFloorMs = reader.readLong();
             timeMs = reader.readLong();
             lastId = reader.readLong();
+            catalogVersion = reader.readLong();
         }
         loggedTimeMs = timeMs;
         floorUpdatedMs = nowNs / NANOS_PER_MILLI;
@@ -40,6 +44,26 @@ public final class ShardMetadata {
         return rows.get(SystemTables.PARTITION_HASH, SystemTables.METADATA, 0, 0, scratch) == RowStore.ABSENT
                 ? Long.MIN_VALUE
                 : new ByteReader(scratch.getArray()).readLong();
+    }
+
+    /** Returns the highest version of the application that has executed on rows. */
+    public static long readCatalogVersion(RowStore rows, ByteWriter scratch) {
+        scratch.clear();
+        return rows.get(SystemTables.PARTITION_HASH, SystemTables.METADATA, 0, 0, scratch) == RowStore.ABSENT
+                ? 0
+                : new ByteReader(scratch.getArray(), CATALOG_VERSION_OFFSET, Long.BYTES).readLong();
+    }
+
+    public long getCatalogVersion() {
+        return catalogVersion;
+    }
+
+    /** Logs a new version with the open batch, so that no later leader executes an older one. */
+    public void raiseCatalogVersion(long version) {
+        if (version > catalogVersion) {
+            catalogVersion = version;
+            unloggedStateObserved = true;
+        }
     }
 
     public void advanceTime(long quorumTimeMs, long nowNs) {
@@ -93,6 +117,7 @@ public final class ShardMetadata {
         encoded.writeLong(expiryFloorMs);
         encoded.writeLong(timeMs);
         encoded.writeLong(lastId);
+        encoded.writeLong(catalogVersion);
         effects.putSystemRow(SystemTables.METADATA, 0, 0, encoded);
         loggedTimeMs = timeMs;
         loggingRequired = false;

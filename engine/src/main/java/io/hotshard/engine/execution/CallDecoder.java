@@ -15,19 +15,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a call's bytes into a {@link ClientCall}, and refuses the calls that are invalid in any state. */
 final class CallDecoder {
-    private final Catalog catalog;
+    private final FunctionRunner runner;
     private final BiConsumer<Caller, CallError> onInvalidCall;
     private final ByteReader argumentReader = new ByteReader();
     private final CRC32C checksum = new CRC32C();
 
-    CallDecoder(Catalog catalog, BiConsumer<Caller, CallError> onInvalidCall) {
-        this.catalog = catalog;
+    CallDecoder(FunctionRunner runner, BiConsumer<Caller, CallError> onInvalidCall) {
+        this.runner = runner;
         this.onInvalidCall = onInvalidCall;
     }
 
     /** Decodes frame's current call. Returns null if it is invalid. */
     @Nullable
-    ClientCall decodeCall(Caller caller, CallFrame frame) {
+    ClientCall decodeCall(Catalog catalog, Caller caller, CallFrame frame) {
         TransactionFunction<?, ?> function = catalog.findFunction(frame.getFunctionId());
         if (function == null || function.isInternal()) {
             return refuseCall(
@@ -40,13 +40,16 @@ final class CallDecoder {
         if (!function.isReadOnly() && !RequestId.isVersion7(frame.getRequestIdHigh(), frame.getRequestIdLow())) {
             return refuseCall(caller, ErrorCode.INVALID_REQUEST_ID, "the request ID is not a UUIDv7");
         }
+        catalog.getMonitor().beginExecution();
         try {
             argumentReader.wrap(frame.getArray(), frame.getArgumentOffset(), frame.getArgumentLength());
             Record arguments = function.getArgumentCodec().decode(argumentReader);
-            return new ClientCall(caller, function, arguments, frame, computeFingerprint(frame));
+            return new ClientCall(caller, catalog, function, arguments, frame, computeFingerprint(frame));
         } catch (Throwable thrown) {
             onInvalidCall.accept(caller, FunctionRunner.describeFailure(function, thrown, ErrorCode.INVALID_ARGUMENT));
             return null;
+        } finally {
+            runner.endExecution(catalog.getMonitor());
         }
     }
 

@@ -6,6 +6,7 @@ import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.engine.EngineStatistics.HotPartition;
 import io.hotshard.protocol.ReplyFrame;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -37,10 +38,12 @@ public final class CallStatistics {
 
     void countReply(TransactionFunction<?, ?> function, byte[] reply, int offset, int length) {
         ReplyCounts replyCounts = replyCountsByFunctionId.get(function.getId());
-        if (replyCounts == null || replyCounts.function() != function) {
-            replyCounts = new ReplyCounts(
-                    function,
-                    new long[ERROR_CODES.length + 1 + function.getRejections().size()]);
+        int statusCount = ERROR_CODES.length + 1 + function.getRejections().size();
+        // A deploy can append rejections, and the counts continue across it.
+        if (replyCounts == null || replyCounts.counts().length < statusCount) {
+            long[] counts =
+                    replyCounts == null ? new long[statusCount] : Arrays.copyOf(replyCounts.counts(), statusCount);
+            replyCounts = new ReplyCounts(function, counts);
             replyCountsByFunctionId.put(function.getId(), replyCounts);
         }
         ByteReader reader = new ByteReader(reply, offset, length);

@@ -1,5 +1,6 @@
 package io.hotshard.engine.execution;
 
+import io.hotshard.api.Catalog;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.protocol.CallFrame;
@@ -17,8 +18,14 @@ final class ClientCall extends FunctionCall {
     /** Whether retries can attach to this attempt. */
     boolean waiting;
 
-    ClientCall(Caller caller, TransactionFunction<?, ?> function, Record arguments, CallFrame frame, int fingerprint) {
-        super(function, arguments, frame.getArgumentLength());
+    ClientCall(
+            Caller caller,
+            Catalog catalog,
+            TransactionFunction<?, ?> function,
+            Record arguments,
+            CallFrame frame,
+            int fingerprint) {
+        super(catalog, function, arguments, frame.getArgumentLength());
         this.caller = caller;
         this.requestIdHigh = frame.getRequestIdHigh();
         this.requestIdLow = frame.getRequestIdLow();

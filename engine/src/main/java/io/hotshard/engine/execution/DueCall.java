@@ -1,5 +1,6 @@
 package io.hotshard.engine.execution;
 
+import io.hotshard.api.Catalog;
 import io.hotshard.api.ScheduledCall;
 import io.hotshard.api.TransactionFunction;
 import java.util.List;
@@ -8,8 +9,13 @@ import java.util.List;
 final class DueCall extends FunctionCall {
     final ScheduledCall key;
 
-    DueCall(ScheduledCall key, TransactionFunction<?, ?> function, Record arguments, int argumentBytes) {
-        super(function, arguments, argumentBytes);
+    DueCall(
+            ScheduledCall key,
+            Catalog catalog,
+            TransactionFunction<?, ?> function,
+            Record arguments,
+            int argumentBytes) {
+        super(catalog, function, arguments, argumentBytes);
         this.key = key;
     }
 

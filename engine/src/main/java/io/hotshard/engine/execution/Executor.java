@@ -31,7 +31,7 @@ import java.util.function.Supplier;
 public final class Executor {
     private static final int REDIRECT_DELAY_MS = 1;
 
-    private final Catalog catalog;
+    private final FunctionRunner runner;
     private final RowStore rows;
     private final Loans loans;
     private final WriteLimits writeLimits;
@@ -44,6 +44,7 @@ public final class Executor {
     private final ParkedCalls parkedCalls;
     private final Transaction transaction;
     private final ByteWriter result = new ByteWriter();
+    private Catalog catalog;
     private int schedulerEpoch;
 
     public Executor(
@@ -55,6 +56,7 @@ public final class Executor {
             Loans loans,
             CallStatistics statistics) {
         this.catalog = context.catalog();
+        this.runner = new FunctionRunner(context.clock());
         this.rows = context.store().getRows();
         this.loans = loans;
         this.writeLimits = context.writeLimits();
@@ -62,15 +64,30 @@ public final class Executor {
         this.ownership = ownership;
         this.directory = directory;
         this.requests = new Requests(context.store().getResults(), pipeline, metadata, statistics);
-        this.decoder = new CallDecoder(catalog, requests::failCaller);
-        this.scheduler = new Scheduler(context.shardId(), catalog, pipeline.getEffects(), metadata, statistics);
+        this.decoder = new CallDecoder(runner, requests::failCaller);
+        this.scheduler = new Scheduler(context.shardId(), runner, pipeline.getEffects(), metadata, statistics);
         this.parkedCalls = new ParkedCalls(loans);
-        this.transaction = new Transaction(catalog, pipeline.getEffects(), metadata, loans, scheduler);
+        this.transaction = new Transaction(pipeline.getEffects(), metadata, loans, scheduler);
+    }
+
+    /** Applies to the calls that start from now on. */
+    public void updateCatalog(Catalog newCatalog) {
+        catalog = newCatalog;
+        scheduler.rewind();
+    }
+
+    /** Returns whether an execution since {@link #clearOverrun} took far longer than a time slice. */
+    public boolean hasOverrun() {
+        return runner.hasOverrun();
+    }
+
+    public void clearOverrun() {
+        runner.clearOverrun();
     }
 
     /** Starts the current call of frame. */
     public void startCall(ClientConnection connection, CallFrame frame, long arrivalNs) {
-        ClientCall call = decoder.decodeCall(new Caller(connection, frame.getCallId(), arrivalNs), frame);
+        ClientCall call = decoder.decodeCall(catalog, new Caller(connection, frame.getCallId(), arrivalNs), frame);
         if (call == null) {
             return;
         }
@@ -132,7 +149,7 @@ public final class Executor {
 
     /** Queues up to maxCallCount scheduled calls whose time has come, for {@link #resumeCall}. */
     public void queueDueCalls(int maxCallCount) {
-        scheduler.takeDueCalls(maxCallCount, ownership::isServed).forEach(parkedCalls::queueCall);
+        scheduler.takeDueCalls(catalog, maxCallCount, ownership::isServed).forEach(parkedCalls::queueCall);
     }
 
     public int getParkedCallCount() {
@@ -181,7 +198,7 @@ public final class Executor {
         }
         result.clear();
         result.writeInt(call.fingerprint);
-        Status status = FunctionRunner.runFunction(call, transaction, result);
+        Status status = runner.runFunction(call, transaction, result);
         RowKey missingKey = transaction.getLendableAccesses().getFirstMissingKey();
         if (missingKey != null) {
             parkClientCall(call, missingKey);
@@ -216,7 +233,7 @@ public final class Executor {
     private void executeDueCall(DueCall call) {
         if (ownership.isServed(call.partitionHash) && scheduler.isPending(call.key)) {
             result.clear();
-            Status status = FunctionRunner.runFunction(call, transaction, result);
+            Status status = runner.runFunction(call, transaction, result);
             RowKey missingKey = transaction.getLendableAccesses().getFirstMissingKey();
             if (missingKey != null) {
                 parkedCalls.parkCall(

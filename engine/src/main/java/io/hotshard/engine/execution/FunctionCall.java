@@ -1,9 +1,13 @@
 package io.hotshard.engine.execution;
 
+import io.hotshard.api.Catalog;
 import io.hotshard.api.TransactionFunction;
 
 /** A function with its decoded arguments. */
 abstract sealed class FunctionCall extends Call permits ClientCall, DueCall {
+    /** The version that decoded the call. A call that is parked during a deploy ends under it. */
+    final Catalog catalog;
+
     final TransactionFunction<?, ?> function;
     final Record arguments;
     final long partitionHash;
@@ -11,7 +15,8 @@ abstract sealed class FunctionCall extends Call permits ClientCall, DueCall {
     /** 0 until the function asks for it. It is kept across executions. */
     long transactionId;
 
-    FunctionCall(TransactionFunction<?, ?> function, Record arguments, int argumentBytes) {
+    FunctionCall(Catalog catalog, TransactionFunction<?, ?> function, Record arguments, int argumentBytes) {
+        this.catalog = catalog;
         this.function = function;
         this.arguments = arguments;
         this.partitionHash = hashHomePartition(function, arguments);

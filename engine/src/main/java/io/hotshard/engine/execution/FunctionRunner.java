@@ -1,6 +1,7 @@
 package io.hotshard.engine.execution;
 
 import io.hotshard.api.ErrorCode;
+import io.hotshard.api.FunctionMonitor;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Limits;
 import io.hotshard.api.Outcome;
@@ -8,11 +9,20 @@ import io.hotshard.api.Result;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.ReplyFrame;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The boundary around application code: whatever a function does, the outcome is a reply to its one call. */
 final class FunctionRunner {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FunctionRunner.class);
     private static final int MAX_MESSAGE_CHARS = 500;
+    private static final int MAX_STACK_TRACE_CHARS = 4000;
+    private static final long MIN_LOG_INTERVAL_NS = 1_000_000_000;
 
     enum Status {
         OK,
@@ -20,40 +30,98 @@ final class FunctionRunner {
         FAILED
     }
 
-    private FunctionRunner() {}
+    private final Clock clock;
+    private boolean overrun;
+    private long failureCount;
+    private long nextLogNs = Long.MIN_VALUE;
+
+    FunctionRunner(Clock clock) {
+        this.clock = clock;
+    }
+
+    /** Returns whether an execution since {@link #clearOverrun} took far longer than a time slice. */
+    boolean hasOverrun() {
+        return overrun;
+    }
+
+    void clearOverrun() {
+        overrun = false;
+    }
 
     /** Runs call in transaction and appends its reply to output. The writes stay in the transaction. */
-    static Status runFunction(FunctionCall call, Transaction transaction, ByteWriter output) {
+    Status runFunction(FunctionCall call, Transaction transaction, ByteWriter output) {
+        FunctionMonitor monitor = call.catalog.getMonitor();
         int replyOffset = output.getLength();
         transaction.begin(call);
+        monitor.beginExecution();
         try {
             Status status = encodeResult(call.function, call.arguments, transaction, output);
+            monitor.checkLimits();
             if (output.getLength() - replyOffset > Limits.MAX_RESULT_BYTES) {
                 throw WriteSet.createLimitError("the result exceeds " + Limits.MAX_RESULT_BYTES + " bytes");
             }
             return status;
         } catch (Throwable thrown) {
+            CallError error = describeFailure(call.function, thrown, ErrorCode.FUNCTION_FAILED);
+            if (transaction.getLendableAccesses().getFirstMissingKey() == null) {
+                reportFailure(call, thrown, error.code());
+            }
             output.truncate(replyOffset);
-            output.writeBytes(describeFailure(call.function, thrown, ErrorCode.FUNCTION_FAILED)
-                    .encodeReply());
+            output.writeBytes(error.encodeReply());
             return Status.FAILED;
+        } finally {
+            endExecution(monitor);
         }
+    }
+
+    void endExecution(FunctionMonitor monitor) {
+        overrun |= monitor.endExecution();
     }
 
     /** Converts what application code threw. It cannot claim a code that would make a client retry. */
     static CallError describeFailure(TransactionFunction<?, ?> function, Throwable thrown, ErrorCode defaultCode) {
-        ErrorCode code = defaultCode;
-        String message;
         if (thrown instanceof HotshardException exception
                 && (exception.getErrorCode() == ErrorCode.INVALID_ARGUMENT
                         || exception.getErrorCode() == ErrorCode.TOO_LARGE)) {
-            code = exception.getErrorCode();
-            message = String.valueOf(exception.getMessage());
-        } else {
-            message = function + ": " + thrown;
+            String message = formatSafely(thrown, () -> String.valueOf(thrown.getMessage()), MAX_MESSAGE_CHARS);
+            return new CallError(exception.getErrorCode(), Outcome.NOT_APPLIED, message);
         }
-        return new CallError(
-                code, Outcome.NOT_APPLIED, message.substring(0, Math.min(message.length(), MAX_MESSAGE_CHARS)));
+        String message = formatSafely(thrown, () -> function + ": " + thrown, MAX_MESSAGE_CHARS);
+        return new CallError(defaultCode, Outcome.NOT_APPLIED, message);
+    }
+
+    static String describeThrowable(Throwable thrown) {
+        return formatSafely(thrown, thrown::toString, MAX_MESSAGE_CHARS);
+    }
+
+    private void reportFailure(FunctionCall call, Throwable thrown, ErrorCode code) {
+        call.catalog.getMonitor().handleFailure(call.function, thrown);
+        if (code != ErrorCode.FUNCTION_FAILED) {
+            return;
+        }
+        failureCount++;
+        long nowNs = clock.getMonotonicNs();
+        if (nowNs >= nextLogNs) {
+            nextLogNs = nowNs + MIN_LOG_INTERVAL_NS;
+            String stackTrace = formatSafely(thrown, () -> formatStackTrace(thrown), MAX_STACK_TRACE_CHARS);
+            LOGGER.warn("function={} failed, failureCount={}: {}", call.function, failureCount, stackTrace);
+        }
+    }
+
+    private static String formatStackTrace(Throwable thrown) {
+        StringWriter text = new StringWriter();
+        thrown.printStackTrace(new PrintWriter(text));
+        return text.toString().stripTrailing();
+    }
+
+    /** The methods of an application's exception are application code too, so they can throw. */
+    private static String formatSafely(Throwable thrown, Supplier<String> formatter, int maxChars) {
+        try {
+            String text = formatter.get();
+            return text.substring(0, Math.min(text.length(), maxChars));
+        } catch (Throwable _) {
+            return thrown.getClass().getName();
+        }
     }
 
     private static <A extends Record, V extends Record> Status encodeResult(

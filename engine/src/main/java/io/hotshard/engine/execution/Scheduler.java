@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +37,7 @@ final class Scheduler {
     private static final ScheduledCall FIRST_KEY = new ScheduledCall(Long.MIN_VALUE, 0);
 
     private final int shardId;
-    private final Catalog catalog;
+    private final FunctionRunner runner;
     private final EffectWriter effects;
     private final ShardMetadata metadata;
     private final CallStatistics statistics;
@@ -46,9 +47,14 @@ final class Scheduler {
     /** No call that has yet to be handed out is due before this. */
     private long nextDueMs = Long.MIN_VALUE;
 
-    Scheduler(int shardId, Catalog catalog, EffectWriter effects, ShardMetadata metadata, CallStatistics statistics) {
+    Scheduler(
+            int shardId,
+            FunctionRunner runner,
+            EffectWriter effects,
+            ShardMetadata metadata,
+            CallStatistics statistics) {
         this.shardId = shardId;
-        this.catalog = catalog;
+        this.runner = runner;
         this.effects = effects;
         this.metadata = metadata;
         this.statistics = statistics;
@@ -70,7 +76,7 @@ final class Scheduler {
         return key;
     }
 
-    /** Hands out all due calls again, after the served partitions have changed. */
+    /** Hands out all due calls again, after the served partitions or the application have changed. */
     void rewind() {
         cursor = FIRST_KEY;
         nextDueMs = Long.MIN_VALUE;
@@ -80,7 +86,8 @@ final class Scheduler {
         return nextDueMs <= metadata.getTimeMs();
     }
 
-    List<DueCall> takeDueCalls(int maxCallCount, LongPredicate isServed) {
+    /** Skips the calls of functions that catalog lacks. They stay pending until a deploy restores the function. */
+    List<DueCall> takeDueCalls(Catalog catalog, int maxCallCount, LongPredicate isServed) {
         Map<ScheduledCall, byte[]> dueRows = new LinkedHashMap<>();
         nextDueMs = Long.MAX_VALUE;
         effects.getRows()
@@ -100,12 +107,15 @@ final class Scheduler {
                         });
         List<DueCall> calls = new ArrayList<>();
         dueRows.forEach((key, row) -> {
+            catalog.getMonitor().beginExecution();
             try {
                 if (isServed.test(SystemTables.readHomeHash(row, 0))) {
-                    calls.add(decodeCall(key, new ByteReader(row)));
+                    decodeCall(catalog, key, new ByteReader(row)).ifPresent(calls::add);
                 }
-            } catch (RuntimeException exception) {
-                recordFailure(key, "the call cannot be decoded: " + exception);
+            } catch (Throwable thrown) {
+                recordFailure(key, "the call cannot be decoded: " + FunctionRunner.describeThrowable(thrown));
+            } finally {
+                runner.endExecution(catalog.getMonitor());
             }
         });
         return calls;
@@ -139,14 +149,15 @@ final class Scheduler {
                 .get(SystemTables.PARTITION_HASH, SystemTables.SCHEDULED_CALLS, key.timeMs(), key.callId(), scratch);
     }
 
-    private DueCall decodeCall(ScheduledCall key, ByteReader row) {
+    private static Optional<DueCall> decodeCall(Catalog catalog, ScheduledCall key, ByteReader row) {
         row.skipBytes(Long.BYTES);
         int functionId = row.readInt();
         TransactionFunction<?, ?> function = catalog.findFunction(functionId);
         if (function == null) {
-            throw new IllegalStateException("the application has no function with functionId=" + functionId);
+            return Optional.empty();
         }
         int argumentBytes = row.getRemainingBytes();
-        return new DueCall(key, function, function.getArgumentCodec().decode(row), argumentBytes);
+        return Optional.of(
+                new DueCall(key, catalog, function, function.getArgumentCodec().decode(row), argumentBytes));
     }
 }

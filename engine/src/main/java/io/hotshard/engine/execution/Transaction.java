@@ -1,6 +1,5 @@
 package io.hotshard.engine.execution;
 
-import io.hotshard.api.Catalog;
 import io.hotshard.api.Limits;
 import io.hotshard.api.ScheduledCall;
 import io.hotshard.api.Table;
@@ -27,13 +26,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The context of the running function: the shard's rows under a private write set. Reused for every call. */
 final class Transaction implements TransactionContext {
-    private final Catalog catalog;
     private final RowStore rows;
     private final EffectWriter effects;
     private final ShardMetadata metadata;
     private final Loans loans;
     private final Scheduler scheduler;
     private final WriteSet writeSet = new WriteSet();
+    private final UnknownFields unknownFields = new UnknownFields();
     private final LendableAccesses lendableAccesses;
     private final ByteWriter storedValue = new ByteWriter();
     private final ByteReader valueReader = new ByteReader();
@@ -41,8 +40,7 @@ final class Transaction implements TransactionContext {
     private @Nullable FunctionCall call;
     private int scannedRowCount;
 
-    Transaction(Catalog catalog, EffectWriter effects, ShardMetadata metadata, Loans loans, Scheduler scheduler) {
-        this.catalog = catalog;
+    Transaction(EffectWriter effects, ShardMetadata metadata, Loans loans, Scheduler scheduler) {
         this.rows = effects.getRows();
         this.effects = effects;
         this.metadata = metadata;
@@ -54,6 +52,7 @@ final class Transaction implements TransactionContext {
     void begin(FunctionCall newCall) {
         call = newCall;
         writeSet.clear();
+        unknownFields.clear();
         lendableAccesses.clear();
         scannedRowCount = 0;
     }
@@ -106,7 +105,7 @@ final class Transaction implements TransactionContext {
         long partitionHash = resolvePartition(table, partitionId);
         Access access = accessIfLendable(table, partitionHash, firstKey, secondKey);
         ByteReader value = readValue(access, partitionHash, table.getId(), firstKey, secondKey);
-        return value == null ? null : table.getRowCodec().decodeRow(partitionId, firstKey, secondKey, value);
+        return value == null ? null : decodeRow(table, partitionId, firstKey, secondKey, value);
     }
 
     @Override
@@ -115,6 +114,11 @@ final class Transaction implements TransactionContext {
         ByteWriter values = writeSet.getValues();
         int offset = values.getLength();
         codec.encodeValue(row, values);
+        if (!unknownFields.isEmpty()) {
+            unknownFields.appendFields(
+                    createKey(table, codec.getPartitionId(row), codec.getFirstKey(row), codec.getSecondKey(row)),
+                    values);
+        }
         int length = values.getLength() - offset;
         if (length > Limits.MAX_ROW_BYTES) {
             throw WriteSet.createLimitError(
@@ -126,6 +130,9 @@ final class Transaction implements TransactionContext {
     @Override
     public void delete(Table<?> table, long partitionId, long firstKey, long secondKey) {
         writeRow(table, partitionId, firstKey, secondKey, 0, WriteSet.DELETED);
+        if (!unknownFields.isEmpty()) {
+            unknownFields.removeFields(createKey(table, partitionId, firstKey, secondKey));
+        }
     }
 
     @Override
@@ -171,7 +178,7 @@ final class Transaction implements TransactionContext {
     @Override
     public <A extends Record> ScheduledCall schedule(long timeMs, TransactionFunction<A, ?> function, A arguments) {
         FunctionCall caller = getWritingCall();
-        if (catalog.findFunction(function.getId()) != function) {
+        if (caller.catalog.findFunction(function.getId()) != function) {
             throw new IllegalArgumentException("function " + function + " is not one of the application's functions");
         }
         if (function.hashHomePartition(arguments) != caller.partitionHash) {
@@ -216,6 +223,19 @@ final class Transaction implements TransactionContext {
         write.borrowedRow = access == null ? null : access.borrowedRow();
     }
 
+    private <R extends Record> R decodeRow(
+            Table<R> table, long partitionId, long firstKey, long secondKey, ByteReader value) {
+        R row = table.getRowCodec().decodeRow(partitionId, firstKey, secondKey, value);
+        if (value.hasRemaining()) {
+            unknownFields.retainFields(createKey(table, partitionId, firstKey, secondKey), value);
+        }
+        return row;
+    }
+
+    private static RowKey createKey(Table<?> table, long partitionId, long firstKey, long secondKey) {
+        return new RowKey(table.getPartitionKind().hashPartition(partitionId), table.getId(), firstKey, secondKey);
+    }
+
     private @Nullable ByteReader readValue(
             @Nullable Access access, long partitionHash, int tableId, long firstKey, long secondKey) {
         Write write = writeSet.findWrite(partitionHash, tableId, firstKey, secondKey);
@@ -248,7 +268,6 @@ final class Transaction implements TransactionContext {
     /** Returns the first limit rows from startKey on, with the write set laid over the stored rows. */
     private <R extends Record> NavigableMap<RowKey, R> readRange(
             Table<R> table, long partitionId, RowKey startKey, int limit) {
-        RowCodec<R> codec = table.getRowCodec();
         NavigableMap<RowKey, R> found = new TreeMap<>();
         rows.scanPartition(
                 startKey.partitionHash(),
@@ -259,7 +278,7 @@ final class Transaction implements TransactionContext {
                     if (writeSet.findWrite(partitionHash, tableId, firstKey, secondKey) == null) {
                         found.put(
                                 new RowKey(partitionHash, tableId, firstKey, secondKey),
-                                codec.decodeRow(partitionId, firstKey, secondKey, valueReader.wrap(value, 0, length)));
+                                decodeRow(table, partitionId, firstKey, secondKey, valueReader.wrap(value, 0, length)));
                     }
                     return found.size() < limit;
                 });
@@ -270,7 +289,7 @@ final class Transaction implements TransactionContext {
             if (value != null
                     && startKey.isInTable(write.partitionHash, write.tableId)
                     && key.compareTo(startKey) >= 0) {
-                found.put(key, codec.decodeRow(partitionId, write.firstKey, write.secondKey, value));
+                found.put(key, decodeRow(table, partitionId, write.firstKey, write.secondKey, value));
                 if (found.size() > limit) {
                     found.pollLastEntry();
                 }
@@ -281,7 +300,7 @@ final class Transaction implements TransactionContext {
 
     /** Returns the partition's hash. The rule is the same wherever the partition is placed. */
     private long resolvePartition(Table<?> table, long partitionId) {
-        if (catalog.findTable(table.getId()) != table) {
+        if (getCall().catalog.findTable(table.getId()) != table) {
             throw new IllegalArgumentException("table " + table + " is not one of the application's tables");
         }
         long partitionHash = table.getPartitionKind().hashPartition(partitionId);

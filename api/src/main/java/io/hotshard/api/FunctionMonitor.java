@@ -1,0 +1,22 @@
+package io.hotshard.api;
+
+/**
+ * Observes the executions of an application's code, on the thread that runs them. A server limits their resources
+ * through it, and the test kit collects their exceptions. Applications do not implement it.
+ */
+public interface FunctionMonitor {
+    FunctionMonitor NONE = new FunctionMonitor() {};
+
+    default void beginExecution() {}
+
+    /** Throws if the current execution has exceeded a limit, even if its code caught the error. */
+    default void checkLimits() {}
+
+    /** Returns whether the execution was so slow that the thread should serve the network before the next one. */
+    default boolean endExecution() {
+        return false;
+    }
+
+    /** Receives what a function threw, unless the execution lacked a lendable row and is therefore repeated. */
+    default void handleFailure(TransactionFunction<?, ?> function, Throwable thrown) {}
+}

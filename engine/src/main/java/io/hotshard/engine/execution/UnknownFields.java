@@ -1,0 +1,41 @@
+package io.hotshard.engine.execution;
+
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.batch.RowKey;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The trailing fields that another version of the application appended to the rows that a function has read. Writing
+ * such a row back keeps them, so that a rollback or a deploy in progress loses no data.
+ */
+final class UnknownFields {
+    private final Map<RowKey, byte[]> bytesByKey = new HashMap<>();
+
+    boolean isEmpty() {
+        return bytesByKey.isEmpty();
+    }
+
+    void clear() {
+        if (!isEmpty()) {
+            bytesByKey.clear();
+        }
+    }
+
+    /** Keeps what the row's codec left unread in value. */
+    void retainFields(RowKey key, ByteReader value) {
+        bytesByKey.put(key, value.readBytes(value.getRemainingBytes()));
+    }
+
+    void appendFields(RowKey key, ByteWriter value) {
+        byte[] bytes = bytesByKey.get(key);
+        if (bytes != null) {
+            value.writeBytes(bytes);
+        }
+    }
+
+    void removeFields(RowKey key) {
+        bytesByKey.remove(key);
+    }
+}
