@@ -7,6 +7,20 @@
       <outputDirectory>lib</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
     </dependencySet>
+    <dependencySet>
+      <outputDirectory>maven/io/hotshard</outputDirectory>
+      <outputFileNameMapping>${artifact.artifactId}/${artifact.baseVersion}/${artifact.artifactId}-${artifact.baseVersion}.jar</outputFileNameMapping>
+      <useProjectArtifact>false</useProjectArtifact>
+      <scope>test</scope>
+      <includes>
+        <include>io.hotshard:*</include>
+      </includes>
+      <excludes>
+        <exclude>*:hotshard-bench</exclude>
+        <exclude>*:hotshard-server</exclude>
+        <exclude>*:hotshard-ticketing</exclude>
+      </excludes>
+    </dependencySet>
   </dependencySets>
   <files>
     <file>
@@ -27,11 +41,55 @@
       <source>src/assembly/hotshard.service</source>
       <outputDirectory>systemd</outputDirectory>
     </file>
+    <!-- The POMs of the Maven repository from which applications take the API, the client and the test kit. -->
+    <file>
+      <source>../pom.xml</source>
+      <destName>maven/io/hotshard/hotshard-parent/${project.version}/hotshard-parent-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../api/pom.xml</source>
+      <destName>maven/io/hotshard/hotshard-api/${project.version}/hotshard-api-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../protocol/pom.xml</source>
+      <destName>maven/io/hotshard/hotshard-protocol/${project.version}/hotshard-protocol-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../storage/pom.xml</source>
+      <destName>maven/io/hotshard/hotshard-storage/${project.version}/hotshard-storage-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../replication/pom.xml</source>
+      <destName>maven/io/hotshard/hotshard-replication/${project.version}/hotshard-replication-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../engine/pom.xml</source>
+      <destName>maven/io/hotshard/hotshard-engine/${project.version}/hotshard-engine-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../cluster/pom.xml</source>
+      <destName>maven/io/hotshard/hotshard-cluster/${project.version}/hotshard-cluster-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../client/pom.xml</source>
+      <destName>maven/io/hotshard/hotshard-client/${project.version}/hotshard-client-${project.version}.pom</destName>
+    </file>
+    <file>
+      <source>../testkit/pom.xml</source>
+      <destName>maven/io/hotshard/hotshard-testkit/${project.version}/hotshard-testkit-${project.version}.pom</destName>
+    </file>
   </files>
   <fileSets>
     <fileSet>
       <directory>../docs</directory>
       <outputDirectory>docs</outputDirectory>
+    </fileSet>
+    <fileSet>
+      <directory>../examples</directory>
+      <outputDirectory>examples</outputDirectory>
+      <excludes>
+        <exclude>*/target/**</exclude>
+      </excludes>
     </fileSet>
   </fileSets>
 </assembly>

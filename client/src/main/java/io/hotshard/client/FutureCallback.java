@@ -5,7 +5,7 @@ import io.hotshard.client.core.CallException;
 import java.util.concurrent.CompletableFuture;
 
 /** Completes a future. */
-record FutureCallback<T>(CompletableFuture<T> future) implements CallCallback<T> {
+public record FutureCallback<T>(CompletableFuture<T> future) implements CallCallback<T> {
     @Override
     public void handleResult(T result) {
         future.complete(result);

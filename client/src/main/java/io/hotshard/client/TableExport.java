@@ -38,9 +38,9 @@ final class TableExport<R extends Record> {
             }
             PendingPage pending = pendingPages.remove();
             ByteReader page = Futures.awaitResult(pending.page());
-            consumeRows(page, pending.lastHash(), consumer);
-            if (page.readBoolean()) {
-                requestPage(new Cursor(page.readLong(), page.readLong(), page.readLong()), pending.lastHash());
+            Cursor next = ExportCall.readPage(table, page, pending.lastHash(), consumer);
+            if (next != null) {
+                requestPage(next, pending.lastHash());
             }
         }
     }
@@ -50,21 +50,6 @@ final class TableExport<R extends Record> {
             CompletableFuture<ByteReader> page = new CompletableFuture<>();
             pendingPages.add(new PendingPage(lastHash, page));
             driver.submitCall(new ExportCall(table.getId(), cursor, new FutureCallback<>(page)), pageTimeoutNs);
-        }
-    }
-
-    private void consumeRows(ByteReader page, long lastHash, Consumer<? super R> consumer) {
-        ByteReader value = new ByteReader();
-        while (page.readBoolean()) {
-            long partitionHash = page.readLong();
-            long firstKey = page.readLong();
-            long secondKey = page.readLong();
-            int valueBytes = page.readLength();
-            value.wrap(page.getArray(), page.skipBytes(valueBytes), valueBytes);
-            if (partitionHash <= lastHash) {
-                long partitionId = table.getPartitionKind().getPartitionId(partitionHash);
-                consumer.accept(table.getRowCodec().decodeRow(partitionId, firstKey, secondKey, value));
-            }
         }
     }
 }

@@ -169,7 +169,7 @@ public final class ShardReplica implements AutoCloseable {
     }
 
     /**
-    /**
+     * /**
      * Switches to a newer version of the application. Calls that have started end under their own version. A replica
      * executes nothing, and avoids leading, while its version is below one that its shard has executed.
      */

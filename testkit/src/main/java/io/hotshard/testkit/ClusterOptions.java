@@ -20,6 +20,14 @@ public record ClusterOptions(
     private static final int KIB = 1024;
     private static final long DAY_MS = 24 * 3_600_000L;
 
+    /** Returns one node with shardCount shards, whose limits a functional test does not reach. */
+    public static ClusterOptions createUnreplicated(int shardCount) {
+        long mib = (long) KIB * KIB;
+        ShardOptions shardOptions = new ShardOptions(
+                EventQueue.START_WALL_TIME_MS, DAY_MS, 1024 * mib, 4 * mib, 8 * mib, 0, 64 * KIB, 4 * mib, 100);
+        return new ClusterOptions(1, shardCount, 1, 2, 0.1, shardOptions);
+    }
+
     /** Draws settings so small that a few hundred requests cause rollovers, checkpoints, result files and refusals. */
     public static ClusterOptions drawOptions(RandomGenerator random, boolean allowsShortRetention) {
         int replicaCount = random.nextInt(4) == 0 ? 5 : 3;

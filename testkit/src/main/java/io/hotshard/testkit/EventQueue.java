@@ -2,6 +2,7 @@ package io.hotshard.testkit;
 
 import io.hotshard.protocol.Clock;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -27,6 +28,7 @@ final class EventQueue implements Clock {
 
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private final RandomGenerator random;
+    private OptionalLong frozenWallTimeMs = OptionalLong.empty();
     private long nowNs;
     private long eventCount;
     private long digest;
@@ -42,7 +44,11 @@ final class EventQueue implements Clock {
 
     @Override
     public long getWallTimeMs() {
-        return START_WALL_TIME_MS + nowNs / MS;
+        return frozenWallTimeMs.orElse(START_WALL_TIME_MS + nowNs / MS);
+    }
+
+    void freezeWallTime(long timeMs) {
+        frozenWallTimeMs = OptionalLong.of(timeMs);
     }
 
     long getEventCount() {

@@ -5,15 +5,22 @@ import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
+import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.client.FutureCallback;
 import io.hotshard.client.core.CallCallback;
 import io.hotshard.client.core.CallException;
+import io.hotshard.client.core.ExportCall;
+import io.hotshard.client.core.ExportCall.Cursor;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -60,11 +67,36 @@ public final class Requests {
     /** Makes one call and runs the simulation until it ends, which must be with a result. */
     public <A extends Record, V extends Record> CallOutcome<V> executeRequest(
             TransactionFunction<A, V> function, A arguments) {
-        List<CallOutcome<V>> outcomes = new ArrayList<>();
-        startCall(function, arguments, createRequestId(function), 2 * MAX_TIMEOUT_MS * EventQueue.MS, outcomes::add);
-        events.runUntil(() -> !outcomes.isEmpty(), 4 * MAX_TIMEOUT_MS, () -> "the client never ended " + function);
-        outcomes.getFirst().requireResult();
-        return outcomes.getFirst();
+        CallOutcome<V> outcome =
+                submitCall(function, arguments, createRequestId(function)).get();
+        outcome.requireResult();
+        return outcome;
+    }
+
+    /** Starts one call. The returned supplier runs the simulation until the call ends. */
+    public <A extends Record, V extends Record> Supplier<CallOutcome<V>> submitCall(
+            TransactionFunction<A, V> function, A arguments, @Nullable RequestId requestId) {
+        CompletableFuture<CallOutcome<V>> outcome = new CompletableFuture<>();
+        startCall(function, arguments, requestId, 2 * MAX_TIMEOUT_MS * EventQueue.MS, outcome::complete);
+        return () -> awaitCall(outcome, function);
+    }
+
+    /** Runs the simulation until all rows of table have been read, in the order of their stored keys. */
+    public <R extends Record> List<R> exportTable(Table<R> table) {
+        List<R> rows = new ArrayList<>();
+        Cursor cursor = new Cursor(Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE);
+        while (cursor != null) {
+            CompletableFuture<ByteReader> page = new CompletableFuture<>();
+            ExportCall call = new ExportCall(table.getId(), cursor, new FutureCallback<>(page));
+            clients.getFirst().submitCall(call, 2 * MAX_TIMEOUT_MS * EventQueue.MS);
+            cursor = ExportCall.readPage(table, awaitCall(page, table), Long.MAX_VALUE, rows::add);
+        }
+        return rows;
+    }
+
+    private <T> T awaitCall(CompletableFuture<T> future, Object subject) {
+        events.runUntil(future::isDone, 4 * MAX_TIMEOUT_MS, () -> "the client never ended its call for " + subject);
+        return future.join();
     }
 
     void runAfterNextResult(Runnable action) {
@@ -79,7 +111,8 @@ public final class Requests {
         return resultCount;
     }
 
-    private @Nullable RequestId createRequestId(TransactionFunction<?, ?> function) {
+    /** Returns a new ID with the simulated time, or null if function is read-only. */
+    public @Nullable RequestId createRequestId(TransactionFunction<?, ?> function) {
         return function.isReadOnly() ? null : RequestId.create(events.getWallTimeMs(), random);
     }
 

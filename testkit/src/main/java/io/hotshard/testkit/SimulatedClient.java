@@ -7,6 +7,7 @@ import io.hotshard.client.core.CallCallback;
 import io.hotshard.client.core.ClientCore;
 import io.hotshard.client.core.ClientOptions;
 import io.hotshard.client.core.Connector;
+import io.hotshard.client.core.PendingCall;
 import io.hotshard.protocol.Directory;
 import java.util.Map;
 import java.util.TreeMap;
@@ -40,6 +41,11 @@ final class SimulatedClient implements Connector {
             long timeoutNs,
             CallCallback<Result<V>> callback) {
         core.submitCall(function, arguments, requestId, timeoutNs, callback);
+        pollTimer.requestPoll();
+    }
+
+    void submitCall(PendingCall<?> call, long timeoutNs) {
+        core.submitCall(call, timeoutNs);
         pollTimer.requestPoll();
     }
 

@@ -6,6 +6,7 @@ import io.hotshard.cluster.Placement;
 import io.hotshard.protocol.Directory;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
@@ -25,9 +26,13 @@ public final class SimulatedCluster implements AutoCloseable {
 
     /** Creates a cluster and starts its nodes. */
     public SimulatedCluster(long seed, Application application, ClusterOptions options) {
+        this(seed, new Catalog(application), options);
+    }
+
+    public SimulatedCluster(long seed, Catalog catalog, ClusterOptions options) {
         SplittableRandom random = new SplittableRandom(seed);
         this.options = options;
-        catalog = new Catalog(application);
+        this.catalog = catalog;
         events = new EventQueue(random.split());
         List<String> addresses = IntStream.range(0, options.nodeCount())
                 .mapToObj(nodeId -> "node" + nodeId + ":1")
@@ -82,10 +87,36 @@ public final class SimulatedCluster implements AutoCloseable {
                 () -> "a shard is not idle:" + describeShards());
     }
 
+    /** Runs until the cluster is idle and has logged nothing for quietPeriodMs. */
+    public void waitUntilQuiet(long quietPeriodMs, long timeoutMs) {
+        events.runUntil(
+                () -> {
+                    long batchCount = countLoggedBatches();
+                    events.runFor(quietPeriodMs);
+                    return countLoggedBatches() == batchCount && shards.stream().allMatch(SimulatedShard::isIdle);
+                },
+                timeoutMs,
+                () -> "a shard keeps logging:" + describeShards());
+    }
+
+    /** Holds every wall clock at timeMs. The monotonic clocks keep running. */
+    public void freezeWallTime(long timeMs) {
+        events.freezeWallTime(timeMs);
+    }
+
     /** Frees the replicas' memory. */
     @Override
     public void close() {
         nodes.forEach(node -> node.getHosts().forEach(ReplicaHost::closeReplica));
+    }
+
+    private long countLoggedBatches() {
+        return shards.stream()
+                .flatMap(shard -> shard.getHosts().stream())
+                .map(ReplicaHost::findStatus)
+                .filter(Objects::nonNull)
+                .mapToLong(status -> status.engine().batchCount())
+                .sum();
     }
 
     String describeShards() {

@@ -1,5 +1,6 @@
 package io.hotshard.testkit;
 
+import io.hotshard.api.Catalog;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -48,7 +49,8 @@ public final class Simulation {
         SplittableRandom random = new SplittableRandom(seed);
         Workload workload = workloadFactory.apply(random.split());
         ClusterOptions options = ClusterOptions.drawOptions(random, workload.allowsExpiredRequests());
-        try (SimulatedCluster cluster = new SimulatedCluster(random.nextLong(), workload.getApplication(), options)) {
+        Catalog catalog = new Catalog(workload.getApplication(), 0, workload.getMonitor());
+        try (SimulatedCluster cluster = new SimulatedCluster(random.nextLong(), catalog, options)) {
             return new Simulation(random, workload, cluster).runPhases();
         }
     }

@@ -1,6 +1,7 @@
 package io.hotshard.testkit;
 
 import io.hotshard.api.Application;
+import io.hotshard.api.FunctionMonitor;
 
 /** The requests and invariants of one simulation. A workload knows nothing about faults. */
 public interface Workload {
@@ -9,6 +10,10 @@ public interface Workload {
     /** Returns whether the invariants can be checked although some requests expire with an unknown outcome. */
     default boolean allowsExpiredRequests() {
         return false;
+    }
+
+    default FunctionMonitor getMonitor() {
+        return FunctionMonitor.NONE;
     }
 
     /** Creates the initial data, before any fault. */

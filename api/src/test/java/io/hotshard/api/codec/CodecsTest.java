@@ -140,7 +140,10 @@ class CodecsTest {
             byte[] prefix = Arrays.copyOf(bytes, length);
             assertThrows(MalformedDataException.class, () -> decode(codec, prefix), "length=" + length);
         }
-        assertThrows(MalformedDataException.class, () -> decode(codec, Arrays.copyOf(bytes, bytes.length + 1)));
+        byte[] extended = Arrays.copyOf(bytes, bytes.length + 2);
+        assertEquals(arguments, decode(codec, extended), "absent optional components of a later version");
+        extended[bytes.length + 1] = 1;
+        assertThrows(MalformedDataException.class, () -> decode(codec, extended));
     }
 
     @Test

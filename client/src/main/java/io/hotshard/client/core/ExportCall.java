@@ -2,9 +2,11 @@ package io.hotshard.client.core;
 
 import io.hotshard.api.Priority;
 import io.hotshard.api.RequestId;
+import io.hotshard.api.Table;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.ExportFrame;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one page of a table. Its result is the page as {@link ExportFrame} describes it. */
@@ -19,6 +21,24 @@ public final class ExportCall extends PendingCall<ByteReader> {
         super(callback);
         this.tableId = tableId;
         this.cursor = cursor;
+    }
+
+    /** Passes the rows of page up to lastHash to consumer. Returns the start of the next page, or null. */
+    public static <R extends Record> @Nullable Cursor readPage(
+            Table<R> table, ByteReader page, long lastHash, Consumer<? super R> consumer) {
+        ByteReader value = new ByteReader();
+        while (page.readBoolean()) {
+            long partitionHash = page.readLong();
+            long firstKey = page.readLong();
+            long secondKey = page.readLong();
+            int valueBytes = page.readLength();
+            value.wrap(page.getArray(), page.skipBytes(valueBytes), valueBytes);
+            if (partitionHash <= lastHash) {
+                long partitionId = table.getPartitionKind().getPartitionId(partitionHash);
+                consumer.accept(table.getRowCodec().decodeRow(partitionId, firstKey, secondKey, value));
+            }
+        }
+        return page.readBoolean() ? new Cursor(page.readLong(), page.readLong(), page.readLong()) : null;
     }
 
     byte[] encodeAttempt() {

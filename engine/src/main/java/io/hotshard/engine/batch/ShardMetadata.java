@@ -62,7 +62,7 @@ public final class ShardMetadata {
     public void raiseCatalogVersion(long version) {
         if (version > catalogVersion) {
             catalogVersion = version;
-            unloggedStateObserved = true;
+            loggingRequired = true;
         }
     }
 
