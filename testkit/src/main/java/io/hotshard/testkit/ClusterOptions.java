@@ -25,7 +25,7 @@ public record ClusterOptions(
         long mib = (long) KIB * KIB;
         ShardOptions shardOptions = new ShardOptions(
                 EventQueue.START_WALL_TIME_MS, DAY_MS, 1024 * mib, 4 * mib, 8 * mib, 0, 64 * KIB, 4 * mib, 100);
-        return new ClusterOptions(1, shardCount, 1, 2, 0.1, shardOptions);
+        return new ClusterOptions(1, shardCount, 1, 2, 0.1, 1, shardOptions);
     }
 
     /** Draws settings so small that a few hundred requests cause rollovers, checkpoints, result files and refusals. */
