@@ -10,7 +10,8 @@ public interface Application {
 
     /**
      * Returns typical calls. A server runs them repeatedly on a scratch cluster at start-up, so that the JIT has
-     * compiled the functions before the first real request. Rounds run in order from 0 on the same data.
+     * compiled the functions before the first real request. Round 0 completes first, on empty tables; later rounds
+     * overlap. An empty round is the last.
      */
     default List<Call<?, ?>> createWarmUpCalls(int round) {
         return List.of();

@@ -28,10 +28,12 @@ import org.slf4j.LoggerFactory;
 final class WarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
     private static final int CONCURRENT_ROUND_COUNT = 8;
+    private static final int SHORT_RUN_DIVISOR = 50;
 
     private final Application application;
     private final @Nullable NodeTls tls;
     private final Duration duration;
+    private final long callCount;
     private final long loopCount;
     private final LongAdder resultCount = new LongAdder();
 
@@ -39,6 +41,7 @@ final class WarmUp {
         this.application = application;
         this.tls = tls;
         this.duration = Duration.ofMillis(config.getSetting(Setting.WARM_UP_MS));
+        this.callCount = config.getSetting(Setting.WARM_UP_CALLS);
         this.loopCount = config.getSetting(Setting.EVENT_LOOP_COUNT);
     }
 
@@ -49,7 +52,10 @@ final class WarmUp {
             // A node that was killed while warming up has left its files.
             ScratchCluster.deleteRecursively(directory);
             if (duration.isPositive() && !application.createWarmUpCalls(0).isEmpty()) {
-                runCluster(directory, startNs);
+                // Starting and stopping take branches that steady load never does. Code that is compiled without them
+                // would be discarded just as the real node starts, so a short run puts them in the profiles first.
+                runCluster(directory, callCount / SHORT_RUN_DIVISOR, startNs + duration.toNanos() / 4);
+                runCluster(directory, callCount, startNs + duration.toNanos());
                 long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
                 LOGGER.info("Warmed up with {} calls in {} ms", resultCount.sum(), elapsedMs);
             }
@@ -59,18 +65,21 @@ final class WarmUp {
         return resultCount.sum();
     }
 
-    private void runCluster(Path directory, long startNs) throws IOException {
+    private void runCluster(Path directory, long endResultCount, long endNs) throws IOException {
+        if (hasEnded(endResultCount, endNs)) {
+            return;
+        }
         try (ScratchCluster cluster = new ScratchCluster(directory, tls)) {
             cluster.startNodes(new Catalog(application), loopCount);
             try (HotshardClient client = HotshardClient.connect(cluster.getClusterFile(), ClientOptions.DEFAULT)) {
-                runRounds(client, startNs + duration.toNanos());
+                runRounds(client, endResultCount, endNs);
             }
         }
     }
 
-    private void runRounds(HotshardClient client, long endNs) {
+    private void runRounds(HotshardClient client, long endResultCount, long endNs) {
         Queue<CompletableFuture<?>> rounds = new ArrayDeque<>();
-        for (int round = 0; System.nanoTime() - endNs < 0; round++) {
+        for (int round = 0; !hasEnded(endResultCount, endNs); round++) {
             List<Call<?, ?>> calls = application.createWarmUpCalls(round);
             if (calls.isEmpty()) {
                 break;
@@ -82,6 +91,10 @@ final class WarmUp {
             }
         }
         rounds.forEach(round -> awaitRound(round, endNs));
+    }
+
+    private boolean hasEnded(long endResultCount, long endNs) {
+        return resultCount.sum() >= endResultCount || System.nanoTime() - endNs >= 0;
     }
 
     private CompletableFuture<?> submitCalls(HotshardClient client, List<Call<?, ?>> calls) {

@@ -59,7 +59,8 @@ final class WarmUpTest {
         NodeDirectory node = new TestCluster(directory, 1, Transport.TLS, settings).getNodeDirectory(0);
         Path scratchDirectory = directory.resolve("scratch");
         WarmUp warmUp = new WarmUp(node.readConfig(), new FiniteApplication(), NodeTls.loadCertificates(node));
-        assertEquals(1 + 2 * (ROUND_COUNT - 1), warmUp.runOnScratchCluster(scratchDirectory));
+        int callsPerCluster = 1 + 2 * (ROUND_COUNT - 1);
+        assertEquals(2 * callsPerCluster, warmUp.runOnScratchCluster(scratchDirectory));
         assertFalse(Files.exists(scratchDirectory));
     }
 }
