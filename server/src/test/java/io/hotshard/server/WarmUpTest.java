@@ -60,7 +60,7 @@ final class WarmUpTest {
         Path scratchDirectory = directory.resolve("scratch");
         WarmUp warmUp = new WarmUp(node.readConfig(), new FiniteApplication(), NodeTls.loadCertificates(node));
         int callsPerCluster = 1 + 2 * (ROUND_COUNT - 1);
-        assertEquals(2 * callsPerCluster, warmUp.runOnScratchCluster(scratchDirectory));
+        assertEquals(2L * callsPerCluster, warmUp.runOnScratchCluster(scratchDirectory));
         assertFalse(Files.exists(scratchDirectory));
     }
 }
