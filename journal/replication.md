@@ -8,7 +8,7 @@ Raft assumes that a replica restarts with everything that it fsynced. A restored
 ## The rules
 1. Each start draws a random incarnation. Every message carries the sender's incarnation and whether it is verified.
 2. A quorum is a majority of the voters that are all verified, or else all voters. Elections, commits, read rounds and check-quorum share one class, `Quorum`.
-3. A leader that learns of an unverified incarnation appends a no-op, its *incarnation entry*, and names it in its frames to that follower. The follower is verified once it holds that entry and knows that it is committed. A leader's own entry is the first of its term.
+3. A leader that learns of an unverified incarnation appends a no-op, its *incarnation entry*, and names it in its frames to that follower. The follower is verified once it holds that entry durably and knows that it is committed. A leader's own entry is the first of its term.
 4. A vote is stored for the candidate's incarnation and echoes it. Acknowledgements echo the leader's.
 5. When a follower's incarnation changes, the leader forgets what it had acknowledged.
 6. A replica that knows that it is empty or damaged neither votes nor stands until it is verified. That flag is in the hard state, so another restart does not clear it.

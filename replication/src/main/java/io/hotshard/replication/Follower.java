@@ -151,7 +151,9 @@ final class Follower implements Role {
         context.applier.advanceCommitIndex(commitIndex);
 
         IncarnationEntry incarnationEntry = append.incarnationEntry();
-        if (incarnationEntry.incarnation() == context.incarnation && incarnationEntry.index() <= commitIndex) {
+        // Operators replace the next disk once this replica is verified, so its own must hold the entries by then.
+        if (incarnationEntry.incarnation() == context.incarnation
+                && incarnationEntry.index() <= Math.min(commitIndex, log.getDurableIndex())) {
             context.markVerified();
         }
         if (checkpointReceiver != null

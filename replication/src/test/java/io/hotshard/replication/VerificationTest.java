@@ -46,6 +46,20 @@ final class VerificationTest {
 
     @ParameterizedTest(name = "emptied={0}")
     @ValueSource(booleans = {false, true})
+    void staysUnverifiedUntilItsOwnDiskHoldsTheEntries(boolean emptied) {
+        TestNode.Backup backup = emptied ? TestNode.Backup.EMPTY : follower.createBackup();
+        long index = cluster.commitBatches(3);
+        follower.restartFrom(backup);
+        follower.setLogStalled(true);
+        cluster.runForMs(1_000);
+        assertTrue(follower.replica.getCommitIndex() > index);
+        assertFalse(follower.replica.getStatus().verified());
+        follower.setLogStalled(false);
+        cluster.waitUntil(1_000, () -> follower.replica.getStatus().verified());
+    }
+
+    @ParameterizedTest(name = "emptied={0}")
+    @ValueSource(booleans = {false, true})
     void resumesAfterForcedVerification(boolean emptied) {
         long lostIndex = loseSecondCopyOfBatch(emptied);
         leader.losePower();
