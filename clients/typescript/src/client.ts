@@ -1,0 +1,155 @@
+import { setTimeout as sleep } from "node:timers/promises";
+import { validateCluster, type ClusterConfig } from "./cluster.js";
+import { HotshardError, type Outcome } from "./errors.js";
+import { formatJson } from "./json.js";
+import { NodeSelector } from "./node-selector.js";
+import { createRequestId, isRequestId } from "./request-id.js";
+import { computeRetryDelayMs, isRetryable, RetryBudget } from "./retry.js";
+import { Transport, type Request } from "./transport.js";
+
+/** The largest delay of setTimeout. */
+const MAX_OPTION_VALUE = 2 ** 31 - 1;
+
+/** The types of one function. An application's type maps each function's name to one of these. */
+export interface FunctionSignature {
+  arguments: object;
+  result: { status: string };
+}
+
+type UntypedApplication = Record<string, { arguments: object; result: { status: string; [key: string]: unknown } }>;
+
+export interface ClientOptions {
+  /** The time limit of a call, retries included. Default: 10,000. */
+  readonly timeoutMs?: number;
+  /** The time after which an unanswered attempt is repeated on another node. Default: 3,000. */
+  readonly attemptTimeoutMs?: number;
+  /** The number of incomplete calls above which a new one is refused with OVERLOADED. Default: 10,000. */
+  readonly maxPendingCalls?: number;
+}
+
+export interface CallOptions {
+  /** A UUIDv7. Pass the ID of an earlier call to get its result instead of a second execution. Default: a new one. */
+  readonly requestId?: string;
+  readonly timeoutMs?: number;
+  /** Ends the call with CANCELLED. The server can still execute a request that was sent. */
+  readonly signal?: AbortSignal;
+}
+
+/** Calls an application's functions over HTTP. Create one per process; it connects on demand. */
+export class HotshardClient<Application extends Record<keyof Application, FunctionSignature> = UntypedApplication> {
+  readonly #transport: Transport;
+  readonly #nodes: NodeSelector;
+  readonly #timeoutMs: number;
+  readonly #maxPendingCalls: number;
+  readonly #retryBudget = new RetryBudget();
+  readonly #pendingCalls = new Set<AbortController>();
+  #closed = false;
+
+  constructor(cluster: ClusterConfig, options: ClientOptions = {}) {
+    const { timeoutMs = 10_000, attemptTimeoutMs = 3000, maxPendingCalls = 10_000 } = options;
+    this.#timeoutMs = requirePositive("timeoutMs", timeoutMs);
+    this.#maxPendingCalls = requirePositive("maxPendingCalls", maxPendingCalls);
+    this.#nodes = new NodeSelector(validateCluster(cluster).nodes.map((node) => node.httpUrl));
+    this.#transport = new Transport(cluster, requirePositive("attemptTimeoutMs", attemptTimeoutMs));
+  }
+
+  /** Resolves with the function's result, a business rejection included, or rejects with a {@link HotshardError}. */
+  async call<Name extends keyof Application & string>(
+    functionName: Name,
+    functionArguments: Application[Name]["arguments"],
+    options: CallOptions = {},
+  ): Promise<Application[Name]["result"]> {
+    const request = {
+      path: `/v1/functions/${encodeURIComponent(functionName)}`,
+      requestId: options.requestId ?? createRequestId(),
+      body: formatJson(functionArguments),
+    };
+    return (await this.#executeRequest(request, options)) as Application[Name]["result"];
+  }
+
+  /** Returns the OpenAPI description of the deployed functions. */
+  fetchOpenApi(): Promise<object> {
+    return this.#executeRequest({ path: "/v1/openapi.json", requestId: createRequestId() }, {});
+  }
+
+  /** Ends incomplete calls with CANCELLED and closes all connections. */
+  close(): void {
+    this.#closed = true;
+    this.#pendingCalls.forEach((call) => call.abort("CANCELLED"));
+    this.#transport.close();
+  }
+
+  async #executeRequest(request: Request, { timeoutMs = this.#timeoutMs, signal }: CallOptions): Promise<object> {
+    this.#admitRequest(request.requestId, signal);
+    const call = new AbortController();
+    const cancelCall = () => call.abort("CANCELLED");
+    const timer = setTimeout(() => call.abort("TIMEOUT"), requirePositive("timeoutMs", timeoutMs));
+    signal?.addEventListener("abort", cancelCall);
+    this.#pendingCalls.add(call);
+    this.#retryBudget.recordNewCall();
+    try {
+      return await this.#sendWithRetries(request, call.signal);
+    } finally {
+      this.#pendingCalls.delete(call);
+      signal?.removeEventListener("abort", cancelCall);
+      clearTimeout(timer);
+    }
+  }
+
+  #admitRequest(requestId: string, signal: AbortSignal | undefined): void {
+    if (!isRequestId(requestId)) {
+      throw new HotshardError("INVALID_REQUEST_ID", "NOT_APPLIED", requestId, `requestId=${requestId} is not a UUIDv7`);
+    }
+    if (this.#closed || signal?.aborted) {
+      const detail = this.#closed ? "the client is closed" : "the signal is aborted";
+      throw new HotshardError("CANCELLED", "NOT_APPLIED", requestId, detail);
+    }
+    if (this.#pendingCalls.size >= this.#maxPendingCalls) {
+      const detail = `the client has maxPendingCalls=${this.#maxPendingCalls} incomplete calls`;
+      throw new HotshardError("OVERLOADED", "NOT_APPLIED", requestId, detail);
+    }
+  }
+
+  /** The reason of signal is the error code with which the call ends. */
+  async #sendWithRetries(request: Request, signal: AbortSignal): Promise<object> {
+    let outcome: Outcome = "NOT_APPLIED";
+    let detail = "";
+    for (let retryIndex = 0; !signal.aborted; retryIndex++) {
+      const nodeUrl = this.#nodes.selectNode(performance.now());
+      const attempt = await this.#transport.sendAttempt(nodeUrl, request, signal);
+      if ("value" in attempt) {
+        this.#nodes.recordSuccess(nodeUrl);
+        return attempt.value;
+      }
+      // A refusal says nothing about earlier attempts. FUNCTION_FAILED does, because it is stored like a result.
+      if (attempt.outcome === "UNKNOWN" || attempt.code === "FUNCTION_FAILED") {
+        outcome = attempt.outcome;
+      }
+      if (!isRetryable(attempt.code)) {
+        throw new HotshardError(attempt.code, outcome, request.requestId, attempt.detail);
+      }
+      detail = `attempt ${retryIndex + 1}, to ${nodeUrl}: ${attempt.detail}`;
+      // The compiler assumes that signal is unchanged since the loop's condition.
+      if (signal.aborted as boolean) {
+        break;
+      }
+      if (attempt.code !== "OVERLOADED") {
+        this.#nodes.recordFailure(nodeUrl, performance.now());
+      }
+      // A failover must not exhaust the budget: an unavailable node does no work for the attempt.
+      if (attempt.code !== "UNAVAILABLE" && !this.#retryBudget.tryAcquireRetry(performance.now())) {
+        throw new HotshardError(attempt.code, outcome, request.requestId, `the retry budget is empty after ${detail}`);
+      }
+      const delayMs = computeRetryDelayMs(retryIndex, attempt.retryDelayMs);
+      await sleep(Math.min(delayMs, MAX_OPTION_VALUE), undefined, { signal }).catch(() => undefined);
+    }
+    throw new HotshardError(signal.reason as "TIMEOUT" | "CANCELLED", outcome, request.requestId, detail);
+  }
+}
+
+function requirePositive(name: string, value: number): number {
+  if (!(value >= 1 && value <= MAX_OPTION_VALUE)) {
+    throw new RangeError(`${name}=${value} is outside 1..${MAX_OPTION_VALUE}`);
+  }
+  return value;
+}

@@ -1,0 +1,5 @@
+export { HotshardClient, type CallOptions, type ClientOptions, type FunctionSignature } from "./client.js";
+export { readClusterFile, type ClusterConfig } from "./cluster.js";
+export { HotshardError, type ErrorCode, type Outcome } from "./errors.js";
+export { createRequestId, deriveRequestId } from "./request-id.js";
+export type { Ticketing } from "./ticketing.js";

@@ -1,0 +1,110 @@
+import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer, type ServerResponse } from "node:http";
+import { test, type TestContext } from "node:test";
+import { HotshardClient, type ClientOptions, type ErrorCode, type Outcome } from "../src/index.js";
+import { RetryBudget } from "../src/retry.js";
+import { findFreePorts, waitUntil } from "./local-cluster.js";
+
+type Responder = (response: ServerResponse) => unknown;
+
+const JSON_HEADERS = { "content-type": "application/json" };
+const sendResult: Responder = (response) => response.writeHead(200, JSON_HEADERS).end('{"status":"OK"}');
+const resetConnection: Responder = (response) => response.destroy();
+const ignoreRequest: Responder = () => undefined;
+const sendProxyError: Responder = (response) => response.writeHead(502).end("<h1>Bad gateway</h1>");
+const truncateResult: Responder = (response) =>
+  response.writeHead(200, { ...JSON_HEADERS, "content-length": 99 }).write("{", () => response.destroy());
+
+function createErrorResponder(error: ErrorCode, outcome: Outcome = "NOT_APPLIED"): Responder {
+  return (response) => response.writeHead(500, JSON_HEADERS).end(JSON.stringify({ error, outcome, message: "cause" }));
+}
+
+/** Starts two mock nodes that answer successive attempts with responders, of which the last one repeats. */
+async function startMockNodes(context: TestContext, responders: Responder[], options?: ClientOptions) {
+  const basePort = await findFreePorts(2);
+  const attempts: { port: number; requestId: unknown }[] = [];
+  const nodes = [];
+  for (const port of [basePort, basePort + 1]) {
+    const server = createServer((request, response) => {
+      attempts.push({ port, requestId: request.headers["idempotency-key"] });
+      responders[Math.min(attempts.length, responders.length) - 1]?.(response);
+    });
+    await once(server.listen(port, "127.0.0.1"), "listening");
+    context.after(() => server.close().closeAllConnections());
+    nodes.push({ httpUrl: `http://127.0.0.1:${port}` });
+  }
+  const client = new HotshardClient({ token: "token", nodes }, options);
+  context.after(() => client.close());
+  return { client, attempts };
+}
+
+const UNKNOWN_ATTEMPTS = {
+  "a reset connection": resetConnection,
+  "a truncated result": truncateResult,
+  "a proxy's error page": sendProxyError,
+  "an unanswered attempt": ignoreRequest,
+  "the server's timeout": createErrorResponder("TIMEOUT", "UNKNOWN"),
+};
+
+for (const [description, responder] of Object.entries(UNKNOWN_ATTEMPTS)) {
+  test(`retries on another node with the same ID after ${description}`, async (context) => {
+    const { client, attempts } = await startMockNodes(context, [responder, sendResult], { attemptTimeoutMs: 1000 });
+    assert.deepEqual(await client.call("f", {}), { status: "OK" });
+    assert.notEqual(attempts[0]?.port, attempts[1]?.port);
+    assert.equal(new Set(attempts.map((attempt) => attempt.requestId)).size, 1);
+  });
+
+  test(`stays UNKNOWN when refusals follow ${description}`, async (context) => {
+    const responders = [responder, createErrorResponder("OVERLOADED"), createErrorResponder("REQUEST_EXPIRED")];
+    const { client } = await startMockNodes(context, responders, { attemptTimeoutMs: 1000 });
+    await assert.rejects(client.call("f", {}), { code: "REQUEST_EXPIRED", outcome: "UNKNOWN" });
+  });
+}
+
+test("reports NOT_APPLIED when every attempt was refused, and does not retry a final error", async (context) => {
+  const responders = (["UNAVAILABLE", "OVERLOADED", "INVALID_ARGUMENT"] as const).map((code) =>
+    createErrorResponder(code),
+  );
+  const { client, attempts } = await startMockNodes(context, responders);
+  await assert.rejects(client.call("f", {}), { code: "INVALID_ARGUMENT", outcome: "NOT_APPLIED" });
+  assert.equal(attempts.length, 3);
+});
+
+test("lets a stored function failure settle an unknown attempt", async (context) => {
+  const { client } = await startMockNodes(context, [resetConnection, createErrorResponder("FUNCTION_FAILED")]);
+  await assert.rejects(client.call("f", {}), { code: "FUNCTION_FAILED", outcome: "NOT_APPLIED" });
+});
+
+test("reports NOT_APPLIED when no connection was established", async () => {
+  const client = new HotshardClient({ token: "t", nodes: [{ httpUrl: `http://127.0.0.1:${await findFreePorts(1)}` }] });
+  await assert.rejects(client.call("f", {}, { timeoutMs: 200 }), { code: "TIMEOUT", outcome: "NOT_APPLIED" });
+});
+
+test("ends an unanswered call at its deadline", async (context) => {
+  const { client } = await startMockNodes(context, [ignoreRequest], { attemptTimeoutMs: 600_000 });
+  await assert.rejects(client.call("f", {}, { timeoutMs: 1000 }), { code: "TIMEOUT", outcome: "UNKNOWN" });
+});
+
+test("bounds pending calls, and cancels them by signal and by close", async (context) => {
+  const { client, attempts } = await startMockNodes(context, [ignoreRequest], { maxPendingCalls: 2 });
+  const controller = new AbortController();
+  const calls = [client.call("f", {}, { signal: controller.signal }), client.call("f", {})];
+  const rejections = calls.map((call) => assert.rejects(call, { code: "CANCELLED", outcome: "UNKNOWN" }));
+  await assert.rejects(client.call("f", {}), { code: "OVERLOADED", outcome: "NOT_APPLIED" });
+  await waitUntil("both requests arrive", () => attempts.length === 2);
+  controller.abort();
+  await rejections[0];
+  client.close();
+  await rejections[1];
+  await assert.rejects(client.call("f", {}), { code: "CANCELLED", outcome: "NOT_APPLIED" });
+});
+
+test("stops retrying an overloaded cluster when the budget is empty", async (context) => {
+  const { client, attempts } = await startMockNodes(context, [createErrorResponder("OVERLOADED")]);
+  const [callCount, startMs] = [200, performance.now()];
+  const expectedError = { code: "OVERLOADED", outcome: "NOT_APPLIED", message: /retry budget/ };
+  await Promise.all(Array.from({ length: callCount }, () => assert.rejects(client.call("f", {}), expectedError)));
+  const refillCount = (performance.now() - startMs) / RetryBudget.REFILL_INTERVAL_MS;
+  assert.ok(attempts.length <= callCount + RetryBudget.BURST_RETRIES + refillCount, `${attempts.length} attempts`);
+});

@@ -1,0 +1,64 @@
+import assert from "node:assert/strict";
+import { rm, writeFile } from "node:fs/promises";
+import { join } from "node:path";
+import { test } from "node:test";
+import { createRequestId, deriveRequestId, HotshardClient, readClusterFile } from "../src/index.js";
+import { formatJson, parseJson } from "../src/json.js";
+import { NodeSelector } from "../src/node-selector.js";
+import { isRequestId } from "../src/request-id.js";
+import { computeRetryDelayMs, RetryBudget } from "../src/retry.js";
+import { createTemporaryDirectory } from "./local-cluster.js";
+
+test("derives the same request ID as the Java client", () => {
+  assert.equal(deriveRequestId(1_700_000_000_000, "cart-é7"), "018bcfe5-6800-7668-8e9e-90337aea8605");
+  assert.throws(() => deriveRequestId(-1, "cart"), /creationTimeMs=-1/);
+  assert.ok(isRequestId(createRequestId()));
+});
+
+test("keeps integers exact and tells them from doubles", () => {
+  assert.deepEqual(parseJson('{"a":-9223372036854775808,"b":1.0,"c":1.0E21}'), { a: -(2n ** 63n), b: 1, c: 1e21 });
+  assert.equal(formatJson([2n ** 63n - 1n, 7, 2 ** 53, NaN]), '[9223372036854775807,7,9.007199254740992e+15,"NaN"]');
+});
+
+test("limits retries to a burst, then to a share of new calls and of time", () => {
+  const budget = new RetryBudget();
+  const countRetries = (nowMs: number): number => (budget.tryAcquireRetry(nowMs) ? 1 + countRetries(nowMs) : 0);
+  assert.equal(countRetries(0), RetryBudget.BURST_RETRIES);
+  for (let index = 0; index < 2 * RetryBudget.CALLS_PER_RETRY + 1; index++) {
+    budget.recordNewCall();
+  }
+  assert.equal(countRetries(0), 2);
+  assert.equal(countRetries(3 * RetryBudget.REFILL_INTERVAL_MS), 3);
+});
+
+test("spreads retry delays and respects the server's minimum", () => {
+  const backoffsMs = Array.from({ length: 100 }, () => computeRetryDelayMs(30, 0));
+  assert.ok(new Set(backoffsMs).size > 50 && Math.max(...backoffsMs) <= 500);
+  assert.ok(computeRetryDelayMs(0, 1000) >= 1000);
+});
+
+test("skips a failed node for a while, unless all have failed", () => {
+  const selector = new NodeSelector(["a", "b"]);
+  const selectNodes = (nowMs: number) => [selector.selectNode(nowMs), selector.selectNode(nowMs)].sort();
+  selector.recordFailure("a", 0);
+  assert.deepEqual(selectNodes(1), ["b", "b"]);
+  assert.deepEqual(selectNodes(60_000), ["a", "b"]);
+  selector.recordFailure("a", 60_000);
+  selector.recordFailure("b", 60_000);
+  assert.deepEqual(selectNodes(60_001), ["a", "b"]);
+});
+
+test("names the invalid key of a configuration, and never quotes the token", async (context) => {
+  const nodes = [{ httpUrl: "http://127.0.0.1:1" }];
+  assert.throws(() => new HotshardClient({ token: "a\nb", nodes }), /token must be/);
+  assert.throws(() => new HotshardClient({ token: "t", nodes: [] }), /nodes must be/);
+  assert.throws(() => new HotshardClient({ token: "t", caCertificate: "pem", nodes }), /nodes\[0].httpUrl .* https:/);
+  assert.throws(() => new HotshardClient({ token: "t", nodes }, { timeoutMs: NaN }), /timeoutMs=NaN/);
+  const directory = await createTemporaryDirectory();
+  context.after(() => rm(directory, { recursive: true }));
+  const path = join(directory, "cluster.json");
+  await writeFile(path, '{"token": secret}');
+  await assert.rejects(readClusterFile(path), { message: `cluster file ${path}: not valid JSON` });
+  await writeFile(path, '{"version": 2}');
+  await assert.rejects(readClusterFile(path), /version=2/);
+});
