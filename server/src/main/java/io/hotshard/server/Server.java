@@ -10,6 +10,7 @@ import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.config.Credentials;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.NodeDirectory;
+import io.hotshard.server.console.ConsoleRoutes;
 import io.hotshard.server.http.FunctionRoutes;
 import io.hotshard.server.http.HttpPipeline;
 import io.hotshard.server.http.HttpRouter;
@@ -29,6 +30,7 @@ public final class Server implements AutoCloseable {
 
     private final DataDirectory data;
     private final Node node;
+    private final ConsoleRoutes console;
     /** One for each loop that serves HTTP, so that a forwarded call stays on its thread. */
     private final List<HotshardClient> forwardingClients;
 
@@ -37,6 +39,7 @@ public final class Server implements AutoCloseable {
         this.node = Node.startNode("node-" + config.nodeId(), config, catalog, data, tls);
         ClusterFile cluster =
                 config.cluster().createClusterFile(config.credentials(), tls == null ? null : tls.getCaCertificate());
+        this.console = new ConsoleRoutes(cluster, config.nodeId());
         this.forwardingClients = node.getClientEventLoops().stream()
                 .map(loop -> HotshardClient.create(cluster, ClientOptions.DEFAULT, loop))
                 .toList();
@@ -87,6 +90,7 @@ public final class Server implements AutoCloseable {
         HttpRouter router = new HttpRouter(credentials.applicationToken(), credentials.adminToken());
         new FunctionRoutes(() -> catalog, this::getCurrentLoopClient).addTo(router);
         new OperatorRoutes(node).addTo(router);
+        console.addTo(router);
         node.bindHttpPort(pipeline -> HttpPipeline.installHandlers(pipeline, router));
     }
 

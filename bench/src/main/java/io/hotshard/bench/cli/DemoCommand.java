@@ -7,9 +7,12 @@ import io.hotshard.bench.workload.Fault;
 import io.hotshard.bench.workload.RunPlan;
 import io.hotshard.bench.workload.Workload;
 import io.hotshard.bench.workload.WorkloadFile;
+import io.hotshard.client.ClusterFile;
 import io.hotshard.server.cli.Subcommand;
+import io.hotshard.server.console.ConsoleRoutes;
 import io.hotshard.server.local.LocalCluster;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.random.RandomGenerator;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -36,12 +39,23 @@ public final class DemoCommand implements Subcommand {
         try (TemporaryCluster cluster = new TemporaryCluster()) {
             LocalCluster nodes = cluster.startNodes(nodeCount);
             System.err.println("Cluster file: " + nodes.getClusterFilePath());
-            report = new Benchmark(nodes.getClusterFile(), nodes, null, 0, System.err)
-                    .executeAllSteps(RunPlan.createWithFreshIds(
-                            workload, RandomGenerator.getDefault().nextInt(Integer.MAX_VALUE)));
+            RunPlan plan = RunPlan.createWithFreshIds(
+                    workload, RandomGenerator.getDefault().nextInt(Integer.MAX_VALUE));
+            System.err.println("Console: " + formatConsoleUrl(nodes, plan));
+            report = new Benchmark(nodes.getClusterFile(), nodes, null, 0, System.err).executeAllSteps(plan);
         }
         System.out.print(Summary.formatReport(report));
         return report.violations().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    /** Avoids the hot leader, which the demo kills. The token can be printed, since the cluster is temporary. */
+    private static String formatConsoleUrl(LocalCluster nodes, RunPlan plan) throws IOException {
+        Integer leaderNodeId = nodes.getAdminClient()
+                .locatePartition("event:" + plan.hotEventId())
+                .leaderNodeId();
+        ClusterFile cluster = nodes.getClusterFile();
+        return ConsoleRoutes.formatUrl(cluster.getNode(Objects.equals(leaderNodeId, 0) ? 1 : 0)) + "#token="
+                + cluster.token();
     }
 
     private static Workload createWorkload(int rate) {

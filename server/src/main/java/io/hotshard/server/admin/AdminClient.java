@@ -35,15 +35,28 @@ public final class AdminClient {
     private final NodeHttpClient http;
 
     public AdminClient(ClusterFile cluster) {
+        this(cluster, REQUEST_TIMEOUT);
+    }
+
+    public AdminClient(ClusterFile cluster, Duration requestTimeout) {
         this.cluster = cluster;
         String token = Objects.requireNonNullElse(cluster.adminToken(), cluster.token());
-        this.http = new NodeHttpClient(cluster, token, REQUEST_TIMEOUT);
+        this.http = new NodeHttpClient(cluster, token, requestTimeout);
     }
 
     /** Asks all nodes at once. A node that gives no report appears as unreachable. */
     public ClusterStatus getClusterStatus() {
+        return surveyCluster().status();
+    }
+
+    /** Returns {@link #getClusterStatus} with the nodes' own reports. */
+    public ClusterSurvey surveyCluster() {
         Map<Integer, String> errors = new ConcurrentHashMap<>();
         Map<Integer, NodeStatus> reports = collectReports(errors);
+        return new ClusterSurvey(assessReports(reports, errors), reports);
+    }
+
+    private ClusterStatus assessReports(Map<Integer, NodeStatus> reports, Map<Integer, String> errors) {
         try {
             Directory directory = fetchDirectory(reports);
             IntStream.range(0, directory.getNodeCount())
@@ -144,7 +157,8 @@ public final class AdminClient {
 
     private Map<Integer, NodeStatus> collectReports(Map<Integer, String> errors) {
         Map<Integer, NodeStatus> reports = new ConcurrentHashMap<>();
-        try (ExecutorService executor = Executors.newFixedThreadPool(MAX_CONCURRENT_REQUESTS)) {
+        try (ExecutorService executor = Executors.newFixedThreadPool(
+                MAX_CONCURRENT_REQUESTS, Thread.ofVirtual().factory())) {
             for (ClusterFile.Node node : cluster.nodes()) {
                 executor.execute(() -> {
                     try {

@@ -1,5 +1,6 @@
 package io.hotshard.server.cli;
 
+import io.hotshard.server.console.ConsoleRoutes;
 import io.hotshard.server.local.LocalCluster;
 import io.hotshard.server.local.LocalClusterOptions;
 import java.io.IOException;
@@ -51,6 +52,10 @@ final class LocalCommand {
                             cluster.getNodeCount(),
                             cluster.getClusterFile().getNode(0).httpUrl(),
                             cluster.getClusterFilePath());
+            getOutput()
+                    .printf(
+                            "Console: %s (sign in with the token in that file)%n",
+                            ConsoleRoutes.formatUrl(cluster.getClusterFile().getNode(0)));
             return SUCCESS;
         }
     }

@@ -1,0 +1,116 @@
+package io.hotshard.server.console;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.cluster.ShardStatus;
+import io.hotshard.engine.EngineStatistics;
+import io.hotshard.server.admin.NodeStatus;
+import io.hotshard.server.console.Snapshot.ReplyKind;
+import io.hotshard.server.console.Snapshot.ReplyRate;
+import io.hotshard.server.console.Snapshot.Traffic;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The replies between two surveys. Each replica is subtracted by itself, because cluster-wide totals would fall when a
+ * node disappears and jump when it returns. A replica that is missing from either survey counts nothing.
+ */
+final class IntervalCounts {
+    private static final Set<String> ERROR_NAMES =
+            Arrays.stream(ErrorCode.values()).map(ErrorCode::name).collect(Collectors.toUnmodifiableSet());
+
+    private final double seconds;
+    private final Map<String, Map<String, Long>> countsByFunction = new TreeMap<>();
+    private final NavigableMap<Integer, Long> countsByLatencyBucket = new TreeMap<>();
+    private final Map<Integer, Long> countsByNodeId = new HashMap<>();
+    private final Map<Integer, Long> countsByShardId = new HashMap<>();
+
+    IntervalCounts(Map<Integer, NodeStatus> earlierReports, Map<Integer, NodeStatus> laterReports, double seconds) {
+        this.seconds = seconds;
+        for (NodeStatus report : laterReports.values()) {
+            NodeStatus earlierReport = earlierReports.get(report.nodeId());
+            if (earlierReport != null) {
+                for (ShardStatus replica : report.shards()) {
+                    earlierReport.findShard(replica.shardId()).ifPresent(earlier -> addReplica(earlier, replica));
+                }
+            }
+        }
+    }
+
+    long getNodeRate(int nodeId) {
+        return Math.round(countsByNodeId.getOrDefault(nodeId, 0L) / seconds);
+    }
+
+    long getShardRate(int shardId) {
+        return Math.round(countsByShardId.getOrDefault(shardId, 0L) / seconds);
+    }
+
+    Traffic createTraffic() {
+        List<ReplyRate> rates = new ArrayList<>();
+        countsByFunction.forEach((function, counts) -> counts.forEach((status, count) ->
+                rates.add(new ReplyRate(function, status, classifyStatus(status), count / seconds))));
+        return new Traffic(rates, estimateLatencyMs(0.5), estimateLatencyMs(0.99));
+    }
+
+    private void addReplica(ShardStatus earlier, ShardStatus later) {
+        // Counters restart when a replica reopens.
+        if (later.engine().batchCount() < earlier.engine().batchCount()) {
+            return;
+        }
+        later.engine().replyCounts().forEach((function, counts) -> {
+            Map<String, Long> earlierCounts = earlier.engine().replyCounts().getOrDefault(function, Map.of());
+            counts.forEach((status, count) ->
+                    addReplies(later, function, status, count - earlierCounts.getOrDefault(status, 0L)));
+        });
+        addLatencies(earlier.engine(), later.engine());
+    }
+
+    private void addReplies(ShardStatus replica, String function, String status, long count) {
+        if (count > 0) {
+            countsByFunction.computeIfAbsent(function, _ -> new TreeMap<>()).merge(status, count, Long::sum);
+            countsByNodeId.merge(replica.nodeId(), count, Long::sum);
+            countsByShardId.merge(replica.shardId(), count, Long::sum);
+        }
+    }
+
+    private void addLatencies(EngineStatistics earlier, EngineStatistics later) {
+        List<Long> earlierCounts = earlier.latencyBucketCounts();
+        List<Long> laterCounts = later.latencyBucketCounts();
+        for (int bucket = 0; bucket < Math.min(earlierCounts.size(), laterCounts.size()); bucket++) {
+            long count = laterCounts.get(bucket) - earlierCounts.get(bucket);
+            if (count > 0) {
+                countsByLatencyBucket.merge(bucket, count, Long::sum);
+            }
+        }
+    }
+
+    /** Interpolates within a bucket, as Prometheus does. Bucket i ends at 2^i microseconds. */
+    private @Nullable Double estimateLatencyMs(double quantile) {
+        double rank = quantile
+                * countsByLatencyBucket.values().stream()
+                        .mapToLong(Long::longValue)
+                        .sum();
+        for (Map.Entry<Integer, Long> bucket : countsByLatencyBucket.entrySet()) {
+            if (rank <= bucket.getValue()) {
+                double lowerBoundMs = Math.scalb(0.001, bucket.getKey() - 1);
+                return lowerBoundMs * (1 + rank / bucket.getValue());
+            }
+            rank -= bucket.getValue();
+        }
+        return null;
+    }
+
+    private static ReplyKind classifyStatus(String status) {
+        if (status.equals("OK")) {
+            return ReplyKind.OK;
+        }
+        return ERROR_NAMES.contains(status) ? ReplyKind.ERROR : ReplyKind.REJECTION;
+    }
+}

@@ -1,0 +1,59 @@
+package io.hotshard.server.console;
+
+import io.hotshard.engine.EngineStatistics.HotPartition;
+import io.hotshard.server.admin.ClusterStatus.ShardSummary;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the page shows at one time: a few numbers for every node and shard, and details for the worst shards only.
+ *
+ * @param intervalMs the time between snapshots
+ * @param traffic null if there is no recent earlier survey to compute rates from
+ * @param otherNodeUrls a few other reachable nodes, which the page offers if this one stops answering
+ */
+record Snapshot(
+        int version,
+        long timeMs,
+        long intervalMs,
+        int servingNodeId,
+        List<String> otherNodeUrls,
+        @Nullable Traffic traffic,
+        List<HotPartition> hotPartitions,
+        List<NodeCell> nodes,
+        List<ShardCell> shards,
+        List<ShardSummary> worstShards) {
+    static final int VERSION = 1;
+
+    /** In ascending order of severity. */
+    enum Health {
+        HEALTHY,
+        DEGRADED,
+        UNAVAILABLE
+    }
+
+    enum ReplyKind {
+        OK,
+        REJECTION,
+        ERROR
+    }
+
+    /** The latencies are null in an interval without replies. */
+    record Traffic(
+            List<ReplyRate> replyRates,
+            @Nullable Double p50Ms,
+            @Nullable Double p99Ms) {}
+
+    record ReplyRate(String function, String status, ReplyKind kind, double perSecond) {}
+
+    record NodeCell(int nodeId, String address, Health health, int leaderCount, long repliesPerSecond) {}
+
+    /** lagEntries is that of the shard's slowest replica. */
+    record ShardCell(
+            int shardId,
+            Health health,
+            @Nullable Integer leaderNodeId,
+            long repliesPerSecond,
+            int queuedCallCount,
+            long lagEntries) {}
+}

@@ -1,0 +1,62 @@
+// The JSON form of Snapshot.java, for the type check of the scripts. This file is not served.
+
+export type Health = "HEALTHY" | "DEGRADED" | "UNAVAILABLE";
+
+export interface ReplyRate {
+  function: string;
+  status: string;
+  kind: "OK" | "REJECTION" | "ERROR";
+  perSecond: number;
+}
+
+export interface Traffic {
+  replyRates: ReplyRate[];
+  p50Ms: number | null;
+  p99Ms: number | null;
+}
+
+export interface NodeCell {
+  nodeId: number;
+  address: string;
+  health: Health;
+  leaderCount: number;
+  repliesPerSecond: number;
+}
+
+export interface ShardCell {
+  shardId: number;
+  health: Health;
+  leaderNodeId: number | null;
+  repliesPerSecond: number;
+  queuedCallCount: number;
+  lagEntries: number;
+}
+
+export interface ReplicaSummary {
+  nodeId: number;
+  state: string;
+  verified: boolean;
+  caughtUp: boolean;
+  lagEntries: number;
+}
+
+export interface ShardSummary {
+  shardId: number;
+  term: number;
+  rowCount: number;
+  replicas: ReplicaSummary[];
+  problem: string | null;
+}
+
+export interface Snapshot {
+  version: number;
+  timeMs: number;
+  intervalMs: number;
+  servingNodeId: number;
+  otherNodeUrls: string[];
+  traffic: Traffic | null;
+  hotPartitions: { partition: string; callsPerSecond: number }[];
+  nodes: NodeCell[];
+  shards: ShardCell[];
+  worstShards: ShardSummary[];
+}

@@ -1,0 +1,271 @@
+// Renders one snapshot into the tiles, tables and grids.
+
+/** @import { ClusterEvent } from "./events.js" */
+/** @import { Health, ReplicaSummary, ReplyRate, ShardCell, ShardSummary, Snapshot } from "./snapshot.js" */
+/** @typedef {{name: string, health: Health, repliesPerSecond: number, detail: string, address?: string}} Cell */
+import { createElement, formatCompact, formatCount, formatQuantity, formatTime, getElement, sumBy } from "./dom.js";
+
+const MAX_LARGE_CELLS = 12;
+const MAX_MEDIUM_CELLS = 150;
+const NO_VALUE = "–";
+
+/** @type {(snapshot: Snapshot, events: ClusterEvent[]) => void} */
+export function renderSnapshot(snapshot, events) {
+  renderHeader(snapshot);
+  renderTiles(snapshot);
+  renderFunctions(snapshot);
+  renderHotPartitions(snapshot);
+  renderEvents(events);
+  renderWorstShards(snapshot);
+  renderGrid(
+    "node-grid",
+    snapshot.nodes.map((node) => ({
+      ...node,
+      name: `Node ${node.nodeId}`,
+      detail: node.health === "UNAVAILABLE" ? "unreachable" : `leads ${formatCount(node.leaderCount)}`,
+    })),
+  );
+  renderGrid(
+    "shard-grid",
+    snapshot.shards.map((shard) => ({
+      ...shard,
+      name: `Shard ${shard.shardId}`,
+      detail: shard.leaderNodeId === null ? "no leader" : `on node ${shard.leaderNodeId}`,
+    })),
+  );
+}
+
+/** @type {(className: string, text: string) => void} */
+export function renderHealth(className, text) {
+  Object.assign(getElement("health"), { className, textContent: text });
+}
+
+/** @type {(cells: {health: Health}[], health: Health) => number} */
+function countCells(cells, health) {
+  return cells.filter((cell) => cell.health === health).length;
+}
+
+/** @param {Snapshot} snapshot */
+function renderHeader({ shards, servingNodeId, timeMs }) {
+  const [unavailableCount, degradedCount] = [countCells(shards, "UNAVAILABLE"), countCells(shards, "DEGRADED")];
+  if (shards.length === 0) {
+    renderHealth("unavailable", "No node gave its status");
+  } else if (unavailableCount > 0) {
+    renderHealth("unavailable", `${formatQuantity(unavailableCount, "shard")} unavailable`);
+  } else if (degradedCount > 0) {
+    renderHealth("degraded", `${formatQuantity(degradedCount, "shard")} degraded`);
+  } else {
+    renderHealth("healthy", "Healthy");
+  }
+  getElement("source").textContent = `Served by node ${servingNodeId} · updated ${formatTime(timeMs)}`;
+}
+
+/** @param {Snapshot} snapshot */
+function renderTiles({ traffic, nodes, shards }) {
+  /** @type {(label: string, value: string, note: string, className?: string) => HTMLElement} */
+  const createTile = (label, value, note, className = "") =>
+    createElement(
+      "div",
+      "panel",
+      createElement("div", "note", label),
+      createElement("strong", className, value),
+      createElement("div", "note", note),
+    );
+  /** @type {(label: string, cells: {health: Health}[]) => HTMLElement} */
+  const createCountTile = (label, cells) => {
+    const unavailableCount = countCells(cells, "UNAVAILABLE");
+    const value = `${formatCount(cells.length - unavailableCount)} / ${formatCount(cells.length)}`;
+    return createTile(
+      label,
+      value,
+      `${formatCount(countCells(cells, "DEGRADED"))} degraded`,
+      unavailableCount > 0 ? "unavailable" : "",
+    );
+  };
+  /** @param {(rate: ReplyRate) => boolean} condition */
+  const formatRate = (condition) =>
+    traffic ? formatCount(sumBy(traffic.replyRates.filter(condition), (rate) => rate.perSecond)) : NO_VALUE;
+  /** @param {number | null | undefined} latencyMs */
+  const formatLatency = (latencyMs) =>
+    typeof latencyMs === "number" ? `${Number(latencyMs.toPrecision(2)).toLocaleString("en-US")} ms` : NO_VALUE;
+  /** @param {(shard: ShardCell) => number} getValue */
+  const formatMax = (getValue) => formatCount(Math.max(0, ...shards.map(getValue)));
+  getElement("tiles").replaceChildren(
+    createTile(
+      "Results per second",
+      formatRate(() => true),
+      `${formatRate((rate) => rate.kind === "OK")} OK · ${formatRate((rate) => rate.kind === "ERROR")} errors`,
+    ),
+    createTile("Server latency, p99", formatLatency(traffic?.p99Ms), `p50 ${formatLatency(traffic?.p50Ms)}`),
+    createTile(
+      "Queued calls",
+      formatCount(sumBy(shards, (shard) => shard.queuedCallCount)),
+      `${formatMax((shard) => shard.queuedCallCount)} on the longest queue`,
+    ),
+    createTile(
+      "Replica lag",
+      formatMax((shard) => shard.lagEntries),
+      "log entries, slowest replica",
+    ),
+    createCountTile("Nodes reachable", nodes),
+    createCountTile("Shards with a leader", shards),
+  );
+}
+
+/** @param {Snapshot} snapshot */
+function renderFunctions({ traffic }) {
+  const allRates = traffic?.replyRates ?? [];
+  const functions = [...new Set(allRates.map((rate) => rate.function))]
+    .map((name) => {
+      const rates = allRates.filter((rate) => rate.function === name);
+      rates.sort((first, second) => Number(second.kind === "OK") - Number(first.kind === "OK"));
+      return { name, rates, total: sumBy(rates, (rate) => rate.perSecond) };
+    })
+    // Two significant digits keep functions with similar rates from swapping rows at every update.
+    .sort((first, second) => Number(second.total.toPrecision(2)) - Number(first.total.toPrecision(2)));
+  const maxTotal = Math.max(...functions.map(({ total }) => total));
+  const rows = functions.map(({ name, rates, total }) =>
+    createRow(
+      name,
+      total,
+      createElement(
+        "div",
+        "bar",
+        ...rates.map((rate) => createBarSegment(rate.kind.toLowerCase(), rate.perSecond / maxTotal)),
+      ),
+      createElement(
+        "div",
+        "legend",
+        ...rates.map((rate) =>
+          createElement("span", rate.kind.toLowerCase(), `${rate.status} ${formatCount(rate.perSecond)}`),
+        ),
+      ),
+    ),
+  );
+  renderRows("functions", rows, traffic ? "No calls in the last interval" : "Measuring…");
+}
+
+/** @param {Snapshot} snapshot */
+function renderHotPartitions({ hotPartitions }) {
+  const maxRate = hotPartitions[0]?.callsPerSecond ?? 1;
+  const rows = hotPartitions.map(({ partition, callsPerSecond }) =>
+    createRow(
+      partition,
+      callsPerSecond,
+      createElement("div", "bar", createBarSegment("heat", callsPerSecond / maxRate)),
+    ),
+  );
+  renderRows("hot-partitions", rows, "No partition is hot");
+}
+
+/** @param {ClusterEvent[]} events */
+function renderEvents(events) {
+  const items = events
+    .toReversed()
+    .map(({ timeMs, className, text }) =>
+      createElement(
+        "li",
+        "",
+        createElement("time", "", formatTime(timeMs)),
+        createElement("span", `dot ${className}`, text),
+      ),
+    );
+  getElement("events").replaceChildren(
+    ...(items.length > 0 ? items : [createElement("li", "empty", "No node or leader has changed")]),
+  );
+}
+
+/** @param {Snapshot} snapshot */
+function renderWorstShards({ worstShards, shards }) {
+  const rows = worstShards.map((summary) =>
+    createShardRow(summary, /** @type {ShardCell} */ (shards[summary.shardId])),
+  );
+  renderRows("worst-shards", rows, "No shard is known");
+  getElement("shard-table-note").textContent =
+    rows.length < shards.length
+      ? `the worst and busiest ${rows.length} of ${formatCount(shards.length)}`
+      : "worst and busiest first";
+}
+
+/** @type {(summary: ShardSummary, cell: ShardCell) => HTMLElement} */
+function createShardRow({ rowCount, term, replicas, problem }, cell) {
+  const figures = [cell.queuedCallCount, cell.lagEntries, rowCount, term];
+  return createRow(
+    String(cell.shardId),
+    cell.repliesPerSecond,
+    ...figures.map((figure) => (cell.leaderNodeId === null ? null : figure)),
+    createElement("div", "replicas", ...replicas.map((replica) => createReplicaBadge(replica, cell.leaderNodeId))),
+    createElement("span", `dot ${cell.health.toLowerCase()}`, problem ?? "healthy"),
+  );
+}
+
+/** @type {(replica: ReplicaSummary, leaderNodeId: number | null) => HTMLElement} */
+function createReplicaBadge({ nodeId, state, verified, caughtUp, lagEntries }, leaderNodeId) {
+  const badge = createElement("span", "", String(nodeId));
+  badge.title = `Node ${nodeId}: ${state.toLowerCase()}, ${formatCount(lagEntries)} entries behind`;
+  if (nodeId === leaderNodeId) {
+    badge.className = "leader";
+  } else if (state === "UNREACHABLE") {
+    badge.className = "unavailable";
+  } else if (!verified || !caughtUp) {
+    badge.className = "degraded";
+  }
+  return badge;
+}
+
+/** @type {(id: string, cells: Cell[]) => void} */
+function renderGrid(id, cells) {
+  const grid = getElement(id);
+  const hasLabels = cells.length <= MAX_LARGE_CELLS;
+  const maxRate = Math.max(1, ...cells.map((cell) => cell.repliesPerSecond));
+  grid.className = `grid ${hasLabels ? "large" : cells.length <= MAX_MEDIUM_CELLS ? "medium" : "small"}`;
+  // Elements are reused, because replacing one would close its tooltip.
+  if (grid.childElementCount !== cells.length) {
+    grid.replaceChildren(...cells.map(() => createElement("div", "")));
+  }
+  cells.forEach(({ name, health, repliesPerSecond, detail, address }, index) => {
+    const element = /** @type {HTMLElement} */ (grid.children[index]);
+    const rate = `${formatCompact(repliesPerSecond)}/s`;
+    element.className = health.toLowerCase();
+    element.title = [name, address, health.toLowerCase(), detail, rate].filter(Boolean).join(" · ");
+    element.style.setProperty("--load", String(health === "HEALTHY" ? Math.sqrt(repliesPerSecond / maxRate) : 1));
+    if (hasLabels) {
+      element.replaceChildren(
+        createElement("strong", "", name),
+        createElement("span", "", detail),
+        createElement("span", "", rate),
+      );
+    }
+  });
+}
+
+/** @type {(className: string, fraction: number) => HTMLElement} */
+function createBarSegment(className, fraction) {
+  const segment = createElement("span", className);
+  segment.style.width = `${100 * fraction}%`;
+  return segment;
+}
+
+/**
+ * A number is right-aligned, and null is a missing number.
+ * @param {(Node | string | number | null)[]} values
+ */
+function createRow(...values) {
+  const cells = values.map((value) =>
+    typeof value === "number" || value === null
+      ? createElement("td", "number", value === null ? NO_VALUE : formatCount(value))
+      : createElement("td", "", value),
+  );
+  return createElement("tr", "", ...cells);
+}
+
+/** @type {(id: string, rows: HTMLElement[], emptyText: string) => void} */
+function renderRows(id, rows, emptyText) {
+  const body = getElement(id);
+  body.replaceChildren(...rows);
+  if (rows.length === 0) {
+    const cell = createElement("td", "empty", emptyText);
+    cell.setAttribute("colspan", String(body.closest("table")?.querySelectorAll("th").length));
+    body.append(createElement("tr", "", cell));
+  }
+}

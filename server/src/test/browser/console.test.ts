@@ -1,0 +1,126 @@
+import assert from "node:assert/strict";
+import { existsSync } from "node:fs";
+import { readFile } from "node:fs/promises";
+import { delimiter, join } from "node:path";
+import { after, before, describe, test, type TestContext } from "node:test";
+import { chromium, type Browser, type Page } from "playwright-core";
+import { HotshardClient, type Ticketing } from "../../../../clients/typescript/src/index.js";
+import { LocalCluster, REPOSITORY_ROOT } from "../../../../clients/typescript/test/local-cluster.js";
+import type { Snapshot } from "../../main/resources/io/hotshard/server/console/snapshot.js";
+
+const OUTPUT_DIRECTORY = join(REPOSITORY_ROOT, "server/target");
+/** ConsoleSnapshotTest writes this file, so that the page is tested on the server's own output. */
+const LARGE_SNAPSHOT_FILE = join(OUTPUT_DIRECTORY, "console-1000-nodes.json");
+
+const executablePath =
+  process.env.CHROMIUM ??
+  (process.env.PATH ?? "")
+    .split(delimiter)
+    .map((directory) => join(directory, "chromium"))
+    .find(existsSync);
+const skip = executablePath === undefined && "no browser: install chromium, or set CHROMIUM to a browser's path";
+
+describe("the web console", { skip }, () => {
+  let cluster: LocalCluster;
+  let browser: Browser;
+
+  before(async () => {
+    browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
+    cluster = await LocalCluster.startCluster();
+  });
+
+  after(async () => {
+    await browser.close();
+    await cluster.stopCluster();
+  });
+
+  /** The test fails on a script error or a violation of the content security policy. */
+  async function createPage(context: TestContext): Promise<Page> {
+    const page = await browser.newPage({ viewport: { width: 1440, height: 900 } });
+    const errors: string[] = [];
+    page.on("pageerror", (error) => errors.push(error.message));
+    page.on("console", (message) => message.text().startsWith("Failed to load") || errors.push(message.text()));
+    context.after(async () => {
+      await page.close();
+      assert.deepEqual(errors, []);
+    });
+    return page;
+  }
+
+  function waitForText(page: Page, selector: string, hasText: RegExp): Promise<void> {
+    return page.locator(selector, { hasText }).first().waitFor();
+  }
+
+  function formatSignedInUrl(nodeId: number): string {
+    return `${cluster.getNode(nodeId).httpUrl}/console#token=${cluster.config.token}`;
+  }
+
+  test("shows data only after a valid token is entered at the printed address", async (context) => {
+    const page = await createPage(context);
+    const response = await page.goto(/Console: (\S+)/.exec(cluster.output)?.[1] ?? "");
+    assert.match(response?.headers()["content-security-policy"] ?? "", /^default-src 'none'; script-src 'self';/);
+    assert.equal((await fetch(`${cluster.getNode(0).httpUrl}/v1/console/snapshot`)).status, 401);
+    await page.getByLabel("Cluster token").fill("wrong");
+    await page.getByRole("button").click();
+    await waitForText(page, "#sign-in-error", /refused/);
+    assert.equal(await page.locator("#dashboard").isVisible(), false);
+    await page.getByLabel("Cluster token").fill(cluster.config.token);
+    await page.getByRole("button").click();
+    await waitForText(page, "#health", /Healthy/);
+  });
+
+  test("shows 1,000 nodes on about one screen, worst shards first and markup as text", async (context) => {
+    const snapshot = JSON.parse(await readFile(LARGE_SNAPSHOT_FILE, "utf8")) as Snapshot;
+    const markup = "<img src=x onerror=alert(1)>";
+    snapshot.hotPartitions[1] = { partition: markup, callsPerSecond: 1000 };
+    const page = await createPage(context);
+    await page.route("**/v1/console/snapshot", (route) => route.fulfill({ json: snapshot }));
+    await page.goto(formatSignedInUrl(0));
+    await waitForText(page, "#health", /2 shards unavailable/);
+    await page.screenshot({ path: join(OUTPUT_DIRECTORY, "console-1000-nodes.png"), fullPage: true });
+    assert.equal(await page.locator("#node-grid > div").count(), 1000);
+    assert.equal(await page.locator("#node-grid > .unavailable").count(), 3);
+    assert.match(
+      await page.locator("#worst-shards tr").first().innerText(),
+      /unavailable until it has nodes 500 and 501/,
+    );
+    assert.equal(await page.locator("#hot-partitions td", { hasText: markup }).count(), 1);
+    assert.ok((await page.evaluate(() => document.body.scrollHeight)) < 1200);
+    await page.setViewportSize({ width: 400, height: 800 });
+    await page.waitForFunction(() => document.documentElement.scrollWidth <= 400);
+  });
+
+  test("shows live rates, a failover, and other nodes when its own node is killed", async (context) => {
+    const client = new HotshardClient<Ticketing>(cluster.config, { timeoutMs: 60_000 });
+    const load = new AbortController();
+    const sendCalls = async () => {
+      for (let fanId = 1; !load.signal.aborted; fanId++) {
+        await client.call("depositFunds", { fanId, amountCents: 1 });
+        await client.call("getWallet", { fanId: -fanId });
+      }
+    };
+    const calls = sendCalls();
+    try {
+      const leaderNodeId = await cluster.findLeaderNodeId("event:1");
+      const [page, leaderPage] = [await createPage(context), await createPage(context)];
+      await page.goto(formatSignedInUrl((leaderNodeId + 1) % 3));
+      await leaderPage.goto(formatSignedInUrl(leaderNodeId));
+      await waitForText(page, "#functions tr", /depositFunds.*OK [1-9]/);
+      await waitForText(page, "#functions .rejection", /WALLET_NOT_FOUND [1-9]/);
+      await waitForText(leaderPage, "#tiles", /3 \/ 3/);
+      assert.equal(new URL(page.url()).hash, "");
+
+      await cluster.killNode(leaderNodeId);
+      await waitForText(page, "#events", new RegExp(`Node ${leaderNodeId} is unreachable`));
+      await waitForText(page, "#events", /is led by node/);
+      await waitForText(page, "#health", /3 shards degraded/);
+      await waitForText(leaderPage, "#health", /Disconnected/);
+      await leaderPage.locator("#connection-error a").first().click();
+      await waitForText(leaderPage, "#health", /3 shards degraded/);
+    } finally {
+      load.abort();
+      await calls;
+      client.close();
+    }
+  });
+});

@@ -1,0 +1,132 @@
+package io.hotshard.server.console;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotSame;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertSame;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.server.admin.AdminClient;
+import io.hotshard.server.admin.ClusterStatus.ShardSummary;
+import io.hotshard.server.console.Snapshot.Health;
+import io.hotshard.server.console.Snapshot.ReplyKind;
+import io.hotshard.server.console.Snapshot.ReplyRate;
+import io.hotshard.server.http.ApiResponse;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ConsoleSnapshotTest {
+    private MockCluster cluster;
+    private AdminClient admin;
+    private SnapshotBuilder builder;
+    private long timeMs;
+
+    @AfterEach
+    void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void computesRatesAndLatencyBetweenSurveys() throws IOException {
+        startCluster(3);
+        assertNull(takeSnapshot(0).traffic());
+
+        Snapshot snapshot = takeSnapshot(2);
+
+        assertEquals(
+                List.of(
+                        new ReplyRate("purchaseSeats", "OK", ReplyKind.OK, 100 + 137 + 174),
+                        new ReplyRate("purchaseSeats", "OVERLOADED", ReplyKind.ERROR, 3),
+                        new ReplyRate(
+                                "purchaseSeats",
+                                "SOLD_OUT",
+                                ReplyKind.REJECTION,
+                                MockCluster.HOT_REJECTIONS_PER_SECOND)),
+                snapshot.traffic().replyRates());
+        assertEquals(1.536, snapshot.traffic().p50Ms(), 1e-9);
+        assertEquals(MockCluster.HOT_SHARD_ID, snapshot.worstShards().getFirst().shardId());
+        assertNull(takeSnapshot(60).traffic(), "rates from a survey that is a minute old");
+    }
+
+    @Test
+    void countsNoSpikeWhenNodeReturnsOrReplicaReopens() throws IOException {
+        startCluster(3);
+        takeSnapshot(0);
+        cluster.unreachableNodeIds.add(0);
+        assertEquals(List.of(0L, 138L), getFirstNodeRates(takeSnapshot(1)));
+        cluster.unreachableNodeIds.clear();
+        assertEquals(List.of(0L, 138L), getFirstNodeRates(takeSnapshot(1)));
+        assertEquals(List.of(101L, 138L), getFirstNodeRates(takeSnapshot(1)));
+        cluster.uptimeSeconds = 0;
+        assertEquals(List.of(0L, 0L), getFirstNodeRates(takeSnapshot(1)));
+    }
+
+    @Test
+    void summarizesThousandNodes() throws IOException {
+        startCluster(1_000);
+        cluster.unreachableNodeIds.addAll(List.of(123, 500, 501));
+        takeSnapshot(0);
+
+        Snapshot snapshot = takeSnapshot(5);
+
+        assertEquals(5_000, snapshot.intervalMs());
+        assertEquals(
+                997,
+                snapshot.nodes().stream()
+                        .filter(node -> node.health() == Health.HEALTHY)
+                        .count());
+        assertEquals(
+                List.of(499, 500, 121, 122, 498, 123, 501, MockCluster.HOT_SHARD_ID),
+                snapshot.worstShards().stream().map(ShardSummary::shardId).toList());
+        byte[] json = ApiResponse.createJson(snapshot).body();
+        assertTrue(json.length < 256 * 1024, "snapshot has " + json.length + " bytes");
+        Files.write(Path.of("target/console-1000-nodes.json"), json);
+    }
+
+    @Test
+    void sharesOneSurveyUntilItHasFinishedAndExpired() throws IOException {
+        startCluster(3);
+        AtomicLong nowNs = new AtomicLong();
+        CompletableFuture<Void> release = new CompletableFuture<>();
+        SnapshotCache cache = new SnapshotCache(
+                () -> release.thenApply(_ -> admin.surveyCluster()).join(), builder, nowNs::get);
+
+        CompletableFuture<ApiResponse> first = cache.getResponse();
+        nowNs.addAndGet(TimeUnit.SECONDS.toNanos(2));
+        assertSame(first, cache.getResponse());
+        release.complete(null);
+        first.join();
+        CompletableFuture<ApiResponse> second = cache.getResponse();
+        assertNotSame(first, second);
+        second.join();
+        nowNs.addAndGet(TimeUnit.MILLISECONDS.toNanos(500));
+        assertSame(second, cache.getResponse());
+    }
+
+    private void startCluster(int nodeCount) throws IOException {
+        cluster = new MockCluster(nodeCount);
+        admin = new AdminClient(cluster.createClusterFile(), Duration.ofMinutes(1));
+        builder = new SnapshotBuilder(cluster.createClusterFile(), 0);
+    }
+
+    private Snapshot takeSnapshot(int elapsedSeconds) {
+        cluster.uptimeSeconds += elapsedSeconds;
+        timeMs += TimeUnit.SECONDS.toMillis(elapsedSeconds);
+        return builder.buildSnapshot(admin.surveyCluster(), TimeUnit.MILLISECONDS.toNanos(timeMs), timeMs);
+    }
+
+    private static List<Long> getFirstNodeRates(Snapshot snapshot) {
+        return snapshot.nodes().stream()
+                .limit(2)
+                .map(Snapshot.NodeCell::repliesPerSecond)
+                .toList();
+    }
+}

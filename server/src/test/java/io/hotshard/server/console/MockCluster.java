@@ -1,0 +1,128 @@
+package io.hotshard.server.console;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.hotshard.client.ClusterFile;
+import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.RangeMap;
+import io.hotshard.server.admin.AdminPaths;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * One HTTP server that answers for any number of nodes. Shard i has replicas on nodes i, i + 1 and i + 2, of which the
+ * first leads while it has a majority.
+ */
+final class MockCluster implements AutoCloseable {
+    static final int HOT_SHARD_ID = 2;
+    static final int HOT_REJECTIONS_PER_SECOND = 50_000;
+
+    final Set<Integer> unreachableNodeIds = ConcurrentHashMap.newKeySet();
+    /** The time since the replicas opened, to which all counters are proportional. */
+    volatile long uptimeSeconds = 100;
+
+    private final int nodeCount;
+    private final HttpServer server;
+
+    MockCluster(int nodeCount) throws IOException {
+        this.nodeCount = nodeCount;
+        this.server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1_024);
+        server.createContext("/", this::handleRequest);
+        server.start();
+    }
+
+    static long getOkRate(int shardId) {
+        return 100 + shardId * 37L % 200;
+    }
+
+    ClusterFile createClusterFile() {
+        String url = "http://127.0.0.1:" + server.getAddress().getPort() + "/";
+        List<ClusterFile.Node> nodes = IntStream.range(0, nodeCount)
+                .mapToObj(nodeId -> new ClusterFile.Node(nodeId, "node" + nodeId + ":7400", url + nodeId, null, null))
+                .toList();
+        return new ClusterFile("token", "admin-token", null, nodes);
+    }
+
+    @Override
+    public void close() {
+        server.stop(0);
+    }
+
+    private void handleRequest(HttpExchange exchange) throws IOException {
+        try (exchange) {
+            String path = exchange.getRequestURI().getPath();
+            int nodeId = Integer.parseInt(path.substring(1, path.indexOf('/', 1)));
+            byte[] body = path.endsWith(AdminPaths.DIRECTORY)
+                    ? createDirectory().encodeFrame()
+                    : formatNode(nodeId).getBytes(StandardCharsets.UTF_8);
+            exchange.sendResponseHeaders(unreachableNodeIds.contains(nodeId) ? 503 : 200, body.length);
+            exchange.getResponseBody().write(body);
+        }
+    }
+
+    private Directory createDirectory() {
+        return new Directory(
+                1,
+                createClusterFile().nodes().stream()
+                        .map(ClusterFile.Node::address)
+                        .toList(),
+                IntStream.range(0, nodeCount).mapToObj(this::getReplicaNodeIds).toList(),
+                RangeMap.divideEqually(nodeCount));
+    }
+
+    private List<Integer> getReplicaNodeIds(int shardId) {
+        return List.of(shardId, (shardId + 1) % nodeCount, (shardId + 2) % nodeCount);
+    }
+
+    private String formatNode(int nodeId) {
+        String replicas = IntStream.range(0, 3)
+                .mapToObj(offset -> formatReplica(Math.floorMod(nodeId - offset, nodeCount), nodeId))
+                .collect(Collectors.joining(","));
+        return """
+                {"nodeId": %d, "partitionKinds": [], "closedShards": [], "shards": [%s]}""".formatted(nodeId, replicas);
+    }
+
+    private String formatReplica(int shardId, int nodeId) {
+        List<Integer> reachableNodeIds = getReplicaNodeIds(shardId).stream()
+                .filter(replicaNodeId -> !unreachableNodeIds.contains(replicaNodeId))
+                .toList();
+        boolean leading = reachableNodeIds.size() >= 2 && reachableNodeIds.getFirst() == nodeId;
+        String followers = reachableNodeIds.stream()
+                .filter(followerNodeId -> leading && followerNodeId != nodeId)
+                .map("{\"nodeId\": %d, \"reachable\": true, \"verified\": true, \"caughtUp\": true}"::formatted)
+                .collect(Collectors.joining(","));
+        return """
+                {"shardId": %d, "nodeId": %d, "serving": %b, "rowCount": 1000000, "engine": %s,
+                 "replica": {"role": "%s", "term": 1, "verified": true, "followers": [%s]}}""".formatted(
+                        shardId,
+                        nodeId,
+                        leading,
+                        formatEngine(shardId, shardId == nodeId ? uptimeSeconds : 0),
+                        leading ? "LEADER" : "FOLLOWER",
+                        followers);
+    }
+
+    /** Every reply takes from 1,024 to 2,048 microseconds. */
+    private static String formatEngine(int shardId, long seconds) {
+        long okCount = seconds * getOkRate(shardId);
+        long rejectionRate = shardId == HOT_SHARD_ID ? HOT_REJECTIONS_PER_SECOND : 0;
+        return """
+                {"batchCount": %d, "latencyBucketCounts": [0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, %d],
+                 "replyCounts": {"purchaseSeats": {"OK": %d, "SOLD_OUT": %d, "OVERLOADED": %d}},
+                 "hotPartitions": [{"partition": "event:%d", "callsPerSecond": %d}]}""".formatted(
+                        seconds,
+                        okCount,
+                        okCount,
+                        seconds * rejectionRate,
+                        seconds,
+                        shardId,
+                        getOkRate(shardId) + rejectionRate);
+    }
+}
