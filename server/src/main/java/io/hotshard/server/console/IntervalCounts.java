@@ -23,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  * node disappears and jump when it returns. A replica that is missing from either survey counts nothing.
  */
 final class IntervalCounts {
+    /** A shard refuses calls by the frame, without decoding their functions. */
+    private static final String REFUSED_FUNCTION = "(not admitted)";
+
+    private static final String REFUSED_STATUS = "REFUSED";
     private static final Set<String> ERROR_NAMES =
             Arrays.stream(ErrorCode.values()).map(ErrorCode::name).collect(Collectors.toUnmodifiableSet());
 
@@ -69,6 +73,8 @@ final class IntervalCounts {
             counts.forEach((status, count) ->
                     addReplies(later, function, status, count - earlierCounts.getOrDefault(status, 0L)));
         });
+        long refusedCount = later.engine().refusedCallCount() - earlier.engine().refusedCallCount();
+        addReplies(later, REFUSED_FUNCTION, REFUSED_STATUS, refusedCount);
         addLatencies(earlier.engine(), later.engine());
     }
 
@@ -111,6 +117,6 @@ final class IntervalCounts {
         if (status.equals("OK")) {
             return ReplyKind.OK;
         }
-        return ERROR_NAMES.contains(status) ? ReplyKind.ERROR : ReplyKind.REJECTION;
+        return status.equals(REFUSED_STATUS) || ERROR_NAMES.contains(status) ? ReplyKind.ERROR : ReplyKind.REJECTION;
     }
 }

@@ -127,7 +127,7 @@ function createSegment(className, points, filled) {
 function computeGridStep(maxValue) {
   const minStep = maxValue > 0 ? maxValue / GRID_STEP_COUNT : 1;
   const magnitude = 10 ** Math.floor(Math.log10(minStep));
-  return magnitude * ([1, 1.5, 2, 3, 4, 5].find((factor) => factor * magnitude >= minStep) ?? 10);
+  return magnitude * ([1, 1.5, 2, 2.5, 3, 4, 5, 6, 8].find((factor) => factor * magnitude >= minStep) ?? 10);
 }
 
 /** @type {(tag: string, attributes: Record<string, string | number>, text?: string) => Element} */

@@ -43,8 +43,8 @@ class ConsoleSnapshotTest {
 
         assertEquals(
                 List.of(
+                        new ReplyRate("(not admitted)", "REFUSED", ReplyKind.ERROR, 3),
                         new ReplyRate("purchaseSeats", "OK", ReplyKind.OK, 100 + 137 + 174),
-                        new ReplyRate("purchaseSeats", "OVERLOADED", ReplyKind.ERROR, 3),
                         new ReplyRate(
                                 "purchaseSeats",
                                 "SOLD_OUT",

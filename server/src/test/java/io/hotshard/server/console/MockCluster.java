@@ -115,7 +115,7 @@ final class MockCluster implements AutoCloseable {
         long rejectionRate = shardId == HOT_SHARD_ID ? HOT_REJECTIONS_PER_SECOND : 0;
         return """
                 {"batchCount": %d, "latencyBucketCounts": [0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, %d],
-                 "replyCounts": {"purchaseSeats": {"OK": %d, "SOLD_OUT": %d, "OVERLOADED": %d}},
+                 "replyCounts": {"purchaseSeats": {"OK": %d, "SOLD_OUT": %d}}, "refusedCallCount": %d,
                  "hotPartitions": [{"partition": "event:%d", "callsPerSecond": %d}]}""".formatted(
                         seconds,
                         okCount,
