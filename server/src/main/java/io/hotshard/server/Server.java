@@ -1,16 +1,15 @@
 package io.hotshard.server;
 
-import io.hotshard.api.Application;
-import io.hotshard.api.Catalog;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.client.core.ClientOptions;
-import io.hotshard.server.config.Applications;
+import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.config.Credentials;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.NodeDirectory;
 import io.hotshard.server.console.ConsoleRoutes;
+import io.hotshard.server.deploy.ApplicationHost;
 import io.hotshard.server.http.FunctionRoutes;
 import io.hotshard.server.http.HttpPipeline;
 import io.hotshard.server.http.HttpRouter;
@@ -29,17 +28,27 @@ public final class Server implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
 
     private final DataDirectory data;
+    private final ApplicationHost applications;
     private final Node node;
     private final ConsoleRoutes console;
     /** One for each loop that serves HTTP, so that a forwarded call stays on its thread. */
     private final List<HotshardClient> forwardingClients;
 
-    private Server(NodeConfig config, Catalog catalog, DataDirectory data, @Nullable NodeTls tls) {
+    private Server(
+            NodeConfig config,
+            ClusterFile cluster,
+            ApplicationHost applications,
+            DataDirectory data,
+            @Nullable NodeTls tls) {
         this.data = data;
-        this.node = Node.startNode("node-" + config.nodeId(), config, catalog, data, tls);
-        ClusterFile cluster =
-                config.cluster().createClusterFile(config.credentials(), tls == null ? null : tls.getCaCertificate());
         this.console = new ConsoleRoutes(cluster, config.nodeId());
+        this.applications = applications;
+        this.node = Node.startNode(
+                "node-" + config.nodeId(),
+                config,
+                applications.getEngineApplication().catalog(),
+                data,
+                tls);
         this.forwardingClients = node.getClientEventLoops().stream()
                 .map(loop -> HotshardClient.create(cluster, ClientOptions.DEFAULT, loop))
                 .toList();
@@ -48,18 +57,21 @@ public final class Server implements AutoCloseable {
     /** Checks the configuration, warms up, and returns once the node listens on both ports. */
     public static Server startServer(NodeDirectory directory) throws IOException {
         NodeConfig config = directory.readConfig();
-        Application application = loadApplication(directory, config);
-        Catalog catalog = new Catalog(application);
+        LoadedApplication foundingApplication = loadApplication(directory, config);
         NodeTls tls = config.cluster().usesTls() ? NodeTls.loadCertificates(directory) : null;
         DataDirectory data = DataDirectory.openDirectory(
                 directory.path().resolve(config.dataDirectory()), config, directory.getFirstStartMarker());
+        ClusterFile cluster =
+                config.cluster().createClusterFile(config.credentials(), tls == null ? null : tls.getCaCertificate());
         Server server = null;
         try {
-            new WarmUp(config, application, tls)
+            ApplicationHost applications = new ApplicationHost(
+                    foundingApplication, data.getPath().resolve("application"), cluster, config.nodeId());
+            new WarmUp(config, applications.getEngineApplication(), tls)
                     .runOnScratchCluster(data.getPath().resolve("warm-up"));
-            server = new Server(config, catalog, data, tls);
-            server.serveHttp(config.credentials(), catalog);
-        } catch (RuntimeException e) {
+            server = new Server(config, cluster, applications, data, tls);
+            server.serveHttp(config.credentials());
+        } catch (IOException | RuntimeException e) {
             if (server != null) {
                 server.close();
             }
@@ -82,13 +94,15 @@ public final class Server implements AutoCloseable {
     @Override
     public void close() throws IOException {
         forwardingClients.forEach(HotshardClient::close);
+        applications.close();
         node.close();
         data.close();
     }
 
-    private void serveHttp(Credentials credentials, Catalog catalog) {
+    private void serveHttp(Credentials credentials) {
         HttpRouter router = new HttpRouter(credentials.applicationToken(), credentials.adminToken());
-        new FunctionRoutes(() -> catalog, this::getCurrentLoopClient).addTo(router);
+        new FunctionRoutes(applications::getFrontEndCatalog, this::getCurrentLoopClient).addTo(router);
+        applications.addRoutes(router);
         new OperatorRoutes(node).addTo(router);
         console.addTo(router);
         node.bindHttpPort(pipeline -> HttpPipeline.installHandlers(pipeline, router));
@@ -103,10 +117,10 @@ public final class Server implements AutoCloseable {
         return forwardingClients.getFirst();
     }
 
-    private static Application loadApplication(NodeDirectory directory, NodeConfig config) throws IOException {
+    private static LoadedApplication loadApplication(NodeDirectory directory, NodeConfig config) throws IOException {
         Path jarFile = config.applicationJar() == null ? null : directory.path().resolve(config.applicationJar());
         try {
-            return Applications.loadApplication(jarFile);
+            return LoadedApplication.loadFile(jarFile);
         } catch (ConfigurationException e) {
             throw directory.createKeyError("applicationJar", String.valueOf(e.getMessage()));
         }

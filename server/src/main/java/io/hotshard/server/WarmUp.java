@@ -5,6 +5,7 @@ import io.hotshard.api.Call;
 import io.hotshard.api.Catalog;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.client.core.ClientOptions;
+import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.Setting;
 import io.hotshard.server.node.NodeTls;
@@ -31,14 +32,16 @@ final class WarmUp {
     private static final int SHORT_RUN_DIVISOR = 50;
 
     private final Application application;
+    private final Catalog catalog;
     private final @Nullable NodeTls tls;
     private final Duration duration;
     private final long callCount;
     private final long loopCount;
     private final LongAdder resultCount = new LongAdder();
 
-    WarmUp(NodeConfig config, Application application, @Nullable NodeTls tls) {
-        this.application = application;
+    WarmUp(NodeConfig config, LoadedApplication loaded, @Nullable NodeTls tls) {
+        this.application = loaded.application();
+        this.catalog = loaded.catalog();
         this.tls = tls;
         this.duration = Duration.ofMillis(config.getSetting(Setting.WARM_UP_MS));
         this.callCount = config.getSetting(Setting.WARM_UP_CALLS);
@@ -70,7 +73,7 @@ final class WarmUp {
             return;
         }
         try (ScratchCluster cluster = new ScratchCluster(directory, tls)) {
-            cluster.startNodes(new Catalog(application), loopCount);
+            cluster.startNodes(catalog, loopCount);
             try (HotshardClient client = HotshardClient.connect(cluster.getClusterFile(), ClientOptions.DEFAULT)) {
                 runRounds(client, endResultCount, endNs);
             }

@@ -5,8 +5,10 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import io.hotshard.api.Application;
 import io.hotshard.api.Call;
+import io.hotshard.api.Catalog;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.config.NodeDirectory;
 import io.hotshard.server.config.Transport;
 import io.hotshard.server.node.NodeTls;
@@ -58,7 +60,11 @@ final class WarmUpTest {
         Map<String, Long> settings = Map.of("warmUpMs", TestCluster.TIMEOUT.toMillis());
         NodeDirectory node = new TestCluster(directory, 1, Transport.TLS, settings).getNodeDirectory(0);
         Path scratchDirectory = directory.resolve("scratch");
-        WarmUp warmUp = new WarmUp(node.readConfig(), new FiniteApplication(), NodeTls.loadCertificates(node));
+        Application application = new FiniteApplication();
+        WarmUp warmUp = new WarmUp(
+                node.readConfig(),
+                new LoadedApplication(application, new Catalog(application)),
+                NodeTls.loadCertificates(node));
         int callsPerCluster = 1 + 2 * (ROUND_COUNT - 1);
         assertEquals(2L * callsPerCluster, warmUp.runOnScratchCluster(scratchDirectory));
         assertFalse(Files.exists(scratchDirectory));

@@ -5,6 +5,7 @@ import io.hotshard.api.ScheduledCall;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.SystemTables;
@@ -14,7 +15,6 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -46,6 +46,8 @@ final class Scheduler {
     private ScheduledCall cursor = FIRST_KEY;
     /** No call that has yet to be handed out is due before this. */
     private long nextDueMs = Long.MIN_VALUE;
+
+    private long postponedCallCount;
 
     Scheduler(
             int shardId,
@@ -86,7 +88,7 @@ final class Scheduler {
         return nextDueMs <= metadata.getTimeMs();
     }
 
-    /** Skips the calls of functions that catalog lacks. They stay pending until a deploy restores the function. */
+    /** Skips the calls whose function or arguments catalog lacks. They stay pending until a deploy restores those. */
     List<DueCall> takeDueCalls(Catalog catalog, int maxCallCount, LongPredicate isServed) {
         Map<ScheduledCall, byte[]> dueRows = new LinkedHashMap<>();
         nextDueMs = Long.MAX_VALUE;
@@ -110,7 +112,11 @@ final class Scheduler {
             catalog.getMonitor().beginExecution();
             try {
                 if (isServed.test(SystemTables.readHomeHash(row, 0))) {
-                    decodeCall(catalog, key, new ByteReader(row)).ifPresent(calls::add);
+                    calls.add(decodeCall(catalog, key, new ByteReader(row)));
+                }
+            } catch (MalformedDataException e) {
+                if (Long.bitCount(++postponedCallCount) == 1) {
+                    LOGGER.warn("{} waits for the version that scheduled it: {}", key, e.getMessage());
                 }
             } catch (Throwable thrown) {
                 recordFailure(key, "the call cannot be decoded: " + FunctionRunner.describeThrowable(thrown));
@@ -149,15 +155,14 @@ final class Scheduler {
                 .get(SystemTables.PARTITION_HASH, SystemTables.SCHEDULED_CALLS, key.timeMs(), key.callId(), scratch);
     }
 
-    private static Optional<DueCall> decodeCall(Catalog catalog, ScheduledCall key, ByteReader row) {
+    private static DueCall decodeCall(Catalog catalog, ScheduledCall key, ByteReader row) {
         row.skipBytes(Long.BYTES);
         int functionId = row.readInt();
         TransactionFunction<?, ?> function = catalog.findFunction(functionId);
         if (function == null) {
-            return Optional.empty();
+            throw new MalformedDataException("the application has no function with functionId=" + functionId);
         }
         int argumentBytes = row.getRemainingBytes();
-        return Optional.of(
-                new DueCall(key, catalog, function, function.getArgumentCodec().decode(row), argumentBytes));
+        return new DueCall(key, catalog, function, function.getArgumentCodec().decode(row), argumentBytes);
     }
 }

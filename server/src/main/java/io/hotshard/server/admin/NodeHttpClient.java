@@ -51,12 +51,18 @@ public final class NodeHttpClient {
 
     public Response sendPost(ClusterFile.Node node, String path, Map<String, String> headers, String json)
             throws IOException {
+        return sendPost(node, path, headers, "application/json", json.getBytes(StandardCharsets.UTF_8));
+    }
+
+    public Response sendPost(
+            ClusterFile.Node node, String path, Map<String, String> headers, String contentType, byte[] body)
+            throws IOException {
         HttpURLConnection connection = openConnection(node, path);
-        connection.setRequestProperty("Content-Type", "application/json");
+        connection.setRequestProperty("Content-Type", contentType);
         headers.forEach(connection::setRequestProperty);
         connection.setDoOutput(true);
         try (OutputStream output = connection.getOutputStream()) {
-            output.write(json.getBytes(StandardCharsets.UTF_8));
+            output.write(body);
         }
         return readResponse(connection);
     }

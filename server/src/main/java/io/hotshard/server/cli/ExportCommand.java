@@ -4,7 +4,7 @@ import io.hotshard.api.Catalog;
 import io.hotshard.api.Table;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.protocol.json.RecordJson;
-import io.hotshard.server.config.Applications;
+import io.hotshard.server.application.LoadedApplication;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -30,7 +30,7 @@ final class ExportCommand extends ClusterCommand {
 
     @Override
     public Integer call() throws IOException {
-        Catalog catalog = new Catalog(Applications.loadApplication(applicationJar));
+        Catalog catalog = LoadedApplication.loadFile(applicationJar).catalog();
         Table<?> table = catalog.findTable(tableName);
         if (table == null) {
             throw new IllegalArgumentException("table '" + tableName + "' is not one of " + catalog.getTables());

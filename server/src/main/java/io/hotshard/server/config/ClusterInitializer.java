@@ -1,7 +1,7 @@
 package io.hotshard.server.config;
 
-import io.hotshard.api.Catalog;
 import io.hotshard.client.ClusterFile;
+import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.config.CertificateAuthority.PemIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -38,7 +38,7 @@ public record ClusterInitializer(
                 .toList();
         if (applicationJar != null) {
             // Conflicting declarations fail here, and not on every node.
-            var _ = new Catalog(Applications.loadApplication(applicationJar));
+            var _ = LoadedApplication.loadFile(applicationJar);
         }
         createEmptyDirectory(directory);
         for (NodeConfig config : configs) {

@@ -13,6 +13,7 @@ import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -46,11 +47,15 @@ public final class ConfigFiles {
         writeText(file, MAPPER.writeValueAsString(value) + "\n");
     }
 
-    /** Replaces file atomically and durably. */
     public static void writeText(Path file, String text) throws IOException {
+        writeBytes(file, text.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Replaces file atomically and durably. */
+    public static void writeBytes(Path file, byte[] content) throws IOException {
         Path directory = file.toAbsolutePath().resolveSibling(".");
         Path temporaryFile = Files.createTempFile(directory, "config", ".tmp");
-        Files.writeString(temporaryFile, text);
+        Files.write(temporaryFile, content);
         syncPath(temporaryFile);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         syncPath(directory);

@@ -2,6 +2,7 @@ package io.hotshard.server.http;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
+import io.hotshard.api.FunctionMonitor;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.RequestId;
@@ -48,11 +49,7 @@ public final class FunctionRoutes {
     }
 
     public void addTo(HttpRouter router) {
-        router.addRoute(
-                HttpMethod.POST,
-                FUNCTIONS_PATH,
-                Access.APPLICATION,
-                request -> callFunction(getPublicFunction(request.pathSuffix()), request));
+        router.addRoute(HttpMethod.POST, FUNCTIONS_PATH, Access.APPLICATION, this::serveCall);
         router.addRoute(
                 HttpMethod.GET,
                 "/v1/openapi.json",
@@ -61,8 +58,20 @@ public final class FunctionRoutes {
                         ApiResponse.createJson(OpenApiDocument.describeCatalog(catalogSupplier.get()))));
     }
 
-    private TransactionFunction<?, ?> getPublicFunction(String name) {
-        TransactionFunction<?, ?> function = catalogSupplier.get().findFunction(name);
+    /** The arguments' constructor and home selector are application code, and run here on a shard's thread. */
+    private CompletionStage<ApiResponse> serveCall(ApiRequest request) {
+        Catalog catalog = catalogSupplier.get();
+        FunctionMonitor monitor = catalog.getMonitor();
+        monitor.beginExecution();
+        try {
+            return callFunction(getPublicFunction(catalog, request.pathSuffix()), request);
+        } finally {
+            monitor.endExecution();
+        }
+    }
+
+    private static TransactionFunction<?, ?> getPublicFunction(Catalog catalog, String name) {
+        TransactionFunction<?, ?> function = catalog.findFunction(name);
         if (function == null || function.isInternal()) {
             throw new HotshardException(
                     ErrorCode.UNKNOWN_FUNCTION, Outcome.NOT_APPLIED, "there is no function named '" + name + "'");

@@ -163,6 +163,10 @@ final class ReplicaHost {
     }
 
     private void handleFailure(Throwable cause) {
+        if (cause instanceof OutOfMemoryError error) {
+            // The engine contains a function's own failures, so the heap is exhausted. This ends the process.
+            throw error;
+        }
         LOGGER.error("shardId={} failed, and will be reopened from {}", shardId, files, cause);
         if (open != null) {
             if (SystemClock.INSTANCE.getMonotonicNs() - open.openedNs() > STABLE_PERIOD_NS) {

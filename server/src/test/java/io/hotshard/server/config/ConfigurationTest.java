@@ -9,6 +9,7 @@ import io.hotshard.api.Application;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.client.ClusterFile;
+import io.hotshard.server.application.LoadedApplication;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -104,10 +105,11 @@ public final class ConfigurationTest {
             jar.write(EmptyApplication.class.getName().getBytes(StandardCharsets.UTF_8));
         }
         assertEquals(
-                EmptyApplication.class, Applications.loadApplication(jarFile).getClass());
+                EmptyApplication.class,
+                LoadedApplication.loadFile(jarFile).application().getClass());
         assertEquals(
                 "TicketingApplication",
-                Applications.loadApplication(null).getClass().getSimpleName());
+                LoadedApplication.loadFile(null).application().getClass().getSimpleName());
     }
 
     private ClusterFile writeCluster(String... hosts) throws IOException {

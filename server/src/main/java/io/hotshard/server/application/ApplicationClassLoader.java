@@ -1,0 +1,86 @@
+package io.hotshard.server.application;
+
+import java.io.ByteArrayInputStream;
+import java.io.InputStream;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+
+/**
+ * Defines the classes of one jar, with the calls of {@link ExecutionGuard} inserted. The jar's classes take precedence
+ * over the server's, so that it can carry its own libraries, or a new version of the bundled application.
+ */
+final class ApplicationClassLoader extends ClassLoader {
+    /** The server and the application exchange objects of these packages, so a copy in the jar is ignored. */
+    private static final List<String> SHARED_PREFIXES =
+            List.of("java.", "io.hotshard.api.", "org.jspecify.", "org.slf4j.", ExecutionGuard.class.getName());
+
+    private final Map<String, byte[]> entriesByName;
+
+    ApplicationClassLoader(Map<String, byte[]> entriesByName) {
+        super(ApplicationClassLoader.class.getClassLoader());
+        this.entriesByName = entriesByName;
+    }
+
+    /** Checks the jar's classes that are reachable from rootClassName, and returns their names. */
+    Set<String> checkReachableClasses(String rootClassName) {
+        Set<String> classNames = new LinkedHashSet<>();
+        Deque<String> pendingNames = new ArrayDeque<>(List.of(rootClassName));
+        while (!pendingNames.isEmpty()) {
+            String className = pendingNames.remove();
+            byte[] classFile = findClassFile(className);
+            if (classFile != null && classNames.add(className)) {
+                pendingNames.addAll(ReferenceChecker.checkClass(classFile));
+            }
+        }
+        return classNames;
+    }
+
+    @Override
+    public @Nullable InputStream getResourceAsStream(String name) {
+        byte[] content = entriesByName.get(name);
+        return content == null ? super.getResourceAsStream(name) : new ByteArrayInputStream(content);
+    }
+
+    @Override
+    protected synchronized Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+        Class<?> loadedClass = findLoadedClass(name);
+        if (loadedClass != null) {
+            return loadedClass;
+        }
+        byte[] classFile = findClassFile(name);
+        if (classFile == null) {
+            return super.loadClass(name, resolve);
+        }
+        byte[] instrumented = instrumentClass(classFile);
+        return defineClass(name, instrumented, 0, instrumented.length);
+    }
+
+    private byte @Nullable [] findClassFile(String className) {
+        return SHARED_PREFIXES.stream().anyMatch(className::startsWith)
+                ? null
+                : entriesByName.get(className.replace('.', '/') + ".class");
+    }
+
+    private static byte[] instrumentClass(byte[] classFile) {
+        ClassWriter writer = new ClassWriter(0);
+        ClassVisitor instrumenter = new ClassVisitor(Opcodes.ASM9, writer) {
+            @Override
+            public MethodVisitor visitMethod(
+                    int access, String name, String descriptor, String signature, String[] exceptions) {
+                return new GuardInserter(super.visitMethod(access, name, descriptor, signature, exceptions));
+            }
+        };
+        new ClassReader(classFile).accept(instrumenter, 0);
+        return writer.toByteArray();
+    }
+}

@@ -1,0 +1,113 @@
+package io.hotshard.server.application;
+
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.objectweb.asm.Label;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+
+/** Inserts the calls of {@link ExecutionGuard} into a method. It adds no branch, so the stack map stays valid. */
+final class GuardInserter extends MethodVisitor {
+    private static final String GUARD_NAME = Type.getInternalName(ExecutionGuard.class);
+    private static final int EXTRA_STACK_SLOTS = 2;
+    /** JDK methods that allocate in proportion to their last parameter. */
+    private static final Pattern SIZED_ALLOCATION =
+            Pattern.compile("java/(util/(Array|Hash|Linked|Priority)\\w+\\.(<init>|copyOf)|lang/StringBuilder\\.<init>"
+                    + "|lang/String\\.repeat|nio/ByteBuffer\\.allocate)\\([^)]*I\\).*");
+
+    private final Set<Label> visitedLabels = new HashSet<>();
+
+    GuardInserter(MethodVisitor output) {
+        super(Opcodes.ASM9, output);
+    }
+
+    /** Counting entries covers recursion, and lambdas that a loop inside the JDK calls. */
+    @Override
+    public void visitCode() {
+        super.visitCode();
+        emitGuardCall("countStep", "()V");
+    }
+
+    @Override
+    public void visitLabel(Label label) {
+        visitedLabels.add(label);
+        super.visitLabel(label);
+    }
+
+    @Override
+    public void visitJumpInsn(int opcode, Label target) {
+        countIfBackward(target);
+        super.visitJumpInsn(opcode, target);
+    }
+
+    @Override
+    public void visitTableSwitchInsn(int min, int max, Label defaultTarget, Label... targets) {
+        countIfBackward(defaultTarget, targets);
+        super.visitTableSwitchInsn(min, max, defaultTarget, targets);
+    }
+
+    @Override
+    public void visitLookupSwitchInsn(Label defaultTarget, int[] keys, Label[] targets) {
+        countIfBackward(defaultTarget, targets);
+        super.visitLookupSwitchInsn(defaultTarget, keys, targets);
+    }
+
+    @Override
+    public void visitIntInsn(int opcode, int operand) {
+        if (opcode == Opcodes.NEWARRAY) {
+            // The two low bits of an array type code are the binary logarithm of the element size, booleans included.
+            chargeArray(1 << (operand & 3));
+        }
+        super.visitIntInsn(opcode, operand);
+    }
+
+    @Override
+    public void visitTypeInsn(int opcode, String type) {
+        if (opcode == Opcodes.ANEWARRAY) {
+            chargeArray(Long.BYTES);
+        }
+        super.visitTypeInsn(opcode, type);
+    }
+
+    @Override
+    public void visitMultiANewArrayInsn(String descriptor, int dimensionCount) {
+        if (dimensionCount >= 2) {
+            super.visitInsn(Opcodes.DUP2);
+            emitGuardCall("chargeMatrix", "(II)V");
+        }
+        super.visitMultiANewArrayInsn(descriptor, dimensionCount);
+    }
+
+    @Override
+    public void visitMethodInsn(int opcode, String owner, String name, String descriptor, boolean isInterface) {
+        if (SIZED_ALLOCATION.matcher(owner + "." + name + descriptor).matches()) {
+            chargeArray(Integer.BYTES);
+        }
+        super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
+    }
+
+    @Override
+    public void visitMaxs(int maxStack, int maxLocals) {
+        super.visitMaxs(maxStack + EXTRA_STACK_SLOTS, maxLocals);
+    }
+
+    private void countIfBackward(Label target, Label... otherTargets) {
+        if (visitedLabels.contains(target) || Arrays.stream(otherTargets).anyMatch(visitedLabels::contains)) {
+            emitGuardCall("countStep", "()V");
+        }
+    }
+
+    /** Charges for the length on top of the operand stack. */
+    private void chargeArray(int elementBytes) {
+        super.visitInsn(Opcodes.DUP);
+        super.visitIntInsn(Opcodes.BIPUSH, elementBytes);
+        emitGuardCall("chargeArray", "(II)V");
+    }
+
+    private void emitGuardCall(String name, String descriptor) {
+        super.visitMethodInsn(Opcodes.INVOKESTATIC, GUARD_NAME, name, descriptor, false);
+    }
+}

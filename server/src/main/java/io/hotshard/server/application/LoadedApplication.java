@@ -1,0 +1,103 @@
+package io.hotshard.server.application;
+
+import io.hotshard.api.Application;
+import io.hotshard.api.Catalog;
+import io.hotshard.api.FunctionMonitor;
+import io.hotshard.server.config.ConfigurationException;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.ServiceLoader;
+import java.util.Set;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipInputStream;
+import org.jspecify.annotations.Nullable;
+
+/** An application that is ready to run. The factory methods throw ConfigurationException for one that is not. */
+public record LoadedApplication(Application application, Catalog catalog) {
+    private static final int MAX_JAR_BYTES = 16 << 20;
+    private static final int MAX_UNCOMPRESSED_BYTES = 64 << 20;
+    private static final String SERVICE_FILE_NAME = "META-INF/services/" + Application.class.getName();
+
+    /** Loads version 0 from jarFile, or the bundled application if jarFile is null. */
+    public static LoadedApplication loadFile(@Nullable Path jarFile) throws IOException {
+        if (jarFile != null) {
+            return loadJar(readJar(jarFile), 0);
+        }
+        Application application = ServiceLoader.load(Application.class)
+                .findFirst()
+                .orElseThrow(() -> new ConfigurationException("the class path provides no application; give a jar"));
+        return new LoadedApplication(application, new Catalog(application, 0, FunctionMonitor.NONE));
+    }
+
+    public static byte[] readJar(Path jarFile) throws IOException {
+        if (!Files.isRegularFile(jarFile)) {
+            throw new ConfigurationException("application jar " + jarFile + " does not exist; correct the path");
+        }
+        if (Files.size(jarFile) > MAX_JAR_BYTES) {
+            throw new ConfigurationException("application jar " + jarFile + " exceeds " + MAX_JAR_BYTES + " bytes");
+        }
+        return Files.readAllBytes(jarFile);
+    }
+
+    /** Checks, instruments and initializes the application of jar. */
+    public static LoadedApplication loadJar(byte[] jar, long version) throws IOException {
+        Map<String, byte[]> entriesByName = readEntries(jar);
+        String className = findApplicationClassName(entriesByName);
+        ApplicationClassLoader loader = new ApplicationClassLoader(entriesByName);
+        Set<String> classNames = loader.checkReachableClasses(className);
+        return ExecutionGuard.runInitialization(() -> {
+            try {
+                // An initializer that the limits of a call interrupted would leave its class unusable.
+                for (String name : classNames) {
+                    Class.forName(name, true, loader);
+                }
+                Application application = loader.loadClass(className)
+                        .asSubclass(Application.class)
+                        .getConstructor()
+                        .newInstance();
+                return new LoadedApplication(application, new Catalog(application, version, ExecutionGuard.INSTANCE));
+            } catch (ReflectiveOperationException | RuntimeException | Error e) {
+                Throwable cause = e.getCause() == null ? e : e.getCause();
+                throw new ConfigurationException("application " + className + " failed to load: " + cause, e);
+            }
+        });
+    }
+
+    private static Map<String, byte[]> readEntries(byte[] jar) throws IOException {
+        Map<String, byte[]> entriesByName = new HashMap<>();
+        int remainingBytes = MAX_UNCOMPRESSED_BYTES;
+        try (ZipInputStream input = new ZipInputStream(new ByteArrayInputStream(jar))) {
+            for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
+                byte[] content = input.readNBytes(remainingBytes + 1);
+                remainingBytes -= content.length;
+                if (remainingBytes < 0) {
+                    throw new ConfigurationException(
+                            "the jar expands to more than " + MAX_UNCOMPRESSED_BYTES + " bytes");
+                }
+                entriesByName.put(entry.getName(), content);
+            }
+        }
+        return entriesByName;
+    }
+
+    /** ServiceLoader would need the jar as a file, and would also find the bundled application. */
+    private static String findApplicationClassName(Map<String, byte[]> entriesByName) {
+        List<String> classNames = new String(
+                        entriesByName.getOrDefault(SERVICE_FILE_NAME, new byte[0]), StandardCharsets.UTF_8)
+                .lines()
+                .map(line -> line.replaceFirst("#.*", "").strip())
+                .filter(line -> !line.isEmpty())
+                .toList();
+        if (classNames.size() != 1) {
+            throw new ConfigurationException("the jar provides " + classNames.size()
+                    + " applications; name exactly one in " + SERVICE_FILE_NAME);
+        }
+        return classNames.getFirst();
+    }
+}

@@ -1,0 +1,148 @@
+package io.hotshard.server.application;
+
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The resources that one thread's current execution has used. Time is CPU time, so a paused process uses none, and a
+ * tick in which the JVM loaded a class is not charged, so a cold start uses little.
+ */
+final class ThreadBudget {
+    /**
+     * The limits of one execution, which are counted from its second tick on.
+     *
+     * @param softCpuMs the limit once the execution has also taken {@link #MIN_RUNAWAY_STEP_COUNT} steps
+     * @param hardCpuMs the limit for a loop of few, expensive steps
+     */
+    record Limits(long softCpuMs, long hardCpuMs, long allocatedBytes) {
+        /** With two uncounted ticks, an execution ends well within the election timeout of 200 ms. */
+        static final Limits CALL = new Limits(40, 90, 128L << 20);
+
+        static final Limits INITIALIZATION = new Limits(5000, 5000, 512L << 20);
+    }
+
+    private record Violation(long sequence, String message) {}
+
+    private static final long MIN_RUNAWAY_STEP_COUNT = 1_000_000;
+    private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+
+    private final Thread thread;
+
+    // Written by the thread, without fences.
+    /** Identifies the current execution, and is odd while one runs. */
+    private final AtomicLong sequence = new AtomicLong();
+
+    private final AtomicLong stepCount = new AtomicLong();
+    private long arrayBytes;
+
+    private volatile Limits limits = Limits.CALL;
+    private volatile boolean tickObserved;
+    private volatile @Nullable Violation violation;
+
+    // Used by the watchdog alone.
+    private long inspectedSequence;
+    private int tickCount;
+    private long lastCpuNs;
+    private long chargedCpuNs;
+    private long initialStepCount;
+    private long initialAllocatedBytes;
+
+    ThreadBudget(Thread thread) {
+        this.thread = thread;
+    }
+
+    void setLimits(Limits newLimits) {
+        limits = newLimits;
+    }
+
+    void beginExecution() {
+        arrayBytes = 0;
+        sequence.setOpaque((sequence.getPlain() + 1) | 1);
+    }
+
+    /** Returns whether a tick fell into the execution. That bounds a series of slow executions to about one tick. */
+    boolean endExecution() {
+        sequence.setOpaque((sequence.getPlain() + 1) & ~1L);
+        if (!tickObserved) {
+            return false;
+        }
+        tickObserved = false;
+        return true;
+    }
+
+    void countStep() {
+        stepCount.setOpaque(stepCount.getPlain() + 1);
+        checkLimits();
+    }
+
+    void chargeArray(int length, int elementBytes) {
+        arrayBytes += (long) length * elementBytes;
+        if (isRunning(sequence.getPlain()) && arrayBytes > limits.allocatedBytes()) {
+            violation = new Violation(sequence.getPlain(), describeAllocationLimit());
+        }
+        checkLimits();
+    }
+
+    /** Throws at every step after a violation, so that a catch block cannot continue a loop. */
+    void checkLimits() {
+        Violation current = violation;
+        if (current != null && current.sequence() == sequence.getPlain()) {
+            throw new ResourceLimitError(current.message());
+        }
+    }
+
+    boolean hasThreadEnded() {
+        return !thread.isAlive();
+    }
+
+    /** Charges one tick. Returns whether the thread's execution was already running at the last one. Watchdog only. */
+    boolean inspectExecution(boolean classesLoaded) {
+        long currentSequence = sequence.getOpaque();
+        tickCount = currentSequence == inspectedSequence ? tickCount + 1 : 1;
+        inspectedSequence = currentSequence;
+        if (!isRunning(currentSequence)) {
+            return false;
+        }
+        tickObserved = true;
+        if (tickCount == 1) {
+            return false;
+        }
+        long cpuNs = THREADS.getThreadCpuTime(thread.threadId());
+        long allocatedBytes = THREADS.getThreadAllocatedBytes(thread.threadId());
+        if (tickCount == 2) {
+            chargedCpuNs = 0;
+            initialStepCount = stepCount.getOpaque();
+            initialAllocatedBytes = allocatedBytes;
+        } else if (!classesLoaded) {
+            chargedCpuNs += cpuNs - lastCpuNs;
+        }
+        lastCpuNs = cpuNs;
+        String message =
+                findExceededLimit(stepCount.getOpaque() - initialStepCount, allocatedBytes - initialAllocatedBytes);
+        if (message != null) {
+            violation = new Violation(currentSequence, message);
+        }
+        return true;
+    }
+
+    private @Nullable String findExceededLimit(long chargedStepCount, long chargedBytes) {
+        if (chargedBytes > limits.allocatedBytes()) {
+            return describeAllocationLimit();
+        }
+        long maxCpuMs = chargedStepCount >= MIN_RUNAWAY_STEP_COUNT ? limits.softCpuMs() : limits.hardCpuMs();
+        return chargedCpuNs >= TimeUnit.MILLISECONDS.toNanos(maxCpuMs)
+                ? "the execution used more than " + maxCpuMs + " ms of CPU time"
+                : null;
+    }
+
+    private String describeAllocationLimit() {
+        return "the execution allocated more than " + (limits.allocatedBytes() >> 20) + " MiB";
+    }
+
+    private static boolean isRunning(long executionSequence) {
+        return (executionSequence & 1) == 1;
+    }
+}

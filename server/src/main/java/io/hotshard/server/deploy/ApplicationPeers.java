@@ -1,0 +1,116 @@
+package io.hotshard.server.deploy;
+
+import io.hotshard.client.ClusterFile;
+import io.hotshard.server.admin.NodeHttpClient;
+import io.hotshard.server.admin.NodeHttpClient.Response;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.jspecify.annotations.Nullable;
+
+/** The client of {@link ApplicationRoutes}, for the deploy command and for a node that lacks a file. */
+final class ApplicationPeers {
+    /** Enough that one is likely to be up. A node that misses a part fetches it from the others. */
+    private static final int SAMPLE_SIZE = 8;
+
+    private final List<ClusterFile.Node> nodes;
+    private final NodeHttpClient http;
+
+    @FunctionalInterface
+    private interface Request<T> {
+        T sendTo(ClusterFile.Node node) throws IOException;
+    }
+
+    ApplicationPeers(ClusterFile cluster, List<ClusterFile.Node> nodes, Duration timeout) {
+        this.nodes = nodes;
+        this.http =
+                new NodeHttpClient(cluster, Objects.requireNonNullElse(cluster.adminToken(), cluster.token()), timeout);
+    }
+
+    /** Returns the newest deployment that a sample of the nodes has applied. */
+    Deployment fetchDeployment() throws IOException {
+        return Collections.max(
+                askSample(node -> Deployment.decodeJson(fetchBody(node, ApplicationRoutes.DEPLOYMENT_PATH))),
+                Comparator.comparingLong(Deployment::revision));
+    }
+
+    Schema fetchFoundingSchema() throws IOException {
+        return askUntilAnswered(node ->
+                Deployment.MAPPER.readValue(fetchBody(node, ApplicationRoutes.FOUNDING_SCHEMA_PATH), Schema.class));
+    }
+
+    byte[] fetchPart(String digest) throws IOException {
+        return askUntilAnswered(node -> fetchBody(node, ApplicationRoutes.PARTS_PATH + digest));
+    }
+
+    void uploadPart(byte[] part) throws IOException {
+        askSample(node -> getBody(
+                node,
+                http.sendPost(
+                        node, ApplicationRoutes.UPLOAD_PATH, Map.of(), ApplicationRoutes.PART_CONTENT_TYPE, part)));
+    }
+
+    /** Asks some nodes at once, and returns the answers, of which there is at least one. */
+    private <T> List<T> askSample(Request<T> request) throws IOException {
+        Queue<T> answers = new ConcurrentLinkedQueue<>();
+        Queue<IOException> failures = new ConcurrentLinkedQueue<>();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            shuffleNodes().stream()
+                    .limit(SAMPLE_SIZE)
+                    .forEach(node -> executor.execute(() -> {
+                        try {
+                            answers.add(request.sendTo(node));
+                        } catch (IOException e) {
+                            failures.add(e);
+                        }
+                    }));
+        }
+        if (answers.isEmpty()) {
+            throw createFailure(failures.peek());
+        }
+        return List.copyOf(answers);
+    }
+
+    private <T> T askUntilAnswered(Request<T> request) throws IOException {
+        IOException lastFailure = null;
+        for (ClusterFile.Node node : shuffleNodes()) {
+            try {
+                return request.sendTo(node);
+            } catch (IOException e) {
+                lastFailure = e;
+            }
+        }
+        throw createFailure(lastFailure);
+    }
+
+    private List<ClusterFile.Node> shuffleNodes() {
+        List<ClusterFile.Node> shuffled = new ArrayList<>(nodes);
+        Collections.shuffle(shuffled);
+        return shuffled;
+    }
+
+    private byte[] fetchBody(ClusterFile.Node node, String path) throws IOException {
+        return getBody(node, http.sendGet(node, path));
+    }
+
+    private static byte[] getBody(ClusterFile.Node node, Response response) throws IOException {
+        if (!response.isOk()) {
+            throw new IOException("nodeId=" + node.id() + " answered " + response.getText());
+        }
+        return response.body();
+    }
+
+    private static IOException createFailure(@Nullable IOException example) {
+        return new IOException(
+                "no node served the request" + (example == null ? "" : ": " + example.getMessage()), example);
+    }
+}

@@ -1,0 +1,70 @@
+package io.hotshard.server.deploy;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.HotshardException;
+import io.hotshard.api.Outcome;
+import io.hotshard.server.http.Access;
+import io.hotshard.server.http.ApiResponse;
+import io.hotshard.server.http.HttpRouter;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.function.Supplier;
+
+/** The administrative routes through which jars reach the nodes. No route activates a jar. */
+record ApplicationRoutes(ApplicationFiles files, Supplier<Deployment> deployment, Supplier<Schema> foundingSchema) {
+    static final String DEPLOYMENT_PATH = "/v1/admin/application/deployment";
+    static final String FOUNDING_SCHEMA_PATH = "/v1/admin/application/founding-schema";
+    static final String UPLOAD_PATH = "/v1/admin/application/upload";
+    static final String PARTS_PATH = "/v1/admin/application/parts/";
+    static final String PART_CONTENT_TYPE = "application/octet-stream";
+
+    void addTo(HttpRouter router) {
+        router.addRoute(
+                HttpMethod.GET,
+                DEPLOYMENT_PATH,
+                Access.ADMIN,
+                _ -> respondOffLoop(() -> ApiResponse.createJson(deployment.get())));
+        router.addRoute(
+                HttpMethod.GET,
+                FOUNDING_SCHEMA_PATH,
+                Access.ADMIN,
+                _ -> respondOffLoop(() -> ApiResponse.createJson(foundingSchema.get())));
+        router.addRoute(
+                HttpMethod.GET,
+                PARTS_PATH,
+                Access.ADMIN,
+                request -> respondOffLoop(() -> readPart(request.pathSuffix())));
+        router.addRoute(
+                HttpMethod.POST, UPLOAD_PATH, Access.ADMIN, request -> respondOffLoop(() -> storePart(request.body())));
+    }
+
+    private ApiResponse readPart(String digest) throws IOException {
+        byte[] part = files.findPart(digest);
+        if (part == null) {
+            throw new HotshardException(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, "this node lacks part " + digest);
+        }
+        return new ApiResponse(HttpResponseStatus.OK, PART_CONTENT_TYPE, part);
+    }
+
+    private ApiResponse storePart(byte[] part) throws IOException {
+        files.writePart(part);
+        return ApiResponse.createJson(Map.of("status", "OK"));
+    }
+
+    private static CompletionStage<ApiResponse> respondOffLoop(Callable<ApiResponse> handler) {
+        CompletableFuture<ApiResponse> response = new CompletableFuture<>();
+        Thread.startVirtualThread(() -> {
+            try {
+                response.complete(handler.call());
+            } catch (Exception e) {
+                response.completeExceptionally(e);
+            }
+        });
+        return response;
+    }
+}

@@ -1,0 +1,131 @@
+package io.hotshard.server.deploy;
+
+import io.hotshard.api.Catalog;
+import io.hotshard.api.Key;
+import io.hotshard.api.PartitionId;
+import io.hotshard.api.Table;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.codec.RecordSchema;
+import io.hotshard.api.codec.RecordSchema.Component;
+import io.hotshard.api.codec.ValueType;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/** Everything about an application on which stored bytes and clients depend. Java class names are not part of it. */
+public record Schema(List<TableSchema> tables, List<FunctionSchema> functions) {
+    /** keys starts with the partition ID. */
+    public record TableSchema(
+            int id, String name, String partitionKind, boolean lendable, List<String> keys, List<Field> fields) {}
+
+    public record FunctionSchema(
+            String name,
+            String homeKind,
+            boolean readOnly,
+            boolean internal,
+            List<Field> arguments,
+            List<Field> value,
+            List<String> rejections) {
+        /** Counts the enum constants that a result can contain. */
+        long countResultConstants() {
+            return rejections.size()
+                    + value.stream().mapToLong(Field::countConstants).sum();
+        }
+    }
+
+    /** type is a text such as "optional list of record". fields and constants belong to the innermost type. */
+    public record Field(String name, String type, List<Field> fields, List<String> constants) {
+        private static final String OPTIONAL_PREFIX = "optional ";
+
+        boolean canBeAbsent() {
+            return type.startsWith(OPTIONAL_PREFIX);
+        }
+
+        long countConstants() {
+            return constants.size()
+                    + fields.stream().mapToLong(Field::countConstants).sum();
+        }
+    }
+
+    public static Schema describeCatalog(Catalog catalog) {
+        return new Schema(
+                catalog.getTables().stream()
+                        .map(Schema::describeTable)
+                        .sorted(Comparator.comparingInt(TableSchema::id))
+                        .toList(),
+                catalog.getFunctions().stream()
+                        .map(Schema::describeFunction)
+                        .sorted(Comparator.comparing(FunctionSchema::name))
+                        .toList());
+    }
+
+    /** Returns whether a function can return an enum constant that a decoder of other does not know. */
+    boolean addsResultConstants(Schema other) {
+        return functions.stream()
+                .anyMatch(function -> other.functions.stream()
+                        .anyMatch(old -> old.name().equals(function.name())
+                                && old.countResultConstants() < function.countResultConstants()));
+    }
+
+    private static TableSchema describeTable(Table<?> table) {
+        List<Component> components = RecordSchema.getSchema(table.getRowType()).components();
+        List<Component> keys = Stream.of(PartitionId.class, Key.class)
+                .flatMap(annotation -> components.stream()
+                        .filter(component -> component.declaration().isAnnotationPresent(annotation)))
+                .toList();
+        return new TableSchema(
+                table.getId(),
+                table.getName(),
+                table.getPartitionKind().getName(),
+                table.isLendable(),
+                keys.stream()
+                        .map(key -> key.type().javaType() + " " + key.getName())
+                        .toList(),
+                components.stream()
+                        .filter(component -> !keys.contains(component))
+                        .map(Schema::describeField)
+                        .toList());
+    }
+
+    private static FunctionSchema describeFunction(TransactionFunction<?, ?> function) {
+        return new FunctionSchema(
+                function.getName(),
+                function.getHomeKind().getName(),
+                function.isReadOnly(),
+                function.isInternal(),
+                describeFields(function.getArgumentType()),
+                describeFields(function.getValueType()),
+                function.getRejections().stream().map(Enum::name).toList());
+    }
+
+    private static List<Field> describeFields(Class<?> recordType) {
+        return RecordSchema.getSchema(recordType).components().stream()
+                .map(Schema::describeField)
+                .toList();
+    }
+
+    private static Field describeField(Component component) {
+        ValueType innermostType = component.type();
+        while (innermostType.elementType() != null) {
+            innermostType = innermostType.elementType();
+        }
+        Class<?> javaType = innermostType.javaType();
+        return new Field(
+                component.getName(),
+                formatType(component.type()) + (component.opaqueId() ? " with @OpaqueId" : ""),
+                javaType.isRecord() ? describeFields(javaType) : List.of(),
+                javaType.isEnum()
+                        ? Arrays.stream(javaType.getEnumConstants())
+                                .map(constant -> ((Enum<?>) constant).name())
+                                .toList()
+                        : List.of());
+    }
+
+    private static String formatType(ValueType type) {
+        return (type.optional() ? Field.OPTIONAL_PREFIX : "")
+                + type.kind().name().toLowerCase(Locale.ROOT)
+                + (type.elementType() == null ? "" : " of " + formatType(type.elementType()));
+    }
+}

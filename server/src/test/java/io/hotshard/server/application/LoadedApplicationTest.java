@@ -1,0 +1,104 @@
+package io.hotshard.server.application;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.Catalog;
+import io.hotshard.api.FunctionMonitor;
+import io.hotshard.api.Result;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.protocol.json.RecordJson;
+import io.hotshard.server.config.ConfigurationException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class LoadedApplicationTest {
+    @TempDir
+    private Path directory;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            System.exit(1);                                            | java.lang.System.exit
+            java.util.function.IntConsumer exit = System::exit;        | java.lang.System.exit
+            new Thread(() -> {}).start();                              | must not use threads
+            List.of(1).parallelStream().count();                       | must not use threads
+            try { Thread.sleep(1); } catch (InterruptedException e) {} | java.lang.Thread.sleep
+            new Object() { void run() { new java.io.File("a").delete(); } }.run(); | must not perform I/O
+            """)
+    void refusesForbiddenReference(String statements, String expectedText) {
+        assertRefused(CounterJar.BASE.addFunction("run", statements), expectedText);
+    }
+
+    @Test
+    void refusesInitializerThatThrowsOrAllocatesWithoutBound() {
+        assertRefused(CounterJar.BASE.replaceCode("defineLendable(1,", "defineLendable(0,"), "id=0 of table counters");
+        assertRefused(
+                CounterJar.BASE.replaceCode("public enum Color", "static long[] cache = new long[1 << 30]; enum Color"),
+                "allocated more than");
+    }
+
+    @Test
+    void refusesFileThatIsNoJar() {
+        assertThrows(ConfigurationException.class, () -> LoadedApplication.loadJar(new byte[100], 1));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            while (true) {}                                                          | CPU time
+            while (true) { try { while (true) {} } catch (Throwable e) {} }          | CPU time
+            try { while (true) {} } catch (Throwable e) {}                           | CPU time
+            recurse(100, 2);                                                         | CPU time
+            java.util.stream.LongStream.iterate(0, n -> n + 1).sum();                | CPU time
+            long[] a = new long[100000]; while (true) { Arrays.fill(a, id); }        | CPU time
+            List<byte[]> l = new ArrayList<>(); while (true) l.add(new byte[1 << 20]); | allocated more than 128 MiB
+            long[] a = new long[Integer.MAX_VALUE];                                  | allocated more than 128 MiB
+            long[][] a = new long[100000][100000];                                   | allocated more than 128 MiB
+            new ArrayList<>(Integer.MAX_VALUE - 8);                                  | allocated more than 128 MiB
+            String s = "ab"; while (true) s = s + s;                                 | more than
+            """)
+    void stopsRunawayExecutionAndAllowsTheNext(String statements, String expectedText) throws IOException {
+        Catalog catalog = CounterJar.BASE
+                .addFunction("run", statements)
+                .addFunction("count", "recurse(10, 2);")
+                .loadCatalog(directory);
+        ResourceLimitError error = assertThrows(ResourceLimitError.class, () -> execute(catalog, "run", () -> {}));
+        assertTrue(error.getMessage().contains(expectedText), error.getMessage());
+        assertEquals(Result.ok(), execute(catalog, "count", () -> {}));
+    }
+
+    @Test
+    void doesNotChargeForPause() throws IOException {
+        Catalog catalog =
+                CounterJar.BASE.addFunction("count", "recurse(15, 2);").loadCatalog(directory);
+        assertEquals(Result.ok(), execute(catalog, "count", () -> LockSupport.parkNanos(400_000_000)));
+    }
+
+    private void assertRefused(CounterJar jar, String expectedText) {
+        ConfigurationException error = assertThrows(ConfigurationException.class, () -> jar.loadCatalog(directory));
+        assertTrue(error.getMessage().contains(expectedText), error.getMessage());
+    }
+
+    /** Runs prelude and then a function that does not use its context, as one execution. */
+    private static Result<?> execute(Catalog catalog, String functionName, Runnable prelude) {
+        FunctionMonitor monitor = catalog.getMonitor();
+        monitor.beginExecution();
+        try {
+            prelude.run();
+            Result<?> result = executeBody(catalog.findFunction(functionName));
+            monitor.checkLimits();
+            return result;
+        } finally {
+            monitor.endExecution();
+        }
+    }
+
+    private static <A extends Record> Result<?> executeBody(TransactionFunction<A, ?> function) {
+        return function.getBody().execute(null, RecordJson.parseRecord(function.getArgumentType(), "{\"id\": 1}"));
+    }
+}

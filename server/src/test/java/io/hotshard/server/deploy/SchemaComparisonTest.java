@@ -1,0 +1,92 @@
+package io.hotshard.server.deploy;
+
+import static io.hotshard.server.application.CounterJar.BASE;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.server.application.CounterJar;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class SchemaComparisonTest {
+    @TempDir
+    private static Path directory;
+
+    private static Schema base;
+    private static Schema extended;
+
+    @BeforeAll
+    static void describeSchemas() throws IOException {
+        base = describeJar(BASE);
+        extended = describeJar(BASE.appendField("long", "limit", "0")
+                .insertCode("arguments", ", @Nullable String note")
+                .insertCode("rejections", ", TOO_HIGH")
+                .addFunction("reset", ""));
+    }
+
+    @Test
+    void acceptsAdditionsAndTheirRollback() {
+        assertEquals(List.of(), SchemaComparison.findProblems(List.of(base), base, extended, false));
+        assertEquals(List.of(), SchemaComparison.findProblems(List.of(base, extended), extended, base, false));
+        assertTrue(extended.addsResultConstants(base));
+        assertFalse(base.addsResultConstants(extended));
+    }
+
+    @Test
+    void requiresConfirmationOfRemovalsThatAreNoRollback() {
+        assertProblem(
+                "function reset is removed", SchemaComparison.findProblems(List.of(extended), extended, base, false));
+        assertEquals(List.of(), SchemaComparison.findProblems(List.of(extended), extended, base, true));
+    }
+
+    @Test
+    void refusesOtherFieldAtIndexOfRolledBackField() throws IOException {
+        Schema candidate = describeJar(BASE.appendField("long", "version", "0"));
+        assertProblem(
+                "table counters field limit would be read as version",
+                SchemaComparison.findProblems(List.of(base, extended), base, candidate, true));
+    }
+
+    @Test
+    void refusesRollbackThatCouldNotReadEnumInRow() throws IOException {
+        Schema withBlue = describeJar(BASE.insertCode("colors", ", BLUE"));
+        assertEquals(List.of(), SchemaComparison.findProblems(List.of(base), base, withBlue, false));
+        assertProblem(
+                "field color constant BLUE is missing",
+                SchemaComparison.findProblems(List.of(base, withBlue), withBlue, base, true));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            long count,               | double count,              | field count changes from long to double
+            long count,               | @Key long count,           | the key of table counters
+            { RED                     | { BLUE, RED                | constant RED would be read as BLUE
+            { NEGATIVE                | { OTHER, NEGATIVE          | rejection NEGATIVE would be read as OTHER
+            long homeId, long otherId | long otherId, long homeId  | argument homeId would be read as otherId
+            /*arguments*/             | , int amount               | argument amount is new but not @Nullable
+            defineLendable(1          | defineLendable(2           | the id of table counters changes from 1 to 2
+            "counters"                | "totals"                   | the name of table id=1
+            defineLendable            | define                     | lendable of table counters
+            define("counter")         | define("total")            | the partition kind of table counters
+            .reads(                   | .writes(                   | readOnly of function getCounter
+            """)
+    void refusesChangeAndNamesIt(String oldCode, String newCode, String expectedText) throws IOException {
+        Schema candidate = describeJar(BASE.replaceCode(oldCode, newCode));
+        assertProblem(expectedText, SchemaComparison.findProblems(List.of(base), base, candidate, true));
+    }
+
+    private static void assertProblem(String expectedText, List<String> problems) {
+        assertTrue(problems.stream().anyMatch(problem -> problem.contains(expectedText)), problems.toString());
+    }
+
+    private static Schema describeJar(CounterJar jar) throws IOException {
+        return Schema.describeCatalog(jar.loadCatalog(directory));
+    }
+}
