@@ -1,0 +1,70 @@
+# The simulator and the history checker
+
+## Problem
+
+The promises must hold in interleavings that real processes reach too rarely, and that cannot be repeated when they do.
+The simulator runs the production `ShardReplica` and `ClientCore` from one event queue and one seed.
+
+## Decisions
+
+- **List-append, as in Elle.** Every operation returns the list that it saw, so the order of writers is known and checking
+  is one cycle search. A general linearizability search is exponential, and was not built.
+- **Deletes without ambiguity.** A deleted row reads like one that never existed, which would hide its place in the order.
+  So half of the lists move between two rows on each append. That deletes rows, and a lost delete shows as repeated elements.
+- **Rejections with a position.** A rejection has no value, so a guard compares a list's length with a bound. "Too short"
+  and "too long" each become one edge of the graph.
+- **A few kinds of fault per seed**, with durations and latencies drawn on a logarithmic scale.
+- **Lost disks in only 40% of seeds.** At first 300 seeds needed 164 forced recoveries, so many shards had been blocked
+  for much of their run. With fewer lost disks and sparser faults it is about 13 per 100 seeds.
+
+## Planted defects
+
+The first 8,000 seeds passed, which said little. Each defect below was then planted alone, by a temporary edit, and run
+with the list-append workload. The first simulator missed an acknowledgement before fsync and an unconfirmed read, two of
+the most important. These changes were made together, and not measured apart:
+
+- Half of the faults fire directly after a client gets a result, and disks are up to 16 times slower, so a power loss can
+  land between an acknowledgement and its fsync.
+- A leader is cut off together with a read-only client while its monotonic clock runs slowly. Otherwise it steps down
+  before a successor commits, or one write blocks all its later reads.
+- Caught-up followers' rows are compared throughout, and half of the seeds end with a full power loss.
+
+| Defect | Failing seeds of 500, first version | Of 1,000, after the changes |
+|---|---|---|
+| A follower acknowledges before fsync | 0 | 22 |
+| A read is not confirmed | 0 | 14 |
+| A restored disk is trusted | 2 | 5 |
+| A grant's term is not checked | 0 | 4 |
+| A recall leaves its acquire outstanding | 1 | 5 |
+| A recall is answered without confirmation | 1 | 4 |
+| An undo does not cancel the checkpoint | 0 | **0** |
+| The result lookup on disk is skipped | 328 | not rerun |
+| A retry does not attach to its parked original | 391 | not rerun |
+| A loan is reclaimed on a timeout | 213 | not rerun |
+| A grant is sent before its commit | 78 | not rerun |
+| A return is acknowledged before its commit | 24 | not rerun |
+| An expired request ID executes | 2 | not rerun |
+| The log never syncs | 197 | not rerun |
+| Recovery does not rewrite the last group | 2 | not rerun |
+
+Several defects fail under 1% of seeds, so the fixed set of 250 per workload can miss them. Run thousands after a change
+to replication or loans.
+
+## Bugs found
+
+In 32,000 seeds after those changes, at about 120 seeds per second on 8 threads:
+
+1. **A new shard refused valid request IDs.** Its time started at 0 and followed the quorum's clocks. With one clock 17
+   hours behind and one voter not yet heard from, every ID looked too far ahead. The time now starts at the cluster's
+   creation (`ShardMetadataTest`). By reasoning, the same refusal remains if one clock is far behind and another replica
+   is down for over a minute.
+2. **A replica reported itself verified with nothing on its disk.** An emptied replica with a slow disk held its
+   incarnation entry only in memory. The shard looked healthy, so a second disk was damaged; a power loss then emptied
+   the first again, and the shard could not resume. Verification now waits for the entry's fsync (`VerificationTest`).
+
+## Not covered
+
+1,000 list-append seeds ran 95% of the lines of the engine, replication, the cluster module and storage (row store and
+file systems aside). They never ran exports, the refusal of writes for lack of memory, request ID conflicts, failing
+scheduled calls, size limits or a corrupt checkpoint transfer. A replica that loops forever hangs the run without naming
+its seed.
