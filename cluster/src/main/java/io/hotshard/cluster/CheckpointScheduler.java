@@ -37,7 +37,7 @@ final class CheckpointScheduler {
                 nextStepNs = nowNs + START_CHECK_INTERVAL_NS;
                 return Long.MAX_VALUE;
             }
-            store.startCheckpoint(appliedPosition);
+            store.startCheckpoint(appliedPosition, replica.createCheckpointMetadata());
         }
         nextStepNs = nowNs + STEP_INTERVAL_NS;
         return store.continueCheckpoint(appliedPosition, replica.getCommitIndex()) ? nextStepNs : Long.MAX_VALUE;

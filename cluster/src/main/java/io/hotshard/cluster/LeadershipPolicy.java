@@ -12,21 +12,24 @@ final class LeadershipPolicy {
     private static final int MAX_QUIET_BATCH_COUNT = 25;
     /** If all disks are full, leadership circulates no faster than this. */
     private static final long FULL_DISK_TRANSFER_DELAY_NS = 2_000_000_000;
+    /** For this long after a membership change names another preferred leader, a busy shard is transferred too. */
+    private static final long REORDER_TIMEOUT_NS = 5_000_000_000L;
 
     private final ShardEngine engine;
     private final Replica replica;
     private final ResourceMonitor resources;
-    private final int preferredNodeId;
+    private int preferredNodeId;
+    private long reorderDeadlineNs = Long.MIN_VALUE;
     private boolean draining;
     private long nextCheckNs;
     private long lastBatchCount;
     private long servingSinceNs;
 
-    LeadershipPolicy(ShardEngine engine, ResourceMonitor resources, int preferredNodeId) {
+    LeadershipPolicy(ShardEngine engine, ResourceMonitor resources) {
         this.engine = engine;
         this.replica = engine.getReplica();
         this.resources = resources;
-        this.preferredNodeId = preferredNodeId;
+        this.preferredNodeId = replica.getPreferredLeaderNodeId();
     }
 
     void startDraining() {
@@ -43,6 +46,7 @@ final class LeadershipPolicy {
         lastBatchCount = engine.getLoggedBatchCount();
         boolean electable = !draining && !engine.isCatalogStale();
         replica.setElectable(electable);
+        updatePreferredLeader(nowNs);
         if (!engine.isServing() || replica.isTransferringLeadership()) {
             servingSinceNs = nowNs;
             return;
@@ -50,8 +54,20 @@ final class LeadershipPolicy {
         long servingNs = nowNs - servingSinceNs;
         if (!electable || (resources.isDiskFull() && servingNs >= FULL_DISK_TRANSFER_DELAY_NS)) {
             replica.transferLeadership(Frames.NO_NODE);
-        } else if (quiet && servingNs >= 2 * CHECK_INTERVAL_NS && replica.getLeaderNodeId() != preferredNodeId) {
+        } else if ((quiet || nowNs < reorderDeadlineNs)
+                && servingNs >= 2 * CHECK_INTERVAL_NS
+                && replica.getLeaderNodeId() != preferredNodeId) {
             replica.transferLeadership(preferredNodeId);
+        }
+    }
+
+    private void updatePreferredLeader(long nowNs) {
+        if (replica.getPreferredLeaderNodeId() != preferredNodeId) {
+            preferredNodeId = replica.getPreferredLeaderNodeId();
+            reorderDeadlineNs = nowNs + REORDER_TIMEOUT_NS;
+        }
+        if (replica.getLeaderNodeId() == preferredNodeId) {
+            reorderDeadlineNs = Long.MIN_VALUE;
         }
     }
 }

@@ -29,6 +29,8 @@ import java.util.zip.CRC32C;
 public final class ShardReplica implements AutoCloseable {
     /** The log that a leader keeps for a lagging follower, in checkpoint intervals. */
     private static final int RETAINED_CHECKPOINT_INTERVALS = 8;
+    /** What a learner is sent besides twice the log's own rate: at most one 1 MiB frame per 31 ms on an idle shard. */
+    private static final long LEARNER_BYTES_PER_SECOND = 32L << 20;
 
     private final EngineContext context;
     private final Clock clock;
@@ -65,13 +67,12 @@ public final class ShardReplica implements AutoCloseable {
                 store,
                 environment.network(),
                 clock);
-        List<Integer> voterNodeIds = directory.getReplicaNodeIds(shardId);
         ReplicaOptions replicaOptions = new ReplicaOptions(
                 nodeId,
                 shardId,
-                voterNodeIds,
                 options.electionTimeoutMs(),
                 RETAINED_CHECKPOINT_INTERVALS * options.minCheckpointIntervalBytes(),
+                LEARNER_BYTES_PER_SECOND,
                 store.wasDamaged());
         this.engine = new ShardEngine(
                 context,
@@ -91,7 +92,7 @@ public final class ShardReplica implements AutoCloseable {
                 store,
                 options.minCheckpointIntervalBytes(),
                 environment.random().nextDouble(1, 1.5));
-        this.leadership = new LeadershipPolicy(engine, resources, voterNodeIds.getFirst());
+        this.leadership = new LeadershipPolicy(engine, resources);
     }
 
     /**
@@ -99,7 +100,15 @@ public final class ShardReplica implements AutoCloseable {
      * the preferred leader first. Without this, a replica has no configuration and joins through a leader.
      */
     public static void format(FileSystem files, List<Integer> voterNodeIds) throws IOException {
-        SegmentedLog.format(files, RaftReplica.createFoundingHardState());
+        SegmentedLog.format(files, RaftReplica.createFoundingHardState(voterNodeIds));
+    }
+
+    /**
+     * Marks an empty directory as that of a replica that is about to be added. It then counts in no quorum until it is
+     * verified, so it cannot help stale replicas of a configuration in which this node was a voter.
+     */
+    public static void formatLearner(FileSystem files) throws IOException {
+        SegmentedLog.format(files, RaftReplica.createLearnerHardState());
     }
 
     /** Loads the replica from its files. Blocks, submits no disk task, and can run on any thread. */

@@ -61,7 +61,7 @@ final class Applier {
         commitIndex = Math.max(commitIndex, index);
     }
 
-    /** Hands the log's end to the state machine. Every unapplied entry must be a no-op. */
+    /** Hands the log's end to the state machine. No unapplied entry may be a batch. */
     void startLeading(long term) {
         leading = true;
         discardPrefetchedEntries();

@@ -5,6 +5,7 @@ import io.hotshard.replication.Message.Header;
 import io.hotshard.replication.Message.VoteRequest;
 import io.hotshard.replication.Message.VoteResponse;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Candidate implements Role {
     private final ReplicaContext context;
+    /** Fixed, because the log of a candidate does not change. */
+    private final List<Integer> memberNodeIds;
     /** The granted responses, by rank. */
     private final @Nullable VoteResponse[] preVotes;
 
@@ -25,9 +28,9 @@ final class Candidate implements Role {
 
     Candidate(ReplicaContext context) {
         this.context = context;
-        int voterCount = context.options.voterNodeIds().size();
-        preVotes = new VoteResponse[voterCount];
-        votes = new VoteResponse[voterCount];
+        memberNodeIds = context.membership.getMemberNodeIds();
+        preVotes = new VoteResponse[memberNodeIds.size()];
+        votes = new VoteResponse[memberNodeIds.size()];
         retryDeadlineNs = context.getNowNs();
         // The first retries are quick, because another follower may notice the leader's failure a moment later.
         retryDelayNs = context.electionTimeoutNs / 40;
@@ -75,9 +78,9 @@ final class Candidate implements Role {
             return;
         }
         if (!response.preVote()) {
-            votes[context.getRank(senderNodeId)] = response;
+            votes[memberNodeIds.indexOf(senderNodeId)] = response;
         } else if (preVoteOpen) {
-            preVotes[context.getRank(senderNodeId)] = response;
+            preVotes[memberNodeIds.indexOf(senderNodeId)] = response;
             if (isQuorum(preVotes) && !hasWon()) {
                 finishPreVote();
             }
@@ -96,22 +99,25 @@ final class Candidate implements Role {
     }
 
     boolean hasWon() {
-        return votes[context.getOwnRank()] != null && isQuorum(votes);
+        return votes[context.membership.getOwnRank()] != null && isQuorum(votes);
     }
 
     @Nullable
     Header findVoterHeader(int nodeId) {
-        VoteResponse vote = votes[context.getRank(nodeId)];
+        VoteResponse vote = votes[memberNodeIds.indexOf(nodeId)];
         return vote == null ? null : vote.header();
     }
 
     private boolean isQuorum(@Nullable VoteResponse[] responses) {
-        for (VoteResponse response : responses) {
-            context.quorum.addValue(
+        Quorum quorum = context.membership.getQuorum();
+        for (int rank = 0; rank < responses.length; rank++) {
+            VoteResponse response = responses[rank];
+            quorum.addValue(
+                    memberNodeIds.get(rank),
                     response == null ? 0 : 1,
-                    response != null && response.header().verified());
+                    response == null ? Trust.UNVERIFIED : response.header().trust());
         }
-        return context.quorum.takeResult() == 1;
+        return quorum.takeResult() == 1;
     }
 
     private VoteResponse createOwnVote(boolean preVote) {
@@ -121,7 +127,7 @@ final class Candidate implements Role {
     private void requestVotes(boolean preVote) {
         byte[] frame = context.encodeFrame(
                 new VoteRequest(context.createHeader(), preVote, RaftLog.getLastPosition(context.log)));
-        for (int nodeId : context.options.voterNodeIds()) {
+        for (int nodeId : memberNodeIds) {
             if (nodeId != context.options.nodeId()) {
                 context.sendFrame(nodeId, frame);
             }

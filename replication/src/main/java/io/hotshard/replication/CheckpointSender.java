@@ -13,12 +13,16 @@ import java.util.ArrayDeque;
  * retransmission.
  */
 final class CheckpointSender {
+    /** After this many election timeouts of silence, either end of a transfer releases its files. */
+    static final int TIMEOUT_FACTOR = 25;
+
     private static final int WINDOW_CHUNKS = 4;
 
     private record SentChunk(long chunkIndex, long sequence, byte[] bytes) {}
 
     private final ReplicaContext context;
     private final int nodeId;
+    private final CatchUpThrottle throttle;
     private final long transferId;
     private final CheckpointTransfer.Source source;
     private final LogPosition position;
@@ -26,6 +30,7 @@ final class CheckpointSender {
 
     private long requestedCount;
     private long readCount;
+    private long readBytes;
     private long receivedCount;
     private long writtenCount;
     /** A response with a higher sequence was created after the one that reported receivedCount. */
@@ -34,9 +39,10 @@ final class CheckpointSender {
     private boolean endRead;
     private boolean closed;
 
-    CheckpointSender(ReplicaContext context, int nodeId) {
+    CheckpointSender(ReplicaContext context, int nodeId, CatchUpThrottle throttle) {
         this.context = context;
         this.nodeId = nodeId;
+        this.throttle = throttle;
         transferId = context.allocateSequence();
         source = context.checkpoints.openSource();
         position = source.getPosition();
@@ -45,6 +51,10 @@ final class CheckpointSender {
 
     LogPosition getPosition() {
         return position;
+    }
+
+    long getReadBytes() {
+        return readBytes;
     }
 
     /** Returns false if the follower has discarded what it had received. */
@@ -71,19 +81,27 @@ final class CheckpointSender {
         return true;
     }
 
-    private void readChunks() {
-        while (!endRead && requestedCount < writtenCount + WINDOW_CHUNKS) {
+    /** Reads and sends the chunks that the window and the throttle allow. */
+    void readChunks() {
+        while (!endRead && requestedCount < writtenCount + WINDOW_CHUNKS && allowsRead()) {
             requestedCount++;
             source.readChunk(bytes -> {
                 if (!closed && !endRead) {
                     endRead = bytes.length == 0;
+                    readBytes += bytes.length;
                     sendChunk(readCount++, bytes);
                 }
             });
         }
     }
 
+    /** A chunk is charged when it is sent, so a throttled transfer reads one at a time. */
+    private boolean allowsRead() {
+        return !throttle.isEnabled() || (requestedCount == readCount && throttle.allowsSending());
+    }
+
     private void sendChunk(long chunkIndex, byte[] bytes) {
+        throttle.recordSend(bytes.length);
         long sequence = context.allocateSequence();
         unreceivedChunks.add(new SentChunk(chunkIndex, sequence, bytes));
         context.sendMessage(

@@ -19,12 +19,14 @@ final class Follower implements Role {
 
     private int leaderNodeId = Frames.NO_NODE;
     private long leaderIncarnation = ReplicaContext.NO_INCARNATION;
+    private long lastLeaderFrameNs;
     private long leaderLiveUntilNs;
     private long electionDeadlineNs;
 
     private long lastSequence;
     private long matchedIndex;
     private long acknowledgedIndex;
+    private Trust reportedTrust;
     private boolean responseDue;
     private @Nullable LogPosition rejectionHint;
     private @Nullable CheckpointReceiver checkpointReceiver;
@@ -32,6 +34,7 @@ final class Follower implements Role {
     Follower(ReplicaContext context) {
         this.context = context;
         log = context.log;
+        reportedTrust = context.getTrust();
         resetElectionTimer();
     }
 
@@ -72,6 +75,9 @@ final class Follower implements Role {
     void abandonLeader() {
         leaderNodeId = Frames.NO_NODE;
         resetElectionTimer();
+        if (context.getNowNs() - lastLeaderFrameNs > CheckpointSender.TIMEOUT_FACTOR * context.electionTimeoutNs) {
+            closeCheckpointReceiver();
+        }
     }
 
     @Override
@@ -85,9 +91,9 @@ final class Follower implements Role {
 
     /** Returns electionTimeoutNs / divisor for each voter that precedes this one, not counting the leader. */
     private long getStaggerNs(int divisor) {
-        int ownRank = context.getOwnRank();
-        int leaderRank = context.getRank(leaderNodeId);
-        int precedingCount = leaderRank >= 0 && leaderRank < ownRank ? ownRank - 1 : ownRank;
+        int ownRank = context.membership.getOwnRank();
+        int leaderRank = context.membership.getRank(leaderNodeId);
+        int precedingCount = leaderRank < ownRank ? ownRank - 1 : ownRank;
         return precedingCount * context.electionTimeoutNs / divisor;
     }
 
@@ -118,6 +124,8 @@ final class Follower implements Role {
             throw new IllegalStateException("nodeId=" + senderNodeId + " is a second leader of term=" + header.term());
         }
         leaderNodeId = senderNodeId;
+        context.membership.clearRemovalNotice();
+        lastLeaderFrameNs = context.getNowNs();
         lastSequence = Math.max(lastSequence, sequence);
         // The followers' last frames can be one heartbeat apart; the first to time out must find the others willing.
         leaderLiveUntilNs = context.getNowNs() + context.electionTimeoutNs * 3 / 4;
@@ -142,8 +150,12 @@ final class Follower implements Role {
                     continue;
                 }
                 log.truncateSuffix(entry.index());
+                context.membership.reloadConfiguration();
             }
             log.append(entry);
+            if (entry.type() == RaftLog.CONFIGURATION) {
+                context.membership.reloadConfiguration();
+            }
         }
         matchedIndex = Math.max(
                 matchedIndex, append.previous().index() + append.entries().size());
@@ -192,9 +204,11 @@ final class Follower implements Role {
     @Override
     public long poll() {
         long durableIndex = Math.min(matchedIndex, log.getDurableIndex());
-        if (leaderNodeId != Frames.NO_NODE && (responseDue || durableIndex > acknowledgedIndex)) {
+        if (leaderNodeId != Frames.NO_NODE
+                && (responseDue || durableIndex > acknowledgedIndex || reportedTrust != context.getTrust())) {
             context.sendMessage(leaderNodeId, createResponse(durableIndex));
             acknowledgedIndex = durableIndex;
+            reportedTrust = context.getTrust();
             responseDue = false;
             rejectionHint = null;
         }

@@ -9,13 +9,17 @@ import io.hotshard.api.codec.MalformedDataException;
  *
  * @param votedIncarnation the candidate that got this replica's vote in term. A node ID would not do, because a
  *     rolled-back candidate can stand in the same term again with another log.
- * @param rejoining whether the directory was found empty or damaged, and the replica has not been verified since
+ * @param trust the trust with which the next incarnation starts, so never VERIFIED
+ * @param foundingConfiguration applies only while the log and the checkpoint hold no configuration
  */
-record HardState(long term, long votedIncarnation, boolean rejoining) {
-    static final HardState FOUNDING = new HardState(0, ReplicaContext.NO_INCARNATION, false);
-    static final HardState MISSING = new HardState(0, ReplicaContext.NO_INCARNATION, true);
+record HardState(long term, long votedIncarnation, Trust trust, Configuration foundingConfiguration) {
+    static final HardState MISSING = createInitial(Trust.REJOINING, Configuration.NONE);
 
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
+
+    static HardState createInitial(Trust trust, Configuration foundingConfiguration) {
+        return new HardState(0, ReplicaContext.NO_INCARNATION, trust, foundingConfiguration);
+    }
 
     static HardState decodeBytes(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
@@ -23,7 +27,19 @@ record HardState(long term, long votedIncarnation, boolean rejoining) {
         if (version != FORMAT_VERSION) {
             throw new MalformedDataException("hard state has version=" + version + "; expected " + FORMAT_VERSION);
         }
-        return new HardState(reader.readLong(), reader.readLong(), reader.readBoolean());
+        return new HardState(
+                reader.readLong(),
+                reader.readLong(),
+                reader.readEnum(Trust.values()),
+                Configuration.decodeBytes(reader.readBytes(reader.getRemainingBytes())));
+    }
+
+    HardState withVote(long newTerm, long candidateIncarnation) {
+        return new HardState(newTerm, candidateIncarnation, trust, foundingConfiguration);
+    }
+
+    HardState withTrust(Trust newTrust) {
+        return new HardState(term, votedIncarnation, newTrust, foundingConfiguration);
     }
 
     byte[] encodeBytes() {
@@ -31,7 +47,8 @@ record HardState(long term, long votedIncarnation, boolean rejoining) {
         writer.writeByte(FORMAT_VERSION);
         writer.writeLong(term);
         writer.writeLong(votedIncarnation);
-        writer.writeBoolean(rejoining);
+        writer.writeByte(trust.ordinal());
+        writer.writeBytes(foundingConfiguration.encodeBytes());
         return writer.toByteArray();
     }
 }

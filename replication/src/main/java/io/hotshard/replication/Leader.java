@@ -8,7 +8,6 @@ import io.hotshard.storage.log.Log;
 import io.hotshard.storage.log.LogEntry;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.ToLongFunction;
 
 /** Appends entries, replicates them and decides their commit, for one term. */
 final class Leader implements Role {
@@ -20,9 +19,10 @@ final class Leader implements Role {
     /** The first entry of this term, which is also this replica's incarnation entry. */
     private final long termStartIndex;
 
-    private final Replicator[] replicators;
+    private final Replicators replicators;
     private final ReadConfirmer readConfirmer;
     private final LeadershipTransfer transfer;
+    private final MembershipChange membershipChange;
 
     private long countedDurableIndex;
     private long quorumDeadlineNs;
@@ -33,13 +33,20 @@ final class Leader implements Role {
         log = context.log;
         applier = context.applier;
         termStartIndex = log.getLastIndex() + 1;
-        replicators = context.options.voterNodeIds().stream()
-                .filter(nodeId -> nodeId != context.options.nodeId())
-                .map(nodeId -> new Replicator(context, nodeId, termStartIndex, candidate.findVoterHeader(nodeId)))
-                .toArray(Replicator[]::new);
+        replicators = new Replicators(context);
+        replicators.updateLinks(
+                List.of(),
+                nodeId -> new Replicator(context, nodeId, termStartIndex, candidate.findVoterHeader(nodeId)));
         readConfirmer = new ReadConfirmer(context, replicators);
         transfer = new LeadershipTransfer(context, replicators);
-        appendEntry(RaftLog.NO_OP, NO_PAYLOAD);
+        membershipChange = new MembershipChange(context, replicators, transfer, this::appendConfiguration);
+        Configuration configuration = context.membership.getConfiguration();
+        if (configuration.index() == 0) {
+            // Every log starts with the founding voters, so that an empty replica learns them like any others.
+            appendConfiguration(configuration.createFinal(termStartIndex));
+        } else {
+            appendEntry(RaftLog.NO_OP, NO_PAYLOAD);
+        }
     }
 
     ReadConfirmer getReadConfirmer() {
@@ -50,10 +57,26 @@ final class Leader implements Role {
         return transfer;
     }
 
+    MembershipChange getMembershipChange() {
+        return membershipChange;
+    }
+
+    Replicators getReplicators() {
+        return replicators;
+    }
+
+    private void appendConfiguration(Configuration configuration) {
+        appendEntry(RaftLog.CONFIGURATION, configuration.encodeBytes());
+        context.membership.reloadConfiguration();
+    }
+
     long appendEntry(int type, byte[] payload) {
         long index = log.getLastIndex() + 1;
         log.append(new LogEntry(context.getTerm(), index, type, payload));
         applier.handleLeaderAppend(context.getTerm(), index);
+        for (Replicator replicator : replicators.getAll()) {
+            replicator.handleAppend(MessageCodec.ENTRY_HEADER_BYTES + payload.length);
+        }
         return index;
     }
 
@@ -67,13 +90,13 @@ final class Leader implements Role {
             throw new MalformedDataException(response + " exceeds lastIndex=" + log.getLastIndex() + " or lastSequence="
                     + context.getLastSequence());
         }
-        for (Replicator replicator : replicators) {
-            if (replicator.getNodeId() == senderNodeId) {
-                replicator.handleResponse(response);
-                if (replicator.needsIncarnationEntry()) {
-                    replicator.setIncarnationEntry(appendEntry(RaftLog.NO_OP, NO_PAYLOAD));
-                }
-            }
+        Replicator replicator = replicators.findReplicator(senderNodeId);
+        if (replicator == null) {
+            return;
+        }
+        replicator.handleResponse(response);
+        if (replicator.needsIncarnationEntry()) {
+            replicator.setIncarnationEntry(appendEntry(RaftLog.NO_OP, NO_PAYLOAD));
         }
         advanceCommitIndex();
         readConfirmer.updateConfirmedRound();
@@ -81,7 +104,7 @@ final class Leader implements Role {
 
     private void advanceCommitIndex() {
         countedDurableIndex = log.getDurableIndex();
-        long quorumIndex = computeQuorumValue(countedDurableIndex, Replicator::getDurableIndex);
+        long quorumIndex = replicators.computeQuorumValue(countedDurableIndex, Replicator::getDurableIndex);
         // An entry of an earlier term can still be overwritten, so it commits only with an entry of this term.
         if (quorumIndex >= termStartIndex) {
             applier.advanceCommitIndex(quorumIndex);
@@ -91,19 +114,11 @@ final class Leader implements Role {
         }
     }
 
-    private long computeQuorumValue(long ownValue, ToLongFunction<Replicator> followerValue) {
-        context.quorum.addValue(ownValue, context.isVerified());
-        for (Replicator replicator : replicators) {
-            context.quorum.addValue(followerValue.applyAsLong(replicator), replicator.isVerified());
-        }
-        return context.quorum.takeResult();
-    }
-
     /** Returns whether no quorum has responded lately. The leader must then stop its heartbeats. */
     boolean hasLostQuorum() {
         long nowNs = context.getNowNs();
         if (nowNs >= quorumDeadlineNs) {
-            long contactNs = computeQuorumValue(nowNs, Replicator::getLastResponseNs);
+            long contactNs = replicators.computeQuorumValue(nowNs, Replicator::getLastResponseNs);
             quorumDeadlineNs = contactNs + context.electionTimeoutNs + context.heartbeatIntervalNs;
         }
         return nowNs >= quorumDeadlineNs;
@@ -116,8 +131,8 @@ final class Leader implements Role {
         }
         sendEntries();
         long deadlineNs = Math.min(quorumDeadlineNs, Math.min(readConfirmer.poll(), transfer.poll()));
-        for (Replicator replicator : replicators) {
-            deadlineNs = Math.min(deadlineNs, replicator.pollHeartbeat());
+        for (Replicator replicator : replicators.getAll()) {
+            deadlineNs = Math.min(deadlineNs, replicator.poll());
         }
         return deadlineNs;
     }
@@ -126,7 +141,7 @@ final class Leader implements Role {
         AppendFrame lastFrame;
         do {
             lastFrame = null;
-            for (Replicator replicator : replicators) {
+            for (Replicator replicator : replicators.getAll()) {
                 AppendFrame frame = replicator.sendEntries(lastFrame);
                 lastFrame = frame == null ? lastFrame : frame;
             }
@@ -141,28 +156,29 @@ final class Leader implements Role {
 
     /** A clock is not part of the directory, so unverified voters count. */
     long getQuorumTimeMs() {
-        context.quorum.addValue(context.clock.getWallTimeMs(), true);
-        for (Replicator replicator : replicators) {
-            context.quorum.addValue(replicator.getWallTimeMs(), true);
+        Quorum quorum = context.membership.getQuorum();
+        quorum.addValue(context.options.nodeId(), context.clock.getWallTimeMs(), Trust.VERIFIED);
+        for (Replicator replicator : replicators.getAll()) {
+            quorum.addValue(replicator.getNodeId(), replicator.getWallTimeMs(), Trust.VERIFIED);
         }
-        quorumTimeMs = Math.max(quorumTimeMs, context.quorum.takeResult());
+        quorumTimeMs = Math.max(quorumTimeMs, quorum.takeResult());
         return quorumTimeMs;
     }
 
     long limitReleasableIndex(long index) {
         long releasableIndex = index;
-        for (Replicator replicator : replicators) {
+        for (Replicator replicator : replicators.getAll()) {
             releasableIndex = replicator.limitReleasableIndex(releasableIndex);
         }
         return releasableIndex;
     }
 
-    /** Lowers checkpointIndex to retain what followers need, unless that exceeds maxRetainedLogBytes. */
+    /** Lowers checkpointIndex to retain what followers need, within the limit of each. */
     long limitCompactionIndex(long checkpointIndex) {
-        long maxBytes = context.options.maxRetainedLogBytes();
         long compactionIndex = checkpointIndex;
-        for (Replicator replicator : replicators) {
+        for (Replicator replicator : replicators.getAll()) {
             long index = replicator.getRetentionIndex();
+            long maxBytes = replicator.getMaxRetainedBytes();
             if (index < compactionIndex
                     && index >= log.getStartPosition().index()
                     && log.getBytesAfter(index) - log.getBytesAfter(checkpointIndex) <= maxBytes) {
@@ -173,7 +189,7 @@ final class Leader implements Role {
     }
 
     List<FollowerStatus> getFollowerStatuses() {
-        return Arrays.stream(replicators).map(Replicator::getStatus).toList();
+        return Arrays.stream(replicators.getAll()).map(Replicator::getStatus).toList();
     }
 
     @Override
@@ -188,16 +204,15 @@ final class Leader implements Role {
 
     @Override
     public void handleDisconnect(int nodeId) {
-        for (Replicator replicator : replicators) {
-            if (replicator.getNodeId() == nodeId) {
-                replicator.handleDisconnect();
-            }
+        Replicator replicator = replicators.findReplicator(nodeId);
+        if (replicator != null) {
+            replicator.handleDisconnect();
         }
     }
 
     @Override
     public void close() {
-        for (Replicator replicator : replicators) {
+        for (Replicator replicator : replicators.getAll()) {
             replicator.close();
         }
     }

@@ -4,6 +4,7 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.replication.Message.TimeoutNow;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Hands leadership to a follower, on request or because the leader's disk is far behind those of its followers. */
@@ -12,7 +13,7 @@ final class LeadershipTransfer {
     private static final int DISK_LAG_FACTOR = 2;
 
     private final ReplicaContext context;
-    private final Replicator[] replicators;
+    private final Replicators replicators;
 
     private @Nullable Replicator target;
     private long abortDeadlineNs;
@@ -20,7 +21,7 @@ final class LeadershipTransfer {
     private long watchedIndex;
     private long diskDeadlineNs;
 
-    LeadershipTransfer(ReplicaContext context, Replicator[] replicators) {
+    LeadershipTransfer(ReplicaContext context, Replicators replicators) {
         this.context = context;
         this.replicators = replicators;
     }
@@ -34,7 +35,9 @@ final class LeadershipTransfer {
         if (target != null) {
             return nodeId == Frames.NO_NODE || nodeId == target.getNodeId();
         }
-        target = Arrays.stream(replicators)
+        List<Integer> voterNodeIds = context.membership.getConfiguration().voterNodeIds();
+        target = Arrays.stream(replicators.getAll())
+                .filter(replicator -> voterNodeIds.contains(replicator.getNodeId()))
                 .filter(replicator -> nodeId == Frames.NO_NODE || nodeId == replicator.getNodeId())
                 .filter(Replicator::canTakeOver)
                 .max(Comparator.comparingLong(Replicator::getDurableIndex))

@@ -8,11 +8,11 @@ import java.util.List;
  * @param voterNodeIds the preferred leader first; empty if the replica has no configuration yet
  * @param outgoingVoterNodeIds the previous voters during a joint change, and otherwise empty
  * @param learnerNodeIds the nodes that are catching up in order to become voters; empty unless the replica leads
- * @param index the log index of the configuration entry; 0 for the founding voters
+ * @param index the log index of the configuration entry; 0 until the first leader has logged the founding voters
  * @param committed whether the replica knows that this entry is committed
  * @param committedVersion the version of the latest change that the replica knows to be complete, or -1
- * @param removed whether the replica knows of a complete change, of committedVersion, that excludes it, and no leader
- *     is adding it again. A voter of a later version can report this until its leader reaches it.
+ * @param removed whether a peer has reported that the change of committedVersion excludes this replica. A voter of a
+ *     later version can report this until its leader reaches it. A replica that cannot stand for election never asks.
  */
 public record MembershipStatus(
         List<Integer> voterNodeIds,

@@ -10,7 +10,7 @@ sealed interface Message {
     Header header();
 
     /** The sender's state when it created the message. */
-    record Header(long term, long incarnation, boolean verified) {}
+    record Header(long term, long incarnation, Trust trust) {}
 
     /** Asks for a vote in the sender's term or, as a pre-vote, whether it would get one in the next term. */
     record VoteRequest(Header header, boolean preVote, LogPosition lastPosition) implements Message {}
@@ -76,6 +76,9 @@ sealed interface Message {
 
     /** Tells a follower to stand for election without a pre-vote. */
     record TimeoutNow(Header header) implements Message {}
+
+    /** Tells a candidate that the committed, final configuration at configurationIndex excludes it. */
+    record RemovalNotice(Header header, long configurationIndex, long version) implements Message {}
 
     /** Tells a deposed leader of the sender's term. */
     record TermNotice(Header header) implements Message {}

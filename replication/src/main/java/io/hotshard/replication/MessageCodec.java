@@ -10,6 +10,7 @@ import io.hotshard.replication.Message.AppendResponse;
 import io.hotshard.replication.Message.CheckpointChunk;
 import io.hotshard.replication.Message.Header;
 import io.hotshard.replication.Message.IncarnationEntry;
+import io.hotshard.replication.Message.RemovalNotice;
 import io.hotshard.replication.Message.TermNotice;
 import io.hotshard.replication.Message.TimeoutNow;
 import io.hotshard.replication.Message.TransferProgress;
@@ -21,7 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Encodes a message as {@code frameHeader term:8 incarnation:8 verified:1 kind:1} and then its record's fields in
+ * Encodes a message as {@code frameHeader term:8 incarnation:8 trust:1 kind:1} and then its record's fields in
  * order. Fields have fixed widths, so that a frame with a payload is allocated once, at its exact size.
  */
 final class MessageCodec {
@@ -31,6 +32,7 @@ final class MessageCodec {
     private static final int PAYLOAD_PREFIX_BYTES = HEADER_BYTES + Integer.BYTES;
     private static final int SMALL_FRAME_BYTES = 128;
     private static final Kind[] KINDS = Kind.values();
+    private static final Trust[] TRUST_LEVELS = Trust.values();
 
     private enum Kind {
         VOTE_REQUEST,
@@ -39,7 +41,8 @@ final class MessageCodec {
         CHECKPOINT_CHUNK,
         APPEND_RESPONSE,
         TIMEOUT_NOW,
-        TERM_NOTICE
+        TERM_NOTICE,
+        REMOVAL_NOTICE
     }
 
     private MessageCodec() {}
@@ -49,7 +52,7 @@ final class MessageCodec {
         Frames.writeHeader(writer, FrameType.REPLICATION, shardId);
         writer.writeLong(message.header().term());
         writer.writeLong(message.header().incarnation());
-        writer.writeBoolean(message.header().verified());
+        writer.writeByte(message.header().trust().ordinal());
         switch (message) {
             case VoteRequest request -> writeVoteRequest(writer, request);
             case VoteResponse response -> writeVoteResponse(writer, response);
@@ -58,13 +61,14 @@ final class MessageCodec {
             case AppendResponse response -> writeAppendResponse(writer, response);
             case TimeoutNow _ -> writer.writeByte(Kind.TIMEOUT_NOW.ordinal());
             case TermNotice _ -> writer.writeByte(Kind.TERM_NOTICE.ordinal());
+            case RemovalNotice notice -> writeRemovalNotice(writer, notice);
         }
         return writer.getLength() == writer.getArray().length ? writer.getArray() : writer.toByteArray();
     }
 
     static Message decodeFrame(byte[] frame) {
         ByteReader reader = Frames.readBody(frame);
-        Header header = new Header(readCounter(reader), reader.readLong(), reader.readBoolean());
+        Header header = new Header(readCounter(reader), reader.readLong(), reader.readEnum(TRUST_LEVELS));
         Message message = switch (reader.readEnum(KINDS)) {
             case VOTE_REQUEST -> new VoteRequest(header, reader.readBoolean(), readPosition(reader));
             case VOTE_RESPONSE -> readVoteResponse(reader, header);
@@ -73,6 +77,7 @@ final class MessageCodec {
             case APPEND_RESPONSE -> readAppendResponse(reader, header);
             case TIMEOUT_NOW -> new TimeoutNow(header);
             case TERM_NOTICE -> new TermNotice(header);
+            case REMOVAL_NOTICE -> new RemovalNotice(header, readCounter(reader), readCounter(reader));
         };
         if (reader.hasRemaining()) {
             throw new MalformedDataException(reader.getRemainingBytes() + " bytes follow a replication message");
@@ -142,14 +147,31 @@ final class MessageCodec {
         for (int offset = 1; offset <= entryCount; offset++) {
             long term = readCounter(reader);
             int type = reader.readByte();
-            if (term < minTerm || term > header.term() || type > RaftLog.NO_OP) {
+            if (term < minTerm || term > header.term() || (type > RaftLog.NO_OP && type != RaftLog.CONFIGURATION)) {
                 throw new MalformedDataException("entry has term=" + term + " and type=" + type
                         + "; expected a known type and a term from " + minTerm + " to " + header.term());
             }
             entries.add(new LogEntry(term, previous.index() + offset, type, readPayload(reader)));
+            if (type == RaftLog.CONFIGURATION) {
+                checkConfiguration(entries.getLast());
+            }
             minTerm = term;
         }
         return new Append(header, sequence, previous, commitIndex, incarnationEntry, entries);
+    }
+
+    private static void checkConfiguration(LogEntry entry) {
+        Configuration configuration = Configuration.decodeBytes(entry.payload());
+        if (configuration.index() != entry.index()
+                || configuration.voterNodeIds().isEmpty()) {
+            throw new MalformedDataException("entry at index=" + entry.index() + " holds " + configuration);
+        }
+    }
+
+    private static void writeRemovalNotice(ByteWriter writer, RemovalNotice notice) {
+        writer.writeByte(Kind.REMOVAL_NOTICE.ordinal());
+        writer.writeLong(notice.configurationIndex());
+        writer.writeLong(notice.version());
     }
 
     private static void writeChunk(ByteWriter writer, CheckpointChunk chunk) {

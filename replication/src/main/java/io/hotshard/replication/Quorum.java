@@ -1,48 +1,94 @@
 package io.hotshard.replication;
 
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The quorum rule of elections, commits and read rounds: a majority of the voters that are all verified, or else all
- * voters. Add one value per voter, then take a result, which also resets the instance.
+ * voters, provided that fewer than a majority are rejoining. A joint configuration needs that of each half. Add one
+ * value per member, then take a result, which also resets the instance.
  */
 final class Quorum {
-    private final int voterCount;
-    private final long[] verifiedValues;
-    private int verifiedCount;
-    private int addedCount;
-    private long minValue = Long.MAX_VALUE;
+    /** The result if the members form no quorum at any value. */
+    static final long NO_VALUE = Long.MIN_VALUE;
 
-    Quorum(int voterCount) {
-        this.voterCount = voterCount;
-        verifiedValues = new long[voterCount];
+    private final VoterSet[] voterSets;
+
+    Quorum(Configuration configuration) {
+        voterSets = Stream.of(configuration.voterNodeIds(), configuration.outgoingVoterNodeIds())
+                .filter(nodeIds -> !nodeIds.isEmpty())
+                .map(VoterSet::new)
+                .toArray(VoterSet[]::new);
     }
 
-    int getMajoritySize() {
+    static int getMajoritySize(int voterCount) {
         return voterCount / 2 + 1;
     }
 
-    void addValue(long value, boolean verified) {
-        addedCount++;
-        minValue = Math.min(minValue, value);
-        if (verified) {
-            verifiedValues[verifiedCount++] = value;
+    /** Ignores a node that is no member. */
+    void addValue(int nodeId, long value, Trust trust) {
+        for (VoterSet voterSet : voterSets) {
+            if (voterSet.containsNode(nodeId)) {
+                voterSet.addValue(value, trust);
+            }
         }
     }
 
     /** Returns the greatest value that every member of some quorum has reached. */
     long takeResult() {
-        if (addedCount != voterCount) {
-            throw new IllegalStateException("addedCount=" + addedCount + " differs from voterCount=" + voterCount);
+        long result = voterSets[0].takeResult();
+        return voterSets.length == 1 ? result : Math.min(result, voterSets[1].takeResult());
+    }
+
+    private static final class VoterSet {
+        private final int[] nodeIds;
+        private final long[] verifiedValues;
+        private int verifiedCount;
+        private int rejoiningCount;
+        private int addedCount;
+        private long minValue = Long.MAX_VALUE;
+
+        VoterSet(List<Integer> voterNodeIds) {
+            nodeIds = voterNodeIds.stream().mapToInt(Integer::intValue).toArray();
+            verifiedValues = new long[nodeIds.length];
         }
-        long result = minValue;
-        if (verifiedCount >= getMajoritySize()) {
-            Arrays.sort(verifiedValues, 0, verifiedCount);
-            result = verifiedValues[verifiedCount - getMajoritySize()];
+
+        boolean containsNode(int nodeId) {
+            for (int voterNodeId : nodeIds) {
+                if (voterNodeId == nodeId) {
+                    return true;
+                }
+            }
+            return false;
         }
-        verifiedCount = 0;
-        addedCount = 0;
-        minValue = Long.MAX_VALUE;
-        return result;
+
+        void addValue(long value, Trust trust) {
+            addedCount++;
+            minValue = Math.min(minValue, trust == Trust.LEARNER ? NO_VALUE : value);
+            if (trust == Trust.VERIFIED) {
+                verifiedValues[verifiedCount++] = value;
+            } else if (trust == Trust.REJOINING) {
+                rejoiningCount++;
+            }
+        }
+
+        long takeResult() {
+            if (addedCount != nodeIds.length) {
+                throw new IllegalStateException(
+                        "addedCount=" + addedCount + " differs from voterCount=" + nodeIds.length);
+            }
+            int majoritySize = getMajoritySize(nodeIds.length);
+            long result = rejoiningCount < majoritySize ? minValue : NO_VALUE;
+            if (verifiedCount >= majoritySize) {
+                Arrays.sort(verifiedValues, 0, verifiedCount);
+                result = verifiedValues[verifiedCount - majoritySize];
+            }
+            verifiedCount = 0;
+            rejoiningCount = 0;
+            addedCount = 0;
+            minValue = Long.MAX_VALUE;
+            return result;
+        }
     }
 }

@@ -12,6 +12,8 @@ final class RaftLog {
     static final int BATCH = 0;
     /** Starts a term or verifies an incarnation. The state machine does not see it. */
     static final int NO_OP = 1;
+    /** Holds a {@link Configuration}. The state machine does not see it. */
+    static final int CONFIGURATION = LogEntry.PINNED_TYPE;
 
     /** The size at which an append frame or a read of old entries ends. */
     static final int CHUNK_BYTES = 1024 * 1024;

@@ -2,10 +2,12 @@ package io.hotshard.replication;
 
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.protocol.Clock;
+import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.PeerNetwork;
 import io.hotshard.replication.Message.Append;
 import io.hotshard.replication.Message.AppendResponse;
 import io.hotshard.replication.Message.CheckpointChunk;
+import io.hotshard.replication.Message.RemovalNotice;
 import io.hotshard.replication.Message.TermNotice;
 import io.hotshard.replication.Message.TimeoutNow;
 import io.hotshard.replication.Message.VoteRequest;
@@ -68,25 +70,54 @@ public final class RaftReplica implements Replica {
         applier = context.applier;
         voter = new Voter(context);
         Follower follower = new Follower(context);
-        if (context.getOwnRank() == 0) {
+        if (context.membership.getOwnRank() == 0) {
             follower.expireElectionTimer();
         }
         role = follower;
     }
 
-    /** Returns the hard state that marks an empty log as that of a founding replica of a new shard. */
-    public static byte[] createFoundingHardState() {
-        return HardState.FOUNDING.encodeBytes();
+    /** Returns the hard state that marks an empty log as that of one of the founding voters of a new shard. */
+    public static byte[] createFoundingHardState(List<Integer> voterNodeIds) {
+        return HardState.createInitial(Trust.UNVERIFIED, Configuration.createFounding(voterNodeIds))
+                .encodeBytes();
+    }
+
+    /** Returns the hard state that marks an empty log as that of a learner, which is in no quorum until verified. */
+    public static byte[] createLearnerHardState() {
+        return HardState.createInitial(Trust.LEARNER, Configuration.NONE).encodeBytes();
     }
 
     @Override
     public void receiveFrame(int senderNodeId, byte[] frame) {
-        if (senderNodeId == context.options.nodeId() || context.getRank(senderNodeId) < 0) {
+        if (senderNodeId == context.options.nodeId() || senderNodeId < 0) {
             throw new MalformedDataException(
                     "senderNodeId=" + senderNodeId + " is not a peer in shardId=" + context.options.shardId());
         }
         Message message = MessageCodec.decodeFrame(frame);
         prepareForInput();
+        if (message instanceof RemovalNotice notice) {
+            if (role instanceof Candidate) {
+                context.membership.handleRemovalNotice(notice);
+            }
+        } else if (admitMessage(senderNodeId, message)) {
+            handleMessage(senderNodeId, message);
+        }
+    }
+
+    /** A leader is followed whatever the configuration says, since only a leader can bring a newer one. */
+    private boolean admitMessage(int senderNodeId, Message message) {
+        return switch (message) {
+            case Append _, CheckpointChunk _, TimeoutNow _ -> true;
+            case VoteRequest request ->
+                context.membership.isMember(senderNodeId) || voter.admitRequestOfNonMember(senderNodeId, request, role);
+            default ->
+                role instanceof Leader leader
+                        ? leader.getReplicators().findReplicator(senderNodeId) != null
+                        : context.membership.isMember(senderNodeId);
+        };
+    }
+
+    private void handleMessage(int senderNodeId, Message message) {
         long term = message.header().term();
         if (term > context.getTerm()) {
             transitionToFollower(term);
@@ -135,6 +166,9 @@ public final class RaftReplica implements Replica {
     public long poll() {
         prepareForInput();
         makeDueTransition();
+        if (role instanceof Leader leader) {
+            leader.getMembershipChange().poll();
+        }
         if (log.getDurableIndex() < log.getLastIndex()) {
             log.flush();
         }
@@ -284,12 +318,22 @@ public final class RaftReplica implements Replica {
 
     @Override
     public boolean changeMembership(long version, List<Integer> voterNodeIds) {
-        return false;
+        List<Integer> validNodeIds = Configuration.copyValidVoters(voterNodeIds);
+        prepareForInput();
+        return applier.isLeading() && requireLeader().getMembershipChange().requestChange(version, validNodeIds);
     }
 
     @Override
     public int getPreferredLeaderNodeId() {
-        return context.options.voterNodeIds().getFirst();
+        List<Integer> voterNodeIds = context.membership.getConfiguration().voterNodeIds();
+        return voterNodeIds.isEmpty() ? Frames.NO_NODE : voterNodeIds.getFirst();
+    }
+
+    @Override
+    public byte[] createCheckpointMetadata() {
+        return context.membership
+                .findConfigurationAt(getAppliedPosition().index())
+                .encodeBytes();
     }
 
     @Override
@@ -302,8 +346,7 @@ public final class RaftReplica implements Replica {
         prepareForInput();
         if (!context.isVerified()) {
             transitionToFollower(context.getTerm() + FORCED_TERM_INCREMENT);
-            context.alignLogWithCheckpoint();
-            context.markVerified();
+            context.forceVerification();
         }
     }
 
@@ -323,6 +366,8 @@ public final class RaftReplica implements Replica {
                 getCommitIndex(),
                 getAppliedPosition().index(),
                 role instanceof Leader leader ? leader.getFollowerStatuses() : List.of(),
-                new MembershipStatus(context.options.voterNodeIds(), List.of(), List.of(), 0, true, 0, false));
+                context.membership.getStatus(
+                        getCommitIndex(),
+                        role instanceof Leader leader ? leader.getReplicators().listLearnerNodeIds() : List.of()));
     }
 }

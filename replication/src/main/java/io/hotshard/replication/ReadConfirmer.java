@@ -14,19 +14,20 @@ final class ReadConfirmer {
             .reversed();
 
     private final ReplicaContext context;
-    private final Replicator[] replicators;
-    /** The same followers, in the order in which they are asked. */
-    private final Replicator[] preferredReplicators;
+    private final Replicators replicators;
+    /** The other members of askedConfiguration, in the order in which they are asked. */
+    private Replicator[] preferredReplicators = {};
+
+    private Configuration askedConfiguration = Configuration.NONE;
 
     private long requestedRound;
     private long sentRound;
     private long confirmedRound;
     private long retryDeadlineNs;
 
-    ReadConfirmer(ReplicaContext context, Replicator[] replicators) {
+    ReadConfirmer(ReplicaContext context, Replicators replicators) {
         this.context = context;
         this.replicators = replicators;
-        preferredReplicators = replicators.clone();
     }
 
     long requestRound() {
@@ -42,11 +43,8 @@ final class ReadConfirmer {
         if (confirmedRound >= requestedRound) {
             return;
         }
-        context.quorum.addValue(requestedRound, context.isVerified());
-        for (Replicator replicator : replicators) {
-            context.quorum.addValue(replicator.getAnsweredSequence(), replicator.isVerified());
-        }
-        confirmedRound = Math.max(confirmedRound, context.quorum.takeResult());
+        confirmedRound = Math.max(
+                confirmedRound, replicators.computeQuorumValue(requestedRound, Replicator::getAnsweredSequence));
     }
 
     /** Call this after sending entries. Returns the time by which to call it again. */
@@ -60,8 +58,8 @@ final class ReadConfirmer {
             sentRound = requestedRound;
             retryDeadlineNs = context.getNowNs() + context.electionTimeoutNs / 40;
         } else if (context.getNowNs() >= retryDeadlineNs) {
-            for (Replicator replicator : replicators) {
-                if (replicator.getAnsweredSequence() < sentRound) {
+            for (Replicator replicator : replicators.getAll()) {
+                if (!replicator.isLearner() && replicator.getAnsweredSequence() < sentRound) {
                     replicator.sendHeartbeat();
                 }
             }
@@ -71,8 +69,17 @@ final class ReadConfirmer {
     }
 
     private void askFewestFollowers() {
+        Configuration configuration = context.membership.getConfiguration();
+        if (configuration.index() != askedConfiguration.index()) {
+            askedConfiguration = configuration;
+            preferredReplicators = Arrays.stream(replicators.getAll())
+                    .filter(replicator -> !replicator.isLearner())
+                    .toArray(Replicator[]::new);
+        }
         Arrays.sort(preferredReplicators, PREFERENCE);
-        int missingCount = context.quorum.getMajoritySize() - (context.isVerified() ? 1 : 0);
+        int missingCount = configuration.isJoint()
+                ? preferredReplicators.length
+                : Quorum.getMajoritySize(configuration.voterNodeIds().size()) - (context.isVerified() ? 1 : 0);
         for (int offset = 0; offset < preferredReplicators.length && missingCount > 0; offset++) {
             Replicator replicator = preferredReplicators[offset];
             if (replicator.getSentSequence() < requestedRound) {

@@ -6,7 +6,6 @@ import io.hotshard.replication.Message.Header;
 import io.hotshard.storage.checkpoint.CheckpointTransfer;
 import io.hotshard.storage.log.Log;
 import io.hotshard.storage.log.LogPosition;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -21,7 +20,7 @@ final class ReplicaContext {
     final CheckpointTransfer checkpoints;
     final ProtocolClock clock;
     final Applier applier;
-    final Quorum quorum;
+    final Membership membership;
     final long electionTimeoutNs;
     final long heartbeatIntervalNs;
     /** Distinguishes this start of the replica from all others. */
@@ -34,7 +33,7 @@ final class ReplicaContext {
     private HardState hardState;
     private HardState savedHardState;
     private int pendingVoteCount;
-    private boolean verified;
+    private Trust trust;
     private boolean electable = true;
     private boolean installingCheckpoint;
     private long lastSequence;
@@ -57,7 +56,6 @@ final class ReplicaContext {
         electionTimeoutNs = TimeUnit.MILLISECONDS.toNanos(options.electionTimeoutMs());
         heartbeatIntervalNs = electionTimeoutNs / 5;
         this.clock = new ProtocolClock(clock, electionTimeoutNs / 10);
-        quorum = new Quorum(options.voterNodeIds().size());
         incarnation = random.nextLong() | 1;
         applier =
                 new Applier(log, stateMachine, clock, checkpoints.getCheckpointPosition(), checkpointEndPosition.get());
@@ -65,8 +63,11 @@ final class ReplicaContext {
         byte[] bytes = log.getHardState();
         savedHardState = bytes == null ? HardState.MISSING : HardState.decodeBytes(bytes);
         boolean damaged = options.storeDamaged() || log.wasDamaged() || hasLogGap();
-        hardState = new HardState(
-                savedHardState.term(), savedHardState.votedIncarnation(), savedHardState.rejoining() || damaged);
+        hardState = damaged && savedHardState.trust() == Trust.UNVERIFIED
+                ? savedHardState.withTrust(Trust.REJOINING)
+                : savedHardState;
+        trust = hardState.trust();
+        membership = new Membership(options.nodeId(), log, checkpoints, hardState.foundingConfiguration());
         // The checkpoint and the log can be newer than the hard state.
         advanceTerm(Math.max(
                 RaftLog.getLastPosition(log).term(),
@@ -86,6 +87,7 @@ final class ReplicaContext {
     void alignLogWithCheckpoint() {
         if (hasLogGap() || !RaftLog.containsPosition(log, applier.getAppliedPosition())) {
             log.reset(applier.getAppliedPosition());
+            membership.reloadConfiguration();
         }
     }
 
@@ -104,7 +106,7 @@ final class ReplicaContext {
     /** Adopts term if it is higher. It needs saving only before a vote or an entry of that term. */
     void advanceTerm(long term) {
         if (term > hardState.term()) {
-            hardState = new HardState(term, NO_INCARNATION, hardState.rejoining());
+            hardState = hardState.withVote(term, NO_INCARNATION);
         }
     }
 
@@ -121,7 +123,7 @@ final class ReplicaContext {
     }
 
     void saveVote(long candidateIncarnation, Runnable onDurable) {
-        hardState = new HardState(hardState.term(), candidateIncarnation, hardState.rejoining());
+        hardState = hardState.withVote(hardState.term(), candidateIncarnation);
         savedHardState = hardState;
         pendingVoteCount++;
         log.saveHardState(hardState.encodeBytes(), () -> {
@@ -134,18 +136,46 @@ final class ReplicaContext {
         return pendingVoteCount > 0;
     }
 
+    Trust getTrust() {
+        return trust;
+    }
+
+    /** Returns whether this replica knows that it may lack entries that it acknowledged. */
     boolean isRejoining() {
-        return hardState.rejoining();
+        return !trust.isAtLeast(Trust.UNVERIFIED);
     }
 
     boolean isVerified() {
-        return verified;
+        return trust == Trust.VERIFIED;
     }
 
+    /**
+     * For a rejoining replica this takes effect once it is durable. A leader could otherwise promote a learner that a
+     * power loss turns back into one, which would leave a voter that counts in no quorum.
+     */
     void markVerified() {
-        verified = true;
-        hardState = new HardState(hardState.term(), hardState.votedIncarnation(), false);
+        if (!isRejoining()) {
+            trust = Trust.VERIFIED;
+        } else if (hardState.trust() != Trust.UNVERIFIED) {
+            hardState = hardState.withTrust(Trust.UNVERIFIED);
+            savedHardState = hardState;
+            log.saveHardState(hardState.encodeBytes(), () -> trust = Trust.VERIFIED);
+        }
+    }
+
+    void forceVerification() {
+        alignLogWithCheckpoint();
+        membership.clearRemovalNotice();
+        trust = Trust.VERIFIED;
+        hardState = hardState.withTrust(Trust.UNVERIFIED);
         saveHardState();
+    }
+
+    /** Returns the latest position that this replica knows to be committed. */
+    LogPosition getCommittedPosition() {
+        long index = Math.clamp(applier.getCommitIndex(), log.getStartPosition().index(), log.getLastIndex());
+        LogPosition endPosition = applier.getCheckpointEndPosition();
+        return index > endPosition.index() ? RaftLog.getPosition(log, index) : endPosition;
     }
 
     void setElectable(boolean electable) {
@@ -155,7 +185,8 @@ final class ReplicaContext {
     /** A replica whose log lacks its checkpoint's end could never make its rows consistent as leader. */
     boolean canStandForElection() {
         return electable
-                && !hardState.rejoining()
+                && !isRejoining()
+                && membership.allowsCandidacy()
                 && !installingCheckpoint
                 && RaftLog.containsPosition(log, applier.getCheckpointEndPosition());
     }
@@ -172,25 +203,11 @@ final class ReplicaContext {
             installingCheckpoint = false;
             if (installed) {
                 log.reset(position);
+                membership.reloadConfiguration();
                 applier.restoreCheckpoint(position, checkpointEndPosition.get());
             }
             onFinished.accept(installed);
         });
-    }
-
-    /** Returns the index of nodeId in the voter list, or -1. A lower rank is preferred as leader. */
-    int getRank(int nodeId) {
-        List<Integer> voterNodeIds = options.voterNodeIds();
-        for (int rank = 0; rank < voterNodeIds.size(); rank++) {
-            if (voterNodeIds.get(rank) == nodeId) {
-                return rank;
-            }
-        }
-        return -1;
-    }
-
-    int getOwnRank() {
-        return getRank(options.nodeId());
     }
 
     /** Returns a random duration from minNs to twice that. */
@@ -207,7 +224,7 @@ final class ReplicaContext {
     }
 
     Header createHeader() {
-        return new Header(hardState.term(), incarnation, verified);
+        return new Header(hardState.term(), incarnation, trust);
     }
 
     byte[] encodeFrame(Message message) {

@@ -20,7 +20,7 @@ public record ReplicaStatus(
         List<FollowerStatus> followers,
         MembershipStatus membership) {
     public enum Role {
-        /** Started with an empty or damaged directory; does not vote until it has caught up. */
+        /** Started with an empty or damaged directory, or as a learner; does not stand until it is verified. */
         REJOINING,
         FOLLOWER,
         CANDIDATE,

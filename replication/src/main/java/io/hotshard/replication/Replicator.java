@@ -18,8 +18,6 @@ import org.jspecify.annotations.Nullable;
 final class Replicator {
     /** A follower that lags by at most this many entries can take over without a noticeable wait. */
     private static final int MAX_CAUGHT_UP_LAG_ENTRIES = 256;
-    /** After this many election timeouts of silence, a checkpoint transfer releases its files. */
-    private static final int TRANSFER_TIMEOUT_FACTOR = 25;
 
     /** An encoded append. All verified followers that need firstIndex next can share it. */
     record AppendFrame(long firstIndex, long lastIndex, long sequence, byte[] bytes) {}
@@ -28,10 +26,11 @@ final class Replicator {
     private final Log log;
     private final int nodeId;
     private final SendWindow window = new SendWindow();
+    private final CatchUpThrottle throttle;
 
     // What one incarnation of the follower has reported.
     private long incarnation = ReplicaContext.NO_INCARNATION;
-    private boolean verified;
+    private Trust trust = Trust.UNVERIFIED;
     private boolean electable;
     private long durableIndex;
     private long answeredSequence;
@@ -44,6 +43,7 @@ final class Replicator {
     private boolean connected;
     private boolean heartbeatDue;
     private @Nullable CheckpointSender checkpointSender;
+    private long installedCheckpointBytes;
     /** Rejections of frames through this sequence have been acted on. */
     private long rewindSequence;
 
@@ -58,15 +58,23 @@ final class Replicator {
         this.context = context;
         this.nodeId = nodeId;
         log = context.log;
+        throttle = new CatchUpThrottle(context);
         nextIndex = termStartIndex;
         lastSendNs = context.getNowNs();
         lastResponseNs = context.getNowNs();
         if (voteHeader != null) {
             incarnation = voteHeader.incarnation();
-            verified = voteHeader.verified();
+            trust = voteHeader.trust();
             connected = true;
-            incarnationEntry = verified ? IncarnationEntry.NONE : new IncarnationEntry(incarnation, termStartIndex);
+            incarnationEntry = isVerified() ? IncarnationEntry.NONE : new IncarnationEntry(incarnation, termStartIndex);
         }
+    }
+
+    /** Returns a link to a node whose log is unknown. */
+    static Replicator createProbing(ReplicaContext context, int nodeId) {
+        Replicator replicator = new Replicator(context, nodeId, context.log.getLastIndex() + 1, null);
+        replicator.startProbing(context.log.getLastIndex());
+        return replicator;
     }
 
     int getNodeId() {
@@ -74,7 +82,24 @@ final class Replicator {
     }
 
     boolean isVerified() {
-        return verified;
+        return trust == Trust.VERIFIED;
+    }
+
+    Trust getTrust() {
+        return trust;
+    }
+
+    boolean isLearner() {
+        return throttle.isEnabled();
+    }
+
+    /** Only learners are throttled, because the shard's fault tolerance waits for a lagging voter. */
+    void setLearner(boolean learner) {
+        throttle.setEnabled(learner);
+    }
+
+    void handleAppend(int byteCount) {
+        throttle.recordAppend(byteCount);
     }
 
     long getDurableIndex() {
@@ -103,15 +128,15 @@ final class Replicator {
     }
 
     boolean canTakeOver() {
-        return verified && electable && isCaughtUp();
+        return isVerified() && electable && isCaughtUp();
     }
 
-    private boolean isCaughtUp() {
+    boolean isCaughtUp() {
         return isReachable() && !probing && log.getLastIndex() - durableIndex <= MAX_CAUGHT_UP_LAG_ENTRIES;
     }
 
     FollowerStatus getStatus() {
-        return new FollowerStatus(nodeId, isReachable(), verified, isCaughtUp(), log.getLastIndex() - durableIndex);
+        return new FollowerStatus(nodeId, isReachable(), isVerified(), isCaughtUp(), log.getLastIndex() - durableIndex);
     }
 
     /** Returns the index after which the follower will need the log. */
@@ -120,6 +145,15 @@ final class Replicator {
             return checkpointSender.getPosition().index();
         }
         return durableIndex < log.getStartPosition().index() ? nextIndex - 1 : durableIndex;
+    }
+
+    /**
+     * Returns the limit on the checkpointed entries that are retained for this follower. Until it has caught up, the
+     * limit grows with the checkpoint that it was sent, since compacting would waste that transfer.
+     */
+    long getMaxRetainedBytes() {
+        return context.options.maxRetainedLogBytes()
+                + (checkpointSender != null ? checkpointSender.getReadBytes() : installedCheckpointBytes);
     }
 
     /** Lowers index so that the cache keeps the unsent entries of a follower that is only slightly behind. */
@@ -133,7 +167,7 @@ final class Replicator {
     }
 
     boolean needsIncarnationEntry() {
-        return !verified && incarnationEntry == IncarnationEntry.NONE;
+        return !isVerified() && incarnationEntry == IncarnationEntry.NONE;
     }
 
     void setIncarnationEntry(long index) {
@@ -142,12 +176,14 @@ final class Replicator {
 
     void handleResponse(AppendResponse response) {
         if (response.header().incarnation() != incarnation) {
-            adoptIncarnation(response.header().incarnation());
+            adoptIncarnation(response.header());
         }
         connected = true;
         lastResponseNs = context.getNowNs();
-        if (response.header().verified()) {
-            verified = true;
+        if (response.header().trust().isAtLeast(trust)) {
+            trust = response.header().trust();
+        }
+        if (isVerified()) {
             incarnationEntry = IncarnationEntry.NONE;
         }
         if (response.sequence() >= answeredSequence) {
@@ -158,15 +194,18 @@ final class Replicator {
         durableIndex = Math.max(durableIndex, response.durableIndex());
         window.removeThrough(durableIndex);
         updateNextIndex(response);
+        if (durableIndex >= context.checkpoints.getCheckpointPosition().index() && isCaughtUp()) {
+            installedCheckpointBytes = 0;
+        }
     }
 
     /**
      * A restarted follower may have lost what it acknowledged. Incarnations are unordered, so a delayed response can
      * bring back an old one. That is safe, and the follower's next response corrects it.
      */
-    private void adoptIncarnation(long newIncarnation) {
-        incarnation = newIncarnation;
-        verified = false;
+    private void adoptIncarnation(Header header) {
+        incarnation = header.incarnation();
+        trust = header.trust();
         durableIndex = 0;
         answeredSequence = 0;
         rewindSequence = 0;
@@ -178,6 +217,7 @@ final class Replicator {
         LogPosition rejectionHint = response.rejectionHint();
         if (checkpointSender != null) {
             if (response.matchedIndex() >= checkpointSender.getPosition().index()) {
+                installedCheckpointBytes = checkpointSender.getReadBytes();
                 closeCheckpointSender();
                 startStreaming(response.matchedIndex());
             } else if (!checkpointSender.handleResponse(response)) {
@@ -195,7 +235,7 @@ final class Replicator {
     private void rewindTo(long index) {
         startProbing(index);
         if (index < log.getStartPosition().index()) {
-            checkpointSender = new CheckpointSender(context, nodeId);
+            checkpointSender = new CheckpointSender(context, nodeId, throttle);
         }
     }
 
@@ -225,14 +265,14 @@ final class Replicator {
      */
     @Nullable
     AppendFrame sendEntries(@Nullable AppendFrame sharedFrame) {
-        if (probing || nextIndex > log.getLastIndex() || window.isFull()) {
+        if (probing || nextIndex > log.getLastIndex() || window.isFull() || !throttle.allowsSending()) {
             return null;
         }
         if (nextIndex <= log.getStartPosition().index()) {
             startProbing(nextIndex - 1);
             return null;
         }
-        if (sharedFrame != null && sharedFrame.firstIndex() == nextIndex && verified) {
+        if (sharedFrame != null && sharedFrame.firstIndex() == nextIndex && isVerified()) {
             return sendFrame(sharedFrame);
         }
         List<LogEntry> entries = RaftLog.collectCachedEntries(log, nextIndex);
@@ -278,6 +318,7 @@ final class Replicator {
 
     private AppendFrame sendFrame(AppendFrame frame) {
         context.sendFrame(nodeId, frame.bytes());
+        throttle.recordSend(frame.bytes().length);
         window.addFrame(frame.lastIndex(), frame.bytes().length);
         nextIndex = frame.lastIndex() + 1;
         sentSequence = frame.sequence();
@@ -285,13 +326,21 @@ final class Replicator {
         return frame;
     }
 
+    /** Call this after sending entries. Returns the time by which to call it again. */
+    long poll() {
+        if (checkpointSender != null) {
+            checkpointSender.readChunks();
+        }
+        return Math.min(pollHeartbeat(), throttle.getDeadlineNs());
+    }
+
     /** Sends a heartbeat if one is due, and returns the time of the next. */
-    long pollHeartbeat() {
+    private long pollHeartbeat() {
         // Until a follower learns that it is verified, the shard cannot survive the leader, so that is sent at once.
         long entryIndex = incarnationEntry.index();
         boolean verificationDue = sentCommitIndex < entryIndex && entryIndex <= context.applier.getCommitIndex();
         if (heartbeatDue || verificationDue || context.getNowNs() >= getHeartbeatDeadlineNs()) {
-            if (context.getNowNs() - lastResponseNs > TRANSFER_TIMEOUT_FACTOR * context.electionTimeoutNs) {
+            if (context.getNowNs() - lastResponseNs > CheckpointSender.TIMEOUT_FACTOR * context.electionTimeoutNs) {
                 closeCheckpointSender();
             }
             sendHeartbeat();

@@ -1,5 +1,6 @@
 package io.hotshard.replication;
 
+import io.hotshard.replication.Message.RemovalNotice;
 import io.hotshard.replication.Message.VoteRequest;
 import io.hotshard.replication.Message.VoteResponse;
 
@@ -11,10 +12,26 @@ final class Voter {
         this.context = context;
     }
 
+    /**
+     * Returns whether to handle the request of a node outside this replica's configuration, term included. A removed
+     * replica must not disturb the shard, but the sender can also be a voter whose entry this replica still lacks.
+     */
+    boolean admitRequestOfNonMember(int senderNodeId, VoteRequest request, Role role) {
+        Configuration configuration = context.membership.getConfiguration();
+        if (configuration.index() > 0 && context.membership.isSettled(context.applier.getCommitIndex())) {
+            context.sendMessage(
+                    senderNodeId,
+                    new RemovalNotice(context.createHeader(), configuration.index(), configuration.version()));
+        }
+        return !role.hasLiveLeader() && compareLog(request) >= 0;
+    }
+
     /** Answers a request whose term is at most the current one. */
     void handleRequest(int senderNodeId, VoteRequest request, Role role) {
-        int logComparison = RaftLog.RECENCY.compare(request.lastPosition(), RaftLog.getLastPosition(context.log));
-        if (request.header().term() < context.getTerm() || context.isRejoining() || role.hasLiveLeader()) {
+        int logComparison = compareLog(request);
+        if (request.header().term() < context.getTerm()
+                || context.getTrust() == Trust.LEARNER
+                || role.hasLiveLeader()) {
             context.sendMessage(senderNodeId, createResponse(request, false, false));
         } else if (logComparison < 0) {
             context.sendMessage(senderNodeId, createResponse(request, false, false));
@@ -23,11 +40,19 @@ final class Voter {
                 follower.expireElectionTimer();
             }
         } else if (request.preVote()) {
-            boolean outranksSender = logComparison == 0 && context.getOwnRank() < context.getRank(senderNodeId);
+            boolean outranksSender =
+                    logComparison == 0 && context.membership.getOwnRank() < context.membership.getRank(senderNodeId);
             answerPreVote(senderNodeId, request, role, outranksSender);
         } else {
             answerVote(senderNodeId, request, role);
         }
+    }
+
+    /** A rejoining replica never stands, so it would block every election if it insisted on an uncommitted suffix. */
+    private int compareLog(VoteRequest request) {
+        return RaftLog.RECENCY.compare(
+                request.lastPosition(),
+                context.isRejoining() ? context.getCommittedPosition() : RaftLog.getLastPosition(context.log));
     }
 
     private void answerPreVote(int senderNodeId, VoteRequest request, Role role, boolean outranksSender) {
@@ -46,7 +71,7 @@ final class Voter {
     private void answerVote(int senderNodeId, VoteRequest request, Role role) {
         long candidateIncarnation = request.header().incarnation();
         if (role instanceof Follower follower && context.canVoteFor(candidateIncarnation)) {
-            // Created now, because its verified flag must describe the log that was compared.
+            // Created now, because its trust must describe the log that was compared.
             VoteResponse response = createResponse(request, true, false);
             follower.resetElectionTimer();
             context.saveVote(candidateIncarnation, () -> {

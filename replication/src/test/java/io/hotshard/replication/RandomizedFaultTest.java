@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -11,18 +12,25 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Injects random faults under load, then stops them and requires convergence. At most a minority of the directories
- * is damaged and not yet verified again at any time. Set the properties firstSeed and seedCount for a longer run.
+ * Injects random faults under load, then stops them and requires convergence. Of the voters of any configuration,
+ * fewer than a majority are damaged and not yet verified again at any time. Set the properties firstSeed and seedCount
+ * for a longer run.
  */
 final class RandomizedFaultTest {
     private static final int FAULT_COUNT = 40;
+    private static final int NODE_COUNT = 7;
     private static final int[] VOTER_COUNTS = {3, 5, 3, 3, 5, 3, 5, 1};
+    private static final int[] NEXT_VOTER_COUNTS = {1, 2, 3, 3, 3, 3, 3, 3, 4, 5, 5, 5};
 
     private final List<List<TestNode.Backup>> backupsByNodeId = new ArrayList<>();
     private final List<TestNode> damagedNodes = new ArrayList<>();
+    /** The voters of each version that has been requested. */
+    private final List<List<Integer>> voterListsByVersion = new ArrayList<>();
+
     private TestCluster cluster;
     private SplittableRandom random;
     private boolean loadRunning = true;
+    private long committedVersion;
 
     static LongStream generateSeeds() {
         long firstSeed = Long.getLong("firstSeed", 0);
@@ -32,19 +40,43 @@ final class RandomizedFaultTest {
     @ParameterizedTest(name = "seed={0}")
     @MethodSource("generateSeeds")
     void keepsInvariantsAndRecovers(long seed) {
+        runScenario(seed, false);
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void keepsInvariantsAndRecoversWhileVotersChange(long seed) {
+        runScenario(seed, true);
+    }
+
+    private void runScenario(long seed, boolean changingVoters) {
         cluster = new TestCluster(seed, VOTER_COUNTS[(int) (seed % VOTER_COUNTS.length)]);
+        voterListsByVersion.add(cluster.nodes.stream().map(node -> node.nodeId).toList());
         random = cluster.random;
         cluster.maxRetainedLogBytes = random.nextBoolean() ? 0 : 8192;
+        if (changingVoters) {
+            cluster.learnerBytesPerSecond = 1L << random.nextInt(15, 21);
+        }
+        while (changingVoters && cluster.nodes.size() < NODE_COUNT) {
+            cluster.addLearner();
+        }
         for (TestNode node : cluster.nodes) {
             backupsByNodeId.add(new ArrayList<>(List.of(node.createBackup())));
-            node.startProcess();
+            startIfStopped(node);
         }
         generateLoad();
-        for (int count = 0; count < FAULT_COUNT; count++) {
+        if (changingVoters) {
+            controlMembership();
+        }
+        for (int count = 0; count < (changingVoters ? 2 : 1) * FAULT_COUNT; count++) {
             cluster.runForMs(random.nextLong(1L << random.nextInt(1, 11)));
             damagedNodes.removeIf(TestNode::isVerified);
             if (seed % 3 == 1) {
-                recoverIfNoQuorumExists();
+                forceIntactReplicasIfLeaderless();
+            }
+            if (changingVoters && random.nextBoolean()) {
+                injectMembershipEvent();
+                continue;
             }
             injectFault(random.nextInt(3) == 0 && cluster.findLeader() != null ? cluster.findLeader() : drawNode());
         }
@@ -71,6 +103,54 @@ final class RandomizedFaultTest {
         if (loadRunning) {
             cluster.scheduleEvent(random.nextLong(1L << random.nextInt(18, 27)), this::generateLoad);
         }
+    }
+
+    /** Repeats the latest request, and sometimes a stale one, on every node that serves. */
+    private void controlMembership() {
+        for (TestNode node : cluster.nodes) {
+            if (node.isServing()) {
+                int latestVersion = voterListsByVersion.size() - 1;
+                int version = random.nextInt(4) == 0 ? random.nextInt(latestVersion + 1) : latestVersion;
+                node.requestChange(version, voterListsByVersion.get(version));
+            }
+            if (node.isRunning()) {
+                committedVersion =
+                        Math.max(committedVersion, node.getMembership().committedVersion());
+            }
+        }
+        cluster.scheduleEvent(random.nextLong(100 * TestCluster.MILLISECOND_NS), this::controlMembership);
+    }
+
+    private void injectMembershipEvent() {
+        TestNode node = drawNode();
+        switch (random.nextInt(4)) {
+            case 0 -> cluster.healNetwork();
+            case 1 -> deleteIfRemoved(node);
+            default -> drawNextVoters();
+        }
+    }
+
+    private void drawNextVoters() {
+        List<Integer> nodeIds =
+                new ArrayList<>(cluster.nodes.stream().map(node -> node.nodeId).toList());
+        Collections.shuffle(nodeIds, random);
+        List<Integer> voterNodeIds =
+                List.copyOf(nodeIds.subList(0, NEXT_VOTER_COUNTS[random.nextInt(NEXT_VOTER_COUNTS.length)]));
+        if (hasIntactQuorumMember(voterNodeIds, damagedNodes)) {
+            voterListsByVersion.add(voterNodeIds);
+        }
+    }
+
+    private void deleteIfRemoved(TestNode node) {
+        if (voterListsByVersion.stream().skip(committedVersion).noneMatch(nodeIds -> nodeIds.contains(node.nodeId))) {
+            node.restartAsLearner();
+            damagedNodes.remove(node);
+        }
+    }
+
+    /** Returns whether every majority of voterNodeIds has a member that is not among nodes. */
+    private static boolean hasIntactQuorumMember(List<Integer> voterNodeIds, List<TestNode> nodes) {
+        return nodes.stream().filter(node -> voterNodeIds.contains(node.nodeId)).count() <= voterNodeIds.size() / 2;
     }
 
     private void injectFault(TestNode node) {
@@ -118,10 +198,11 @@ final class RandomizedFaultTest {
 
     private void damageNode(TestNode node) {
         if (!damagedNodes.contains(node)) {
-            if (damagedNodes.size() == cluster.nodes.size() / 2) {
+            damagedNodes.add(node);
+            if (!voterListsByVersion.stream().allMatch(nodeIds -> hasIntactQuorumMember(nodeIds, damagedNodes))) {
+                damagedNodes.remove(node);
                 return;
             }
-            damagedNodes.add(node);
         }
         List<TestNode.Backup> backups = backupsByNodeId.get(node.nodeId);
         TestNode.Backup backup = backups.get(random.nextInt(backups.size()));
@@ -178,31 +259,43 @@ final class RandomizedFaultTest {
     }
 
     /** Acts as an operator would. Forcing only intact replicas loses nothing, so all checks still apply. */
-    private void recoverIfNoQuorumExists() {
+    private void forceIntactReplicasIfLeaderless() {
+        damagedNodes.removeIf(TestNode::isVerified);
         List<TestNode> runningNodes =
                 cluster.nodes.stream().filter(TestNode::isRunning).toList();
-        boolean rejoining = runningNodes.stream().anyMatch(node -> node.getRole() == ReplicaStatus.Role.REJOINING);
-        long verifiedCount = runningNodes.stream().filter(TestNode::isVerified).count();
-        if (rejoining && verifiedCount <= cluster.nodes.size() / 2 && cluster.findLeader() == null) {
-            damagedNodes.removeIf(TestNode::isVerified);
+        if (cluster.findLeader() == null
+                && damagedNodes.stream().anyMatch(node -> node.isRunning() && node.isRejoining())) {
             runningNodes.stream()
-                    .filter(node -> !damagedNodes.contains(node))
+                    .filter(node -> !damagedNodes.contains(node) && !node.isRejoining())
                     .forEach(node -> node.runInput(node.replica::forceVerification));
         }
     }
 
     private void checkLiveness() {
-        recoverIfNoQuorumExists();
+        // A voter that was restored to its time as a learner counts in no quorum, until an operator empties it.
+        damagedNodes.stream()
+                .filter(TestNode::isFormattedAsLearner)
+                .forEach(node -> node.restartFrom(TestNode.Backup.EMPTY));
+        cluster.changeMembership(voterListsByVersion.size() - 1, voterListsByVersion.getLast());
         cluster.waitUntilConverged();
+        assertEquals(
+                voterListsByVersion.getLast(),
+                cluster.findLeader().getMembership().voterNodeIds());
         assertEquals(cluster.checker.getCommitIndex() + 1, cluster.commitBatches(1), "index of the final batch");
         TestNode leader = cluster.waitForLeader();
         long round = leader.requestRead();
         cluster.waitUntil(100, () -> leader.replica.getConfirmedRound() >= round);
         cluster.waitUntilConverged();
-        cluster.runForMs(100);
+        long term = leader.replica.getTerm();
+        cluster.runForMs(500);
+        assertEquals(term, cluster.waitForLeader().replica.getTerm(), "term while removed replicas run");
         for (TestNode node : cluster.nodes) {
-            assertFalse(node.store.isSinkOpen(), "open sink on nodeId=" + node.nodeId);
+            assertFalse(node.store.isSinkOpen() && leader.isMember(node), "open sink on nodeId=" + node.nodeId);
             assertEquals(0, node.store.openSourceCount, "open sources on nodeId=" + node.nodeId);
         }
+        // Nothing tells a learner that it has been abandoned.
+        cluster.waitUntil(
+                (CheckpointSender.TIMEOUT_FACTOR + 5) * TestCluster.ELECTION_TIMEOUT_MS,
+                () -> cluster.nodes.stream().noneMatch(node -> node.store.isSinkOpen()));
     }
 }

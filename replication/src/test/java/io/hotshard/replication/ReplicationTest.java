@@ -209,14 +209,14 @@ final class ReplicationTest {
 
     @Test
     void rejectsMalformedFrameWithoutChange() {
-        Header header = new Header(9, 1, true);
+        Header header = new Header(9, 1, Trust.VERIFIED);
         LogPosition previous = RaftLog.getLastPosition(follower.log);
         List<LogEntry> entries = List.of(new LogEntry(9, previous.index() + 1, RaftLog.BATCH, new byte[3]));
         byte[] frame = MessageCodec.encodeFrame(7, new Append(header, 1, previous, 0, IncarnationEntry.NONE, entries));
         ReplicaStatus expectedStatus = follower.replica.getStatus();
         for (int length = 0; length <= frame.length + 1; length++) {
             byte[] malformedFrame = Arrays.copyOf(frame, length);
-            int senderNodeId = length == frame.length ? 99 : 2;
+            int senderNodeId = length == frame.length ? follower.nodeId : 2;
             assertThrows(
                     MalformedDataException.class, () -> follower.replica.receiveFrame(senderNodeId, malformedFrame));
         }

@@ -3,6 +3,7 @@ package io.hotshard.replication;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assertions.fail;
 
 import io.hotshard.replication.ReplicaStatus.FollowerStatus;
 import java.util.ArrayList;
@@ -14,7 +15,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
-/** The replicas of one shard on a simulated network and clock. Node IDs equal ranks. */
+/** The replicas of one shard on a simulated network and clock. The founding voters' node IDs equal their ranks. */
 final class TestCluster {
     static final int ELECTION_TIMEOUT_MS = 200;
     static final long MILLISECOND_NS = 1_000_000;
@@ -43,6 +44,7 @@ final class TestCluster {
     double lossProbability;
     double duplicationProbability;
     double delayProbability;
+    long learnerBytesPerSecond = 1 << 20;
     long maxRetainedLogBytes = DEFAULT_RETAINED_LOG_BYTES;
 
     private final PriorityQueue<Event> events =
@@ -52,9 +54,19 @@ final class TestCluster {
 
     TestCluster(long seed, int voterCount) {
         random = new SplittableRandom(seed);
-        for (int nodeId = 0; nodeId < voterCount; nodeId++) {
+        List<Integer> voterNodeIds = IntStream.range(0, voterCount).boxed().toList();
+        for (int nodeId : voterNodeIds) {
             nodes.add(new TestNode(nodeId, this));
+            getNode(nodeId).formatDirectory(RaftReplica.createFoundingHardState(voterNodeIds));
         }
+    }
+
+    /** Starts a node with the next ID, whose directory is formatted as a learner's. */
+    TestNode addLearner() {
+        TestNode node = new TestNode(nodes.size(), this);
+        nodes.add(node);
+        node.restartAsLearner();
+        return node;
     }
 
     /** Returns a cluster in which node 0 serves and all replicas are verified. */
@@ -75,8 +87,8 @@ final class TestCluster {
     }
 
     ReplicaOptions createOptions(int nodeId, boolean storeDamaged) {
-        List<Integer> voterNodeIds = IntStream.range(0, nodes.size()).boxed().toList();
-        return new ReplicaOptions(nodeId, 7, voterNodeIds, ELECTION_TIMEOUT_MS, maxRetainedLogBytes, storeDamaged);
+        return new ReplicaOptions(
+                nodeId, 7, ELECTION_TIMEOUT_MS, maxRetainedLogBytes, learnerBytesPerSecond, storeDamaged);
     }
 
     TestNode getNode(int nodeId) {
@@ -189,12 +201,12 @@ final class TestCluster {
         return lastIndex;
     }
 
-    /** Returns whether all running nodes are verified, and have fsynced and applied the leader's whole log. */
+    /** Returns whether all running members are verified, and have fsynced and applied the leader's whole log. */
     boolean isConverged() {
         TestNode leader = findLeader();
         return leader != null
                 && nodes.stream()
-                        .filter(TestNode::isRunning)
+                        .filter(node -> node.isRunning() && leader.isMember(node))
                         .allMatch(node -> node.replica.getAppliedPosition().equals(leader.replica.getAppliedPosition())
                                 && node.replica.getCommitIndex() == leader.log.getLastIndex()
                                 && node.log.getDurableIndex() == leader.log.getLastIndex()
@@ -203,6 +215,28 @@ final class TestCluster {
 
     void waitUntilConverged() {
         waitUntil(5_000, this::isConverged);
+    }
+
+    /** Asks whichever node leads for the change, until it is committed. */
+    void changeMembership(long version, List<Integer> voterNodeIds) {
+        for (int count = 0; count < 1_000; count++) {
+            TestNode leader = findLeader();
+            if (leader != null && leader.getMembership().committedVersion() == version) {
+                return;
+            }
+            if (leader != null) {
+                leader.requestChange(version, voterNodeIds);
+            }
+            runForMs(10);
+        }
+        fail("version=" + version + " was not committed: " + describeNodes());
+    }
+
+    /** Waits until leader steps down, and checks that it has neither committed index nor confirmed round. */
+    void assertNoCommit(TestNode leader, long index, long round) {
+        waitUntil(1_000, () -> !leader.isServing());
+        assertTrue(leader.replica.getCommitIndex() < index, this::describeNodes);
+        assertTrue(leader.replica.getConfirmedRound() < round, this::describeNodes);
     }
 
     void assertNoLeaderForMs(long durationMs) {

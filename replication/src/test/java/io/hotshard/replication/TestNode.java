@@ -56,8 +56,14 @@ final class TestNode implements Clock {
         this.nodeId = nodeId;
         this.cluster = cluster;
         files = new MemoryFileSystem(cluster.random.nextLong());
+    }
+
+    void formatDirectory(byte[] hardState) {
+        files.restoreFiles(Map.of());
+        durableCheckpoint = TestStore.Checkpoint.NONE;
+        storeDamaged = false;
         try {
-            SegmentedLog.format(files, RaftReplica.createFoundingHardState());
+            SegmentedLog.format(files, hardState);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -87,6 +93,38 @@ final class TestNode implements Clock {
 
     ReplicaStatus.Role getRole() {
         return replica.getStatus().role();
+    }
+
+    boolean isRejoining() {
+        return getRole() == ReplicaStatus.Role.REJOINING;
+    }
+
+    boolean isFormattedAsLearner() {
+        byte[] bytes = log.getHardState();
+        return bytes != null && HardState.decodeBytes(bytes).trust() == Trust.LEARNER;
+    }
+
+    MembershipStatus getMembership() {
+        return replica.getStatus().membership();
+    }
+
+    /** Returns whether other is in either half of this node's latest configuration. */
+    boolean isMember(TestNode other) {
+        MembershipStatus membership = getMembership();
+        return membership.voterNodeIds().contains(other.nodeId)
+                || membership.outgoingVoterNodeIds().contains(other.nodeId);
+    }
+
+    boolean requestChange(long version, List<Integer> voterNodeIds) {
+        boolean accepted = replica.changeMembership(version, voterNodeIds);
+        runInput(() -> {});
+        return accepted;
+    }
+
+    void restartAsLearner() {
+        losePower();
+        formatDirectory(RaftReplica.createLearnerHardState());
+        startProcess();
     }
 
     void startProcess() {

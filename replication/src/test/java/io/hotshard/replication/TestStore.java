@@ -17,17 +17,18 @@ import java.util.function.Consumer;
 final class TestStore implements StateMachine, CheckpointTransfer {
     static final int CHUNK_COUNT = 10;
 
-    record Checkpoint(LogPosition position, LogPosition endPosition, long digest) {
-        static final Checkpoint NONE = new Checkpoint(LogPosition.ORIGIN, LogPosition.ORIGIN, 0);
+    record Checkpoint(LogPosition position, LogPosition endPosition, long digest, byte[] metadata) {
+        static final Checkpoint NONE = new Checkpoint(LogPosition.ORIGIN, LogPosition.ORIGIN, 0, null);
 
         byte[] encodeChunk(int chunkIndex) {
-            return ByteBuffer.allocate(6 * Long.BYTES)
+            return ByteBuffer.allocate(6 * Long.BYTES + metadata.length)
                     .putLong(chunkIndex)
                     .putLong(position.term())
                     .putLong(position.index())
                     .putLong(endPosition.term())
                     .putLong(endPosition.index())
                     .putLong(digest)
+                    .put(metadata)
                     .array();
         }
 
@@ -37,7 +38,8 @@ final class TestStore implements StateMachine, CheckpointTransfer {
             return new Checkpoint(
                     new LogPosition(buffer.getLong(), buffer.getLong()),
                     new LogPosition(buffer.getLong(), buffer.getLong()),
-                    buffer.getLong());
+                    buffer.getLong(),
+                    Arrays.copyOfRange(chunk, buffer.position(), chunk.length));
         }
     }
 
@@ -48,6 +50,7 @@ final class TestStore implements StateMachine, CheckpointTransfer {
     private LogPosition pendingStart;
     private LogPosition pendingEnd;
     private long pendingDigest;
+    private byte[] pendingMetadata;
     private boolean sinkOpen;
 
     boolean leading;
@@ -115,17 +118,20 @@ final class TestStore implements StateMachine, CheckpointTransfer {
     /** Takes the next step of a fuzzy checkpoint: choosing its start, choosing its end, or making it durable. */
     void advanceCheckpoint() {
         LogPosition applied = node.replica.getAppliedPosition();
-        if (sinkOpen || applied.index() < checkpoint.endPosition().index()) {
+        if (sinkOpen
+                || applied.index() == 0
+                || applied.index() < checkpoint.endPosition().index()) {
             return;
         }
         if (pendingStart == null) {
             pendingStart = applied;
             pendingDigest = getDigest(applied.index());
+            pendingMetadata = node.replica.createCheckpointMetadata();
             pendingEnd = null;
         } else if (pendingEnd == null) {
             pendingEnd = applied;
         } else if (node.replica.getCommitIndex() >= pendingEnd.index()) {
-            checkpoint = new Checkpoint(pendingStart, pendingEnd, pendingDigest);
+            checkpoint = new Checkpoint(pendingStart, pendingEnd, pendingDigest, pendingMetadata);
             node.durableCheckpoint = checkpoint;
             pendingStart = null;
         }
@@ -134,6 +140,11 @@ final class TestStore implements StateMachine, CheckpointTransfer {
     @Override
     public LogPosition getCheckpointPosition() {
         return checkpoint.position();
+    }
+
+    @Override
+    public byte[] findCheckpointMetadata() {
+        return checkpoint.metadata();
     }
 
     @Override
@@ -185,7 +196,9 @@ final class TestStore implements StateMachine, CheckpointTransfer {
         public void writeChunk(byte[] chunk, Runnable onWritten) {
             assertFalse(ended, "write after the end");
             Checkpoint decoded = Checkpoint.decodeChunk(chunk, chunkCount++);
-            assertTrue(received == null || received.equals(decoded), "chunks of one checkpoint");
+            assertTrue(
+                    received == null || Arrays.equals(received.encodeChunk(0), decoded.encodeChunk(0)),
+                    "chunks of one checkpoint");
             received = decoded;
             disk.submit(Disk.Queue.BACKGROUND, _ -> chunk, _ -> onWritten.run());
         }

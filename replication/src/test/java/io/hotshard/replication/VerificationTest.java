@@ -126,14 +126,58 @@ final class VerificationTest {
     }
 
     @Test
-    void keepsEmptiedReplicaFromVotingAcrossRestarts() {
+    void resumesAfterFullRestartWithOneEmptiedReplica() {
+        cluster.isolateNode(otherFollower);
+        long index = cluster.commitBatches(1);
+        cluster.nodes.forEach(TestNode::losePower);
+        cluster.healNetwork();
+        leader.restartFrom(TestNode.Backup.EMPTY);
+        otherFollower.startProcess();
+        cluster.assertNoLeaderForMs(3_000);
+        follower.startProcess();
+        cluster.waitUntilConverged();
+        assertSame(follower, cluster.findLeader());
+        assertEquals(1, leader.log.getTerm(index));
+    }
+
+    @Test
+    void resumesAfterFullRestartAlthoughDamagedReplicaHasTheLongestLog() {
+        cluster.isolateNode(leader);
+        leader.appendBatch(10);
+        cluster.runForMs(5);
+        cluster.nodes.forEach(TestNode::losePower);
+        cluster.healNetwork();
+        leader.storeDamaged = true;
+        cluster.nodes.forEach(TestNode::startProcess);
+        assertEquals(ReplicaStatus.Role.REJOINING, leader.getRole());
+        cluster.waitUntilConverged();
+    }
+
+    @Test
+    void electsNoLeaderWithMajorityOfEmptiedReplicasAcrossRestarts() {
         cluster.nodes.forEach(TestNode::losePower);
         follower.restartFrom(TestNode.Backup.EMPTY);
+        otherFollower.restartFrom(TestNode.Backup.EMPTY);
         cluster.runForMs(10);
-        follower.losePower();
+        cluster.nodes.forEach(TestNode::losePower);
         cluster.nodes.forEach(TestNode::startProcess);
         cluster.assertNoLeaderForMs(3_000);
         assertEquals(ReplicaStatus.Role.REJOINING, follower.getRole());
+    }
+
+    @Test
+    void electsNoLeaderThatLacksWhatRejoiningReplicaKnowsToBeCommitted() {
+        TestNode.Backup backup = follower.createBackup();
+        cluster.isolateNode(otherFollower);
+        cluster.commitBatches(1);
+        leader.writeCheckpoint();
+        cluster.nodes.forEach(TestNode::losePower);
+        cluster.healNetwork();
+        leader.storeDamaged = true;
+        leader.startProcess();
+        follower.restartFrom(backup);
+        otherFollower.startProcess();
+        cluster.assertNoLeaderForMs(3_000);
     }
 
     @Test
@@ -184,7 +228,7 @@ final class VerificationTest {
         follower.restartFrom(backup);
         cluster.waitUntil(500, () -> !requests.isEmpty());
         long incarnation = requests.getFirst().decodeMessage().header().incarnation();
-        VoteResponse preVote = new VoteResponse(new Header(1, 5, true), incarnation, true, true, false);
+        VoteResponse preVote = new VoteResponse(new Header(1, 5, Trust.VERIFIED), incarnation, true, true, false);
         cluster.deliverPacket(new Packet(0, 1, MessageCodec.encodeFrame(7, preVote)));
         cluster.deliverPacket(new Packet(2, 1, MessageCodec.encodeFrame(7, preVote)));
         cluster.runForMs(5);

@@ -1,6 +1,5 @@
 package io.hotshard.testkit;
 
-import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.engine.EngineStatistics;
 import io.hotshard.engine.RangeStatus;
@@ -66,26 +65,6 @@ final class SimulatedShard {
     void recordDiskDamage(ReplicaHost host) {
         damagedHost = host;
         openCountAtDamage = host.getOpenCount();
-    }
-
-    /**
-     * Does what an operator must do if one replica lost its disk while too many others restarted: by design, such a
-     * shard waits. Only one disk is ever damaged, so the others hold every acknowledged write. Returns whether it acted.
-     */
-    boolean recoverIfBlocked() {
-        List<ReplicaStatus> statuses =
-                collectStatuses().stream().map(ShardStatus::replica).toList();
-        if (statuses.size() < hosts.size()
-                || statuses.stream().noneMatch(status -> status.role() == Role.REJOINING)
-                || statuses.stream().filter(ReplicaStatus::verified).count() > hosts.size() / 2) {
-            return false;
-        }
-        for (int index = 0; index < hosts.size(); index++) {
-            if (statuses.get(index).role() != Role.REJOINING) {
-                hosts.get(index).deliverInput(ShardReplica::forceVerification);
-            }
-        }
-        return true;
     }
 
     void checkSingleLeaderPerTerm() {

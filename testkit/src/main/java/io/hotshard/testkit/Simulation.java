@@ -17,16 +17,15 @@ public final class Simulation {
 
     private static final int RECOVERY_TIMEOUT_MS = 30_000;
     private static final int CHECK_INTERVAL_MS = 100;
-    private static final int OPERATOR_DELAY_MS = 2500;
+    private static final int SETTLE_TIME_MS = 2500;
     private static final int MAX_PENDING_CALLS = 200;
 
     /**
      * What a successful run did.
      *
      * @param digest a hash of all event times and frames, which is equal for all runs of one seed
-     * @param forcedRecoveryCount how often a shard needed the operator's recover command
      */
-    public record Summary(long digest, long eventCount, int resultCount, int faultCount, int forcedRecoveryCount) {}
+    public record Summary(long digest, long eventCount, int resultCount, int faultCount) {}
 
     private final SplittableRandom random;
     private final Workload workload;
@@ -34,7 +33,6 @@ public final class Simulation {
     private final EventQueue events;
     private final Requests requests;
     private boolean trafficEnabled = true;
-    private int forcedRecoveryCount;
 
     private Simulation(SplittableRandom random, Workload workload, SimulatedCluster cluster) {
         this.random = random;
@@ -58,7 +56,7 @@ public final class Simulation {
     private Summary runPhases() {
         // With few kinds of fault, each is frequent enough to hit the rare states that the others would mask.
         double faultProbability = random.nextDouble(0.08, 0.5);
-        // A lost disk together with a restart can block a shard for the rest of the safety phase.
+        // After a lost disk, any restart blocks a shard until all its replicas run.
         boolean damagesDisks = random.nextInt(5) < 2;
         List<Fault> faults = Arrays.stream(Fault.values())
                 .filter(fault -> random.nextDouble() < faultProbability && (damagesDisks || !fault.damagesDisk()))
@@ -74,11 +72,7 @@ public final class Simulation {
         injector.stopFaults();
         runLivenessPhase();
         return new Summary(
-                events.getDigest(),
-                events.getEventCount(),
-                requests.getResultCount(),
-                injector.getFaultCount(),
-                forcedRecoveryCount);
+                events.getDigest(), events.getEventCount(), requests.getResultCount(), injector.getFaultCount());
     }
 
     /** Submits bursts of requests, at a mean rate of about 80 per second whatever their size. */
@@ -110,10 +104,7 @@ public final class Simulation {
         runWithChecks(random.nextInt(1000));
         trafficEnabled = false;
         // By then every delayed frame has arrived, and every replica is open.
-        runWithChecks(OPERATOR_DELAY_MS);
-        forcedRecoveryCount = (int) cluster.getShards().stream()
-                .filter(SimulatedShard::recoverIfBlocked)
-                .count();
+        runWithChecks(SETTLE_TIME_MS);
         cluster.waitUntilHealthy(RECOVERY_TIMEOUT_MS);
         events.runUntil(
                 () -> requests.getPendingCallCount() == 0,

@@ -60,11 +60,10 @@ class SimulationTest {
                 .map(Objects::requireNonNull)
                 .toList();
         System.out.printf(
-                "%s: %d seeds passed, with %d results, %d faults and %d forced recoveries%n",
+                "%s: %d seeds passed, with %d results and %d faults%n",
                 workloadName,
                 summaries.size(),
                 summaries.stream().mapToLong(Summary::resultCount).sum(),
-                summaries.stream().mapToLong(Summary::faultCount).sum(),
-                summaries.stream().mapToLong(Summary::forcedRecoveryCount).sum());
+                summaries.stream().mapToLong(Summary::faultCount).sum());
     }
 }

@@ -73,9 +73,9 @@ final class ShardAssessment {
                     + " back: it needs a majority of verified replicas, or else all replicas";
         }
         List<Integer> rejoiningNodeIds = selectNodeIds(replica -> replica.state() == ReplicaState.REJOINING);
-        if (!rejoiningNodeIds.isEmpty() && !isMajority(selectNodeIds(ReplicaSummary::verified))) {
-            return "unavailable: the replicas on nodes " + rejoiningNodeIds + " lost their data and cannot vote,"
-                    + " and the others are no verified majority; see 'hotshard recover'";
+        if (isMajority(rejoiningNodeIds)) {
+            return "unavailable: the replicas on nodes " + rejoiningNodeIds + " lost their data, and are a majority;"
+                    + " restore their directories, or see 'hotshard recover'";
         }
         return "electing a leader";
     }

@@ -11,6 +11,7 @@ import java.util.List;
 record Checkpoint(
         LogPosition startPosition,
         LogPosition endPosition,
+        byte[] metadata,
         SharedFile rowsFile,
         FileDigest rowsDigest,
         List<ResultFile> resultFiles) {
@@ -22,7 +23,12 @@ record Checkpoint(
             resultFiles.add(new ResultFile(files.get(1 + resultFiles.size()), entry.descriptor()));
         }
         return new Checkpoint(
-                manifest.startPosition(), manifest.endPosition(), files.getFirst(), manifest.rowsDigest(), resultFiles);
+                manifest.startPosition(),
+                manifest.endPosition(),
+                manifest.metadata(),
+                files.getFirst(),
+                manifest.rowsDigest(),
+                resultFiles);
     }
 
     /** Reads only immutable state, so a disk task may call it. */
@@ -30,7 +36,7 @@ record Checkpoint(
         List<Manifest.ResultEntry> resultEntries = resultFiles.stream()
                 .map(file -> new Manifest.ResultEntry(file.getFile().getName(), file.getDescriptor()))
                 .toList();
-        return new Manifest(startPosition, endPosition, rowsFile.getName(), rowsDigest, resultEntries);
+        return new Manifest(startPosition, endPosition, metadata, rowsFile.getName(), rowsDigest, resultEntries);
     }
 
     void retainFiles() {

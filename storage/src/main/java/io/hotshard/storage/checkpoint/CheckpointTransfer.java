@@ -2,6 +2,7 @@ package io.hotshard.storage.checkpoint;
 
 import io.hotshard.storage.log.LogPosition;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Streams the latest checkpoint from one replica to another. No method blocks. Shard thread only. */
 public interface CheckpointTransfer {
@@ -31,6 +32,9 @@ public interface CheckpointTransfer {
 
     /** Returns the position after which the latest durable checkpoint needs the log, or ORIGIN if there is none. */
     LogPosition getCheckpointPosition();
+
+    /** Returns the metadata with which the latest durable checkpoint was started, or null if there is none. */
+    byte @Nullable [] findCheckpointMetadata();
 
     /** Opens the latest durable checkpoint, which must exist. */
     Source openSource();

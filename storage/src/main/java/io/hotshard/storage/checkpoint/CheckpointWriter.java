@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 /** Produces the files of one local checkpoint, and owns one reference to each. Shard thread only. */
 final class CheckpointWriter {
     private final LogPosition startPosition;
+    private final byte[] metadata;
     private final SharedFile rowsFile;
     private final RowCopier rowCopier;
     private final List<ResultFile> resultFiles;
@@ -21,12 +22,14 @@ final class CheckpointWriter {
 
     CheckpointWriter(
             LogPosition startPosition,
+            byte[] metadata,
             RowStore rows,
             SharedFile rowsFile,
             List<ResultFile> resultFiles,
             CopySizes sizes) {
         this.startPosition = startPosition;
         this.endPosition = startPosition;
+        this.metadata = metadata;
         this.rowsFile = rowsFile;
         this.rowCopier = new RowCopier(rows, rowsFile, sizes);
         this.resultFiles = resultFiles;
@@ -53,7 +56,7 @@ final class CheckpointWriter {
         if (!isEndCommitted || rowsDigest == null || !resultFiles.stream().allMatch(ResultFile::isWritten)) {
             return null;
         }
-        return new Checkpoint(startPosition, endPosition, rowsFile, rowsDigest, resultFiles);
+        return new Checkpoint(startPosition, endPosition, metadata, rowsFile, rowsDigest, resultFiles);
     }
 
     void discardFiles() {

@@ -93,6 +93,11 @@ public final class CheckpointedShardStore implements ShardStore {
     }
 
     @Override
+    public byte @Nullable [] findCheckpointMetadata() {
+        return durableCheckpoint == null ? null : durableCheckpoint.metadata();
+    }
+
+    @Override
     public boolean wasDamaged() {
         return wasDamaged;
     }
@@ -103,7 +108,7 @@ public final class CheckpointedShardStore implements ShardStore {
     }
 
     @Override
-    public void startCheckpoint(LogPosition appliedPosition) {
+    public void startCheckpoint(LogPosition appliedPosition, byte[] metadata) {
         if (isCheckpointInProgress()) {
             throw new IllegalStateException("a checkpoint is in progress at appliedPosition=" + appliedPosition);
         }
@@ -112,7 +117,7 @@ public final class CheckpointedShardStore implements ShardStore {
                     + ", before checkpointEndPosition=" + getCheckpointEndPosition());
         }
         SharedFile rowsFile = allocator.allocateFile(FileKind.ROWS);
-        writer = new CheckpointWriter(appliedPosition, rows, rowsFile, results.captureSnapshot(), sizes);
+        writer = new CheckpointWriter(appliedPosition, metadata, rows, rowsFile, results.captureSnapshot(), sizes);
     }
 
     @Override

@@ -19,6 +19,7 @@ import java.util.List;
  *
  * <pre>
  * manifest:   int CRC32C of all later bytes, int magic, int version, position start, position end,
+ *             varint metadataLength, metadata,
  *             string rowsFileName, digest, varint resultFileCount, resultFile[resultFileCount]
  * position:   varint term, varint index
  * digest:     varint sizeBytes, int CRC32C
@@ -30,6 +31,7 @@ import java.util.List;
 record Manifest(
         LogPosition startPosition,
         LogPosition endPosition,
+        byte[] metadata,
         String rowsFileName,
         FileDigest rowsDigest,
         List<ResultEntry> resultEntries) {
@@ -37,7 +39,7 @@ record Manifest(
     static final String TEMPORARY_FILE_NAME = "checkpoint.tmp";
     static final int MAX_BYTES = 256 << 20;
     private static final int MAGIC = 0x50435348; // "HSCP"
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
     private static final int HEADER_BYTES = 3 * Integer.BYTES;
 
     record ResultEntry(String fileName, ResultFileDescriptor descriptor) {}
@@ -70,6 +72,7 @@ record Manifest(
         return new Manifest(
                 readPosition(input),
                 readPosition(input),
+                input.readBytes(input.readLength()),
                 input.readString(),
                 readDigest(input),
                 readResultEntries(input));
@@ -82,6 +85,8 @@ record Manifest(
         output.writeInt(VERSION);
         writePosition(startPosition, output);
         writePosition(endPosition, output);
+        output.writeVarLong(metadata.length);
+        output.writeBytes(metadata);
         output.writeString(rowsFileName);
         writeDigest(rowsDigest, output);
         output.writeVarLong(resultEntries.size());

@@ -26,8 +26,13 @@ public interface ShardStore extends CheckpointTransfer, AutoCloseable {
     /** Returns whether a checkpoint is being written or received. */
     boolean isCheckpointInProgress();
 
-    /** Starts a checkpoint, between batches. appliedPosition is the last applied entry, committed or not. */
-    void startCheckpoint(LogPosition appliedPosition);
+    /**
+     * Starts a checkpoint, between batches.
+     *
+     * @param appliedPosition the last applied entry, committed or not
+     * @param metadata opaque bytes that are stored and transferred with the checkpoint
+     */
+    void startCheckpoint(LogPosition appliedPosition, byte[] metadata);
 
     /**
      * Does about 100 microseconds of checkpoint work, between batches. The checkpoint becomes durable only after

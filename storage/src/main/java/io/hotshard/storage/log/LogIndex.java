@@ -10,6 +10,8 @@ final class LogIndex {
     /** The start position, followed by the first entry of each later term. */
     private final List<LogPosition> termStarts = new ArrayList<>();
 
+    private final List<LogEntry> pinnedEntries = new ArrayList<>();
+
     LogIndex(LogPosition startPosition) {
         termStarts.add(startPosition);
     }
@@ -44,6 +46,10 @@ final class LogIndex {
     /** Returns the segments, oldest first. The caller must not modify the list. */
     List<Segment> getSegments() {
         return segments;
+    }
+
+    List<LogEntry> getPinnedEntries() {
+        return List.copyOf(pinnedEntries);
     }
 
     Segment findSegment(long index) {
@@ -85,8 +91,13 @@ final class LogIndex {
         segments.getLast().addRecord(record);
         if (record.kind() == LogRecord.Kind.TRUNCATION) {
             removeEntriesAfter(record.position());
-        } else if (record.position().term() != termStarts.getLast().term()) {
+            return;
+        }
+        if (record.position().term() != termStarts.getLast().term()) {
             termStarts.add(record.position());
+        }
+        if (record.type() == LogEntry.PINNED_TYPE) {
+            pinnedEntries.add(record.copyEntry());
         }
     }
 
@@ -102,6 +113,7 @@ final class LogIndex {
         LogPosition startPosition = getPosition(removed.getLast().getLastIndex());
         termStarts.removeIf(termStart -> termStart.index() <= startPosition.index());
         termStarts.addFirst(startPosition);
+        pinnedEntries.removeIf(entry -> entry.index() <= startPosition.index());
         segments.subList(0, removed.size()).clear();
         return removed;
     }
@@ -114,6 +126,7 @@ final class LogIndex {
 
     private void removeEntriesAfter(LogPosition position) {
         segments.forEach(segment -> segment.removeEntriesAfter(position.index()));
+        pinnedEntries.removeIf(entry -> entry.index() > position.index());
         termStarts.removeIf(termStart -> termStart.index() > position.index());
         if (termStarts.isEmpty() || termStarts.getLast().term() != position.term()) {
             // A recovery gets here if the truncation reached into a segment that has since been compacted.

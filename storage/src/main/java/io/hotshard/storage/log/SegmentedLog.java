@@ -145,6 +145,11 @@ public final class SegmentedLog implements Log, AutoCloseable {
     }
 
     @Override
+    public List<LogEntry> getPinnedEntries() {
+        return index.getPinnedEntries();
+    }
+
+    @Override
     public void releaseCache(long entryIndex) {
         releasedIndex = Math.max(releasedIndex, Math.min(entryIndex, getLastIndex()));
         while (evictedIndex < Math.min(releasedIndex, durableIndex)) {

@@ -58,7 +58,7 @@ final class CheckpointedShardStoreTest {
         try (StoreScenario scenario = new StoreScenario(1)) {
             scenario.appendBatch();
             scenario.commitAll();
-            scenario.store.startCheckpoint(scenario.getAppliedPosition());
+            scenario.store.startCheckpoint(scenario.getAppliedPosition(), StoreScenario.METADATA);
             scenario.appendBatch();
             for (int step = 0; step < 100; step++) {
                 scenario.store.continueCheckpoint(scenario.getAppliedPosition(), 1);
@@ -77,7 +77,7 @@ final class CheckpointedShardStoreTest {
     void cancelledCheckpointLeavesNoFile() throws IOException {
         try (StoreScenario scenario = new StoreScenario(1)) {
             scenario.appendBatch();
-            scenario.store.startCheckpoint(scenario.getAppliedPosition());
+            scenario.store.startCheckpoint(scenario.getAppliedPosition(), StoreScenario.METADATA);
             while (scenario.store.continueCheckpoint(scenario.getAppliedPosition(), 0)) {
                 scenario.disk.runUntilIdle();
             }
@@ -94,7 +94,7 @@ final class CheckpointedShardStoreTest {
             for (long key = 0; key < 10_000; key++) {
                 scenario.store.getRows().put(1, 1, key, 0, new byte[16], 0, 16, null);
             }
-            scenario.store.startCheckpoint(LogPosition.ORIGIN);
+            scenario.store.startCheckpoint(LogPosition.ORIGIN, StoreScenario.METADATA);
             int stepCount = 0;
             while (scenario.store.continueCheckpoint(LogPosition.ORIGIN, 0)) {
                 stepCount++;

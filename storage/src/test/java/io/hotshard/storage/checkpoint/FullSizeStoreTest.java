@@ -120,7 +120,7 @@ final class FullSizeStoreTest {
     private static void writeCheckpoint(ShardStore store, ManualDisk disk) {
         long[] stepDurationsNs = new long[1_000_000];
         int stepCount = 0;
-        store.startCheckpoint(POSITION);
+        store.startCheckpoint(POSITION, StoreScenario.METADATA);
         while (store.isCheckpointInProgress()) {
             long startNs = System.nanoTime();
             store.continueCheckpoint(POSITION, POSITION.index());

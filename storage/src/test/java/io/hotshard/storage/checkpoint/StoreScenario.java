@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /** Drives a store as a leader would, with random batches, and compares it with a replay of those batches. */
 final class StoreScenario implements AutoCloseable {
+    static final byte[] METADATA = {3, 1, 4};
     static final long MEMORY_BYTES = 4096;
     private static final long RETENTION_MS = 200_000;
     private static final long[] ROW_KEY_PARTS = {Long.MIN_VALUE, -1, 0, 7, Long.MAX_VALUE};
@@ -66,7 +67,7 @@ final class StoreScenario implements AutoCloseable {
                 floorMs = nowMs - RETENTION_MS;
                 store.getResults().expireBefore(floorMs);
             } else if (choice < 28 && !store.isCheckpointInProgress()) {
-                store.startCheckpoint(getAppliedPosition());
+                store.startCheckpoint(getAppliedPosition(), METADATA);
             } else if (choice < 65) {
                 store.continueCheckpoint(getAppliedPosition(), commitIndex);
             } else {
@@ -104,7 +105,7 @@ final class StoreScenario implements AutoCloseable {
     void writeCheckpoint() {
         commitAll();
         finishCheckpoint();
-        store.startCheckpoint(getAppliedPosition());
+        store.startCheckpoint(getAppliedPosition(), METADATA);
         finishCheckpoint();
         assertEquals(getAppliedPosition(), store.getCheckpointPosition());
     }

@@ -1,0 +1,102 @@
+package io.hotshard.replication;
+
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.MalformedDataException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The voters of a shard. A configuration takes effect on a replica as soon as its entry is in that replica's log.
+ *
+ * @param index the index of its entry; 0 for the founding voters until the first leader logs them
+ * @param version that of the change that leads to voterNodeIds
+ * @param previousVersion that of the change before, which was complete when this one began
+ * @param voterNodeIds the preferred leader first
+ * @param outgoingVoterNodeIds the previous voters if the configuration is joint, and otherwise empty
+ */
+record Configuration(
+        long index,
+        long version,
+        long previousVersion,
+        List<Integer> voterNodeIds,
+        List<Integer> outgoingVoterNodeIds) {
+    static final int MAX_VOTER_COUNT = 7;
+    /** What a replica has until a leader sends it the first entry or a checkpoint. */
+    static final Configuration NONE = new Configuration(0, -1, -1, List.of(), List.of());
+
+    private static final int FORMAT_VERSION = 1;
+
+    static Configuration createFounding(List<Integer> voterNodeIds) {
+        return new Configuration(0, 0, 0, copyValidVoters(voterNodeIds), List.of());
+    }
+
+    static List<Integer> copyValidVoters(List<Integer> voterNodeIds) {
+        if (voterNodeIds.isEmpty() || !isValidList(voterNodeIds)) {
+            throw new IllegalArgumentException("voterNodeIds=" + voterNodeIds + " must be 1 to " + MAX_VOTER_COUNT
+                    + " distinct, non-negative IDs");
+        }
+        return List.copyOf(voterNodeIds);
+    }
+
+    private static boolean isValidList(List<Integer> nodeIds) {
+        return nodeIds.size() <= MAX_VOTER_COUNT
+                && Set.copyOf(nodeIds).size() == nodeIds.size()
+                && nodeIds.stream().allMatch(nodeId -> nodeId >= 0);
+    }
+
+    Configuration createJoint(long entryIndex, long newVersion, List<Integer> newVoterNodeIds) {
+        return new Configuration(entryIndex, newVersion, version, newVoterNodeIds, voterNodeIds);
+    }
+
+    Configuration createFinal(long entryIndex) {
+        return new Configuration(entryIndex, version, previousVersion, voterNodeIds, List.of());
+    }
+
+    boolean isJoint() {
+        return !outgoingVoterNodeIds.isEmpty();
+    }
+
+    /** Returns the voters and then those that are only outgoing. An index in this list is a rank. */
+    List<Integer> listMemberNodeIds() {
+        return Stream.concat(voterNodeIds.stream(), outgoingVoterNodeIds.stream())
+                .distinct()
+                .toList();
+    }
+
+    byte[] encodeBytes() {
+        ByteWriter writer = new ByteWriter();
+        writer.writeByte(FORMAT_VERSION);
+        writer.writeLong(index);
+        writer.writeLong(version);
+        writer.writeLong(previousVersion);
+        for (List<Integer> nodeIds : List.of(voterNodeIds, outgoingVoterNodeIds)) {
+            writer.writeVarLong(nodeIds.size());
+            nodeIds.forEach(writer::writeVarLong);
+        }
+        return writer.toByteArray();
+    }
+
+    static Configuration decodeBytes(byte[] bytes) {
+        ByteReader reader = new ByteReader(bytes);
+        int format = reader.readByte();
+        if (format != FORMAT_VERSION) {
+            throw new MalformedDataException("configuration has format=" + format + "; expected " + FORMAT_VERSION);
+        }
+        return new Configuration(
+                reader.readLong(), reader.readLong(), reader.readLong(), readNodeIds(reader), readNodeIds(reader));
+    }
+
+    private static List<Integer> readNodeIds(ByteReader reader) {
+        List<Integer> nodeIds = new ArrayList<>();
+        for (int remainingCount = reader.readLength(); remainingCount > 0; remainingCount--) {
+            nodeIds.add(reader.readVarInt());
+        }
+        if (!isValidList(nodeIds)) {
+            throw new MalformedDataException("configuration has " + nodeIds.size() + " voters, or one voter twice");
+        }
+        return List.copyOf(nodeIds);
+    }
+}

@@ -1,0 +1,69 @@
+package io.hotshard.replication;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The leader's links: one to each other member of the latest configuration, and one to each learner. */
+final class Replicators {
+    private final ReplicaContext context;
+    private Replicator[] replicators = {};
+
+    Replicators(ReplicaContext context) {
+        this.context = context;
+    }
+
+    /** Returns the links in the order of their ranks. The caller must not modify the array. */
+    Replicator[] getAll() {
+        return replicators;
+    }
+
+    @Nullable
+    Replicator findReplicator(int nodeId) {
+        for (Replicator replicator : replicators) {
+            if (replicator.getNodeId() == nodeId) {
+                return replicator;
+            }
+        }
+        return null;
+    }
+
+    /** Keeps or creates the links to the members and to targetNodeIds, and closes all others. */
+    void updateLinks(List<Integer> targetNodeIds, IntFunction<Replicator> factory) {
+        List<Integer> nodeIds = Stream.concat(context.membership.getMemberNodeIds().stream(), targetNodeIds.stream())
+                .distinct()
+                .filter(nodeId -> nodeId != context.options.nodeId())
+                .toList();
+        Arrays.stream(replicators)
+                .filter(replicator -> !nodeIds.contains(replicator.getNodeId()))
+                .forEach(Replicator::close);
+        replicators = nodeIds.stream()
+                .map(nodeId -> {
+                    Replicator existing = findReplicator(nodeId);
+                    Replicator replicator = existing != null ? existing : factory.apply(nodeId);
+                    replicator.setLearner(!context.membership.isMember(nodeId));
+                    return replicator;
+                })
+                .toArray(Replicator[]::new);
+    }
+
+    List<Integer> listLearnerNodeIds() {
+        return Arrays.stream(replicators)
+                .filter(Replicator::isLearner)
+                .map(Replicator::getNodeId)
+                .toList();
+    }
+
+    /** Returns the greatest value that a quorum has reached, or Quorum.NO_VALUE. */
+    long computeQuorumValue(long ownValue, ToLongFunction<Replicator> followerValue) {
+        Quorum quorum = context.membership.getQuorum();
+        quorum.addValue(context.options.nodeId(), ownValue, context.getTrust());
+        for (Replicator replicator : replicators) {
+            quorum.addValue(replicator.getNodeId(), followerValue.applyAsLong(replicator), replicator.getTrust());
+        }
+        return quorum.takeResult();
+    }
+}
