@@ -155,12 +155,12 @@ final class CheckpointFaultTest {
         Map<String, byte[]> contents = createCheckpointFiles();
         byte[] manifest = contents.get(Manifest.FILE_NAME);
         ByteBuffer header = ByteBuffer.wrap(manifest).order(ByteOrder.LITTLE_ENDIAN);
-        header.putInt(8, 2);
+        header.putInt(8, 99);
         header.putInt(0, BlockChecksum.compute(0, manifest, 4, manifest.length - 4));
         MemoryFileSystem files = createFileSystem(contents);
 
         IOException failure = assertThrows(IOException.class, () -> openStore(files));
-        assertTrue(failure.getMessage().contains("version=2"), failure.getMessage());
+        assertTrue(failure.getMessage().contains("version=99"), failure.getMessage());
         assertEquals(List.copyOf(contents.keySet()), files.listFiles());
     }
 
