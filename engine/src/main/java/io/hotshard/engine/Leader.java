@@ -4,6 +4,7 @@ import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.codec.ByteReader;
+import io.hotshard.engine.admission.AdmissionQueue;
 import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.PipelineStatistics;

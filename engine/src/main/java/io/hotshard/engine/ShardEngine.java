@@ -4,6 +4,8 @@ import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.admission.AdmissionQueue;
+import io.hotshard.engine.admission.HeldProbes;
 import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.engine.batch.PipelineStatistics;
 import io.hotshard.engine.batch.ShardMetadata;
@@ -20,6 +22,7 @@ import io.hotshard.replication.Replica;
 import io.hotshard.replication.StateMachine;
 import io.hotshard.storage.log.LogPosition;
 import io.hotshard.storage.results.ResultStore;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 public final class ShardEngine implements StateMachine {
     private final EngineContext context;
     private final AdmissionQueue queue;
+    private final HeldProbes heldProbes = new HeldProbes();
+    private final BiConsumer<ClientConnection, byte[]> probeHandler = this::dispatchClientFrame;
     private final CallStatistics callStatistics = new CallStatistics();
     private final PipelineStatistics pipelineStatistics = new PipelineStatistics();
     private final ByteWriter scratch = new ByteWriter();
@@ -65,6 +70,15 @@ public final class ShardEngine implements StateMachine {
     }
 
     public void receiveClientFrame(ClientConnection connection, byte[] frame) {
+        boolean held = !isElected()
+                && Frames.getType(frame) == FrameType.CALLS
+                && heldProbes.holdProbe(connection, frame, context.clock().getMonotonicNs());
+        if (!held) {
+            dispatchClientFrame(connection, frame);
+        }
+    }
+
+    private void dispatchClientFrame(ClientConnection connection, byte[] frame) {
         FrameType type = Frames.getType(frame);
         if (type == FrameType.CALLS && isElected()) {
             queue.offerFrame(connection, frame, context.clock().getMonotonicNs());
@@ -123,10 +137,12 @@ public final class ShardEngine implements StateMachine {
     public long poll() {
         long nowNs = context.clock().getMonotonicNs();
         callStatistics.advanceWindow(nowNs);
+        queue.advanceTime(nowNs);
         if (leader != null) {
             leader.runSlice(canExecute(leader, nowNs));
         }
         long deadlineNs = replica.poll();
+        deadlineNs = Math.min(deadlineNs, heldProbes.releaseProbes(isElected() ? Long.MAX_VALUE : nowNs, probeHandler));
         if (leader != null) {
             return Math.min(deadlineNs, leader.finishSlice(canExecute(leader, nowNs)));
         }

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param outcome describes this attempt only; an earlier attempt with the same request ID may have been applied
  * @param retryDelayMs the least delay before a retry
- * @param leaderNodeId the shard's leader if the sender knows that it is another node, else {@link Frames#NO_NODE}
+ * @param leaderNodeId the shard's leader if the sender knows that it is another node; the sender itself if it leads and
+ *     is UNAVAILABLE for a reason that no other replica can remedy; else {@link Frames#NO_NODE}
  * @param directoryVersion the sender's version if the call went to the wrong shard or node, else 0
  * @param redirect if the sender leads but does not serve the partition: a range around it, with the shard to ask next,
  *     or with NO_SHARD if the range has yet to arrive

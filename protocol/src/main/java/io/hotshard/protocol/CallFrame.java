@@ -3,21 +3,27 @@ package io.hotshard.protocol;
 import io.hotshard.api.Priority;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import java.util.Arrays;
 
 /**
  * Writes, and iterates over, a batch of calls of one priority to one shard.
  *
  * <pre>
- * header priority:1 timeoutMs:4 { callId:4 functionId:4 requestId:16 length:var arguments }*
+ * header priority:1 timeoutMs:4 { partitionTag:2 callId:4 functionId:4 requestId:16 length:var arguments }*
  * </pre>
  *
  * The shard refuses calls that have been queued for timeoutMs. callId is unique among the connection's unanswered
- * calls. A read-only call's requestId is ignored.
+ * calls. A read-only call's requestId is ignored. partitionTag is the low bits of the home partition's hash. It lets
+ * the shard queue a call fairly without decoding it, and has no effect on its result.
  */
 public final class CallFrame {
-    /** Names no function. A client calls it to find the leader, which alone does not answer UNAVAILABLE. */
+    /** Names no function. A client calls it to find the leader, which alone does not answer UNAVAILABLE. Another replica withholds its answer for a while, in case it is elected. */
     public static final int PROBE_FUNCTION_ID = 0;
 
+    /** The size of callId, functionId and requestId. */
+    private static final int IDS_BYTES = 24;
+
+    private static final int MIN_CALL_BYTES = Character.BYTES + IDS_BYTES + 1;
     private static final Priority[] PRIORITIES = Priority.values();
 
     private final ByteReader reader;
@@ -43,7 +49,14 @@ public final class CallFrame {
     }
 
     public static void writeCall(
-            ByteWriter writer, int callId, int functionId, long requestIdHigh, long requestIdLow, byte[] arguments) {
+            ByteWriter writer,
+            int callId,
+            int functionId,
+            long partitionHash,
+            long requestIdHigh,
+            long requestIdLow,
+            byte[] arguments) {
+        writer.writeChar((char) partitionHash);
         writer.writeInt(callId);
         writer.writeInt(functionId);
         writer.writeLong(requestIdHigh);
@@ -51,13 +64,35 @@ public final class CallFrame {
         writer.writeSizedBytes(arguments);
     }
 
-    /** Returns the number of calls in frame, or throws MalformedDataException. */
-    public static int countCalls(byte[] frame) {
+    /** Returns the partition tag of each call in frame, or throws MalformedDataException. */
+    public static char[] readPartitionTags(byte[] frame) {
+        ByteReader reader = new CallFrame(frame).reader;
+        char[] tags = new char[reader.getRemainingBytes() / MIN_CALL_BYTES];
         int callCount = 0;
-        for (CallFrame calls = new CallFrame(frame); calls.hasNextCall(); calls.readNextCall()) {
-            callCount++;
+        while (reader.hasRemaining()) {
+            char tag = reader.readChar();
+            reader.skipBytes(IDS_BYTES);
+            reader.skipBytes(reader.readLength());
+            tags[callCount++] = tag;
         }
-        return callCount;
+        return callCount == tags.length ? tags : Arrays.copyOf(tags, callCount);
+    }
+
+    /** Returns whether frame holds nothing but one call of {@link #PROBE_FUNCTION_ID} without arguments. */
+    public static boolean isProbe(byte[] frame) {
+        CallFrame calls = new CallFrame(frame);
+        if (calls.reader.getRemainingBytes() != MIN_CALL_BYTES) {
+            return false;
+        }
+        calls.readNextCall();
+        return calls.functionId == PROBE_FUNCTION_ID;
+    }
+
+    /** Reads the next call, and appends it to another frame. */
+    public void copyNextCall(ByteWriter writer) {
+        int offset = reader.getPosition();
+        readNextCall();
+        writer.writeBytes(reader.getArray(), offset, reader.getPosition() - offset);
     }
 
     public boolean hasNextCall() {
@@ -65,6 +100,7 @@ public final class CallFrame {
     }
 
     public void readNextCall() {
+        reader.skipBytes(Character.BYTES);
         callId = reader.readInt();
         functionId = reader.readInt();
         requestIdHigh = reader.readLong();

@@ -2,6 +2,8 @@ package io.hotshard.protocol;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.MalformedDataException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes, and iterates over, a batch of replies from one shard, in any order.
@@ -10,6 +12,8 @@ import io.hotshard.api.codec.ByteWriter;
  * header { callId:4 length:var reply }*
  * reply = RESULT:1 result | ERROR:1 {@link CallError}
  * </pre>
+ *
+ * A length of 0 repeats the previous reply, which must be an error.
  */
 public final class ReplyFrame {
     public static final int RESULT = 0;
@@ -18,7 +22,7 @@ public final class ReplyFrame {
     private final ByteReader reader;
     private final ByteReader body = new ByteReader();
     private int callId;
-    private boolean error;
+    private @Nullable CallError error;
 
     public ReplyFrame(byte[] frame) {
         reader = Frames.readBody(frame);
@@ -37,15 +41,12 @@ public final class ReplyFrame {
         writer.writeSizedBytes(reply, replyOffset, replyLength);
     }
 
-    /** Answers the remaining calls with error, and returns their count. */
-    public static int writeRefusals(ByteWriter writer, CallFrame calls, CallError error) {
-        byte[] reply = error.encodeReply();
-        int callCount = 0;
-        for (; calls.hasNextCall(); callCount++) {
+    /** Answers the remaining calls with the same reply, which is written once. */
+    public static void writeRefusals(ByteWriter writer, CallFrame calls, byte[] reply) {
+        for (int replyLength = reply.length; calls.hasNextCall(); replyLength = 0) {
             calls.readNextCall();
-            writeReply(writer, calls.getCallId(), reply, reply.length);
+            writeReply(writer, calls.getCallId(), reply, replyLength);
         }
-        return callCount;
     }
 
     /** Returns a frame that answers every call of a CALLS or EXPORT frame with error. */
@@ -56,7 +57,7 @@ public final class ReplyFrame {
             byte[] reply = error.encodeReply();
             writeReply(writer, ExportFrame.decodeFrame(requestFrame).callId(), reply, reply.length);
         } else {
-            writeRefusals(writer, new CallFrame(requestFrame), error);
+            writeRefusals(writer, new CallFrame(requestFrame), error.encodeReply());
         }
         return writer.toByteArray();
     }
@@ -68,18 +69,24 @@ public final class ReplyFrame {
     public void readNextReply() {
         callId = reader.readInt();
         int length = reader.readLength();
-        error = body.wrap(reader.getArray(), reader.skipBytes(length), length).readByte() != RESULT;
+        if (length > 0) {
+            body.wrap(reader.getArray(), reader.skipBytes(length), length);
+            error = body.readByte() == RESULT ? null : CallError.decode(body);
+        } else if (error == null) {
+            throw new MalformedDataException("the reply to callId=" + callId + " is empty, and follows no error");
+        }
     }
 
     public int getCallId() {
         return callId;
     }
 
-    public boolean isError() {
+    /** Returns the reply's error, or null if it has a result. */
+    public @Nullable CallError getError() {
         return error;
     }
 
-    /** Returns the encoded result or {@link CallError}, valid until the next reply is read. */
+    /** Returns the encoded result, valid until the next reply is read. */
     public ByteReader getBody() {
         return body;
     }

@@ -222,7 +222,7 @@ final class ConnectionTest {
         Functions.GET_WALLET.getArgumentCodec().encode(new WalletRequest(1), arguments);
         ByteWriter writer = new ByteWriter();
         CallFrame.writeHeader(writer, shardId, Priority.NORMAL, 2_000);
-        CallFrame.writeCall(writer, 1, Functions.GET_WALLET.getId(), 0, 0, arguments.toByteArray());
+        CallFrame.writeCall(writer, 1, Functions.GET_WALLET.getId(), 0, 0, 0, arguments.toByteArray());
         return writer.toByteArray();
     }
 

@@ -1,6 +1,7 @@
 package io.hotshard.server;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.ErrorCode;
@@ -64,8 +65,8 @@ final class FrameSocket implements AutoCloseable {
         assertEquals(FrameType.REPLIES, Frames.getType(frame));
         ReplyFrame replies = new ReplyFrame(frame);
         replies.readNextReply();
-        assertTrue(replies.isError());
-        return CallError.decode(replies.getBody());
+        assertNotNull(replies.getError());
+        return replies.getError();
     }
 
     void assertClosedWithError(ErrorCode expectedCode, String expectedText) throws IOException {

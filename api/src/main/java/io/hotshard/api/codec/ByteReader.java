@@ -67,6 +67,11 @@ public final class ByteReader {
         return readByte() != 0;
     }
 
+    public char readChar() {
+        int offset = skipBytes(Character.BYTES);
+        return (char) ((array[offset] & 0xFF) | array[offset + 1] << Byte.SIZE);
+    }
+
     public int readInt() {
         return (int) ByteWriter.INT.get(array, skipBytes(Integer.BYTES));
     }

@@ -62,6 +62,12 @@ public final class ByteWriter {
         writeByte(value ? 1 : 0);
     }
 
+    public void writeChar(char value) {
+        int offset = reserveBytes(Character.BYTES);
+        array[offset] = (byte) value;
+        array[offset + 1] = (byte) (value >>> Byte.SIZE);
+    }
+
     public void writeInt(int value) {
         int offset = reserveBytes(Integer.BYTES);
         INT.set(array, offset, value);

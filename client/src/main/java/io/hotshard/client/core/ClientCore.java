@@ -197,7 +197,7 @@ public final class ClientCore {
     }
 
     private void handleReply(NodeConnection node, int shardId, ReplyFrame reply, long nowNs) {
-        CallError error = reply.isError() ? CallError.decode(reply.getBody()) : null;
+        CallError error = reply.getError();
         if (error != null && isDirectoryStale(error)) {
             node.requestDirectory();
         }
@@ -235,7 +235,7 @@ public final class ClientCore {
         if (error.redirect() != null) {
             pool.followRedirect(error.redirect());
             scheduleRetry(call, error, call.refusalCount - MAX_REDIRECTS_PER_MOVE, nowNs);
-        } else if (error.code() == ErrorCode.UNAVAILABLE) {
+        } else if (error.code() == ErrorCode.UNAVAILABLE && error.leaderNodeId() != node.getNodeId()) {
             boolean stale = isDirectoryStale(error);
             if (!stale && call.findShardId(Objects.requireNonNull(pool.getDirectory())) == call.shardId) {
                 route.getTracker().handleRedirect(node, error.leaderNodeId(), nowNs);

@@ -54,7 +54,7 @@ public final class FunctionCall<V extends Record> extends PendingCall<Result<V>>
     void writeAttempt(ByteWriter writer) {
         long highBits = requestId == null ? 0 : requestId.highBits();
         long lowBits = requestId == null ? 0 : requestId.lowBits();
-        CallFrame.writeCall(writer, callId, function.getId(), highBits, lowBits, encodedArguments);
+        CallFrame.writeCall(writer, callId, function.getId(), partitionHash, highBits, lowBits, encodedArguments);
     }
 
     @Override

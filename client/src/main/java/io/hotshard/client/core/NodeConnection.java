@@ -88,7 +88,8 @@ final class NodeConnection {
     void sendProbe(int shardId, long nowNs) {
         ByteWriter writer = new ByteWriter();
         CallFrame.writeHeader(writer, shardId, Priority.HIGH, PROBE_TIMEOUT_MS);
-        CallFrame.writeCall(writer, probeCount++ | Integer.MIN_VALUE, CallFrame.PROBE_FUNCTION_ID, 0, 0, new byte[0]);
+        CallFrame.writeCall(
+                writer, probeCount++ | Integer.MIN_VALUE, CallFrame.PROBE_FUNCTION_ID, 0, 0, 0, new byte[0]);
         sendFrame(writer.toByteArray());
         expectResponse(nowNs);
     }

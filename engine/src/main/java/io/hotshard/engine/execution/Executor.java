@@ -63,7 +63,7 @@ public final class Executor {
         this.statistics = statistics;
         this.ownership = ownership;
         this.directory = directory;
-        this.requests = new Requests(context.store().getResults(), pipeline, metadata, statistics);
+        this.requests = new Requests(context, pipeline, metadata, statistics);
         this.decoder = new CallDecoder(runner, requests::failCaller);
         this.scheduler = new Scheduler(context.shardId(), runner, pipeline.getEffects(), metadata, statistics);
         this.parkedCalls = new ParkedCalls(loans);

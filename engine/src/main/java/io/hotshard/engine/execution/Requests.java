@@ -5,6 +5,7 @@ import io.hotshard.api.Outcome;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.EngineContext;
 import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.protocol.CallError;
@@ -29,9 +30,11 @@ final class Requests {
     private static final int MAX_ATTACHED_RETRIES = 16;
     private static final int MAX_DISK_LOOKUPS = 4096;
     private static final int RETRY_DELAY_MS = 20;
+    private static final int CLOCK_RETRY_DELAY_MS = 250;
 
     private record DiskLookup(ClientCall call, byte[] storedResult) {}
 
+    private final EngineContext context;
     private final ResultStore results;
     private final CommitPipeline pipeline;
     private final ShardMetadata metadata;
@@ -41,8 +44,9 @@ final class Requests {
     private final ArrayDeque<DiskLookup> completedLookups = new ArrayDeque<>();
     private final ByteWriter storedResult = new ByteWriter();
 
-    Requests(ResultStore results, CommitPipeline pipeline, ShardMetadata metadata, CallStatistics statistics) {
-        this.results = results;
+    Requests(EngineContext context, CommitPipeline pipeline, ShardMetadata metadata, CallStatistics statistics) {
+        this.context = context;
+        this.results = context.store().getResults();
         this.pipeline = pipeline;
         this.metadata = metadata;
         this.statistics = statistics;
@@ -79,9 +83,7 @@ final class Requests {
             return false;
         }
         if (timestampMs > metadata.getTimeMs() + MAX_ID_LEAD_MS) {
-            String message = "the request ID's timestampMs=" + timestampMs + " is more than " + MAX_ID_LEAD_MS
-                    + " ms ahead of the shard's time " + metadata.getTimeMs();
-            failCall(call, new CallError(ErrorCode.INVALID_REQUEST_ID, Outcome.NOT_APPLIED, message));
+            failCall(call, createFutureIdError(timestampMs));
             return false;
         }
         return true;
@@ -147,6 +149,21 @@ final class Requests {
 
     static CallError createOverloadError(String message) {
         return new CallError(ErrorCode.OVERLOADED, Outcome.NOT_APPLIED, message, RETRY_DELAY_MS, Frames.NO_NODE, 0);
+    }
+
+    /** Blames the ID only if the leader's own clock also finds it too far ahead. */
+    private CallError createFutureIdError(long timestampMs) {
+        String message = "the request ID's timestampMs=" + timestampMs + " is more than " + MAX_ID_LEAD_MS
+                + " ms ahead of the shard's time " + metadata.getTimeMs();
+        long leaderTimeMs = context.clock().getWallTimeMs();
+        if (timestampMs > leaderTimeMs + MAX_ID_LEAD_MS) {
+            return new CallError(ErrorCode.INVALID_REQUEST_ID, Outcome.NOT_APPLIED, message);
+        }
+        message += ", but agrees with the clock of leader nodeId=" + context.nodeId() + ", which reads " + leaderTimeMs
+                + "; no majority of the replicas of shard " + context.shardId()
+                + " has reported that time, so check their clocks and start any that is down";
+        return new CallError(
+                ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, message, CLOCK_RETRY_DELAY_MS, context.nodeId(), 0);
     }
 
     private void sendReply(ClientCall call, byte[] reply, int offset, int length) {

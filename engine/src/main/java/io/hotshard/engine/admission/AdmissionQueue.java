@@ -1,0 +1,85 @@
+package io.hotshard.engine.admission;
+
+import io.hotshard.api.Priority;
+import io.hotshard.engine.ClientConnection;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.CallFrame;
+
+/**
+ * The calls that wait for the executor, in undecoded frames. Turns are divided at three levels: between priorities
+ * here, between partitions in {@link PriorityQueues}, and between connections in {@link FairQueue}. The total is
+ * bounded in bytes, and an {@link OverloadDetector} bounds each queue's delay. See journal/admission.md.
+ */
+public final class AdmissionQueue {
+    /** High priority gets most turns, but not all. */
+    private static final int HIGH_PRIORITY_TURNS = 8;
+
+    /** Starts the current call of frame, and returns whether another may follow in this turn. */
+    @FunctionalInterface
+    public interface CallHandler {
+        boolean startCall(ClientConnection connection, CallFrame frame, long arrivalNs);
+    }
+
+    private final QueueTotals totals;
+    private final PriorityQueues highPriority;
+    private final PriorityQueues normalPriority;
+    private int consecutiveHighPriorityTurns;
+    private long intervalStartNs;
+
+    public AdmissionQueue(int shardId, long maxQueuedBytes) {
+        this.totals = new QueueTotals(shardId, maxQueuedBytes);
+        this.highPriority = new PriorityQueues(totals);
+        this.normalPriority = new PriorityQueues(totals);
+    }
+
+    public boolean isEmpty() {
+        return totals.queuedCallCount == 0;
+    }
+
+    public int getQueuedCallCount() {
+        return totals.queuedCallCount;
+    }
+
+    public long getRefusedCallCount() {
+        return totals.refusedCallCount;
+    }
+
+    /** Queues or refuses each call of frame. A malformed frame throws, and changes nothing. */
+    public void offerFrame(ClientConnection connection, byte[] frame, long nowNs) {
+        QueuedFrame queued = new QueuedFrame(frame, nowNs);
+        if (queued.remainingCallCount > 0) {
+            (queued.calls.getPriority() == Priority.HIGH ? highPriority : normalPriority)
+                    .offerFrame(connection, queued);
+        }
+    }
+
+    /** Starts up to maxCallCount calls of one frame, or refuses the frame. Returns the number of calls. */
+    public int serveTurn(int maxCallCount, long nowNs, CallHandler handler) {
+        return selectPriority().serveTurn(maxCallCount, nowNs, handler);
+    }
+
+    /** Looks for overload. Call it regularly, also while the queue is empty. */
+    public void advanceTime(long nowNs) {
+        long elapsedNs = nowNs - intervalStartNs;
+        if (elapsedNs >= OverloadDetector.INTERVAL_NS) {
+            intervalStartNs = nowNs;
+            highPriority.closeInterval(elapsedNs);
+            normalPriority.closeInterval(elapsedNs);
+        }
+    }
+
+    public void refuseAll(CallError error) {
+        byte[] refusal = error.encodeReply();
+        highPriority.refuseAll(refusal);
+        normalPriority.refuseAll(refusal);
+    }
+
+    private PriorityQueues selectPriority() {
+        if (!highPriority.isEmpty()
+                && (normalPriority.isEmpty() || consecutiveHighPriorityTurns++ < HIGH_PRIORITY_TURNS)) {
+            return highPriority;
+        }
+        consecutiveHighPriorityTurns = 0;
+        return normalPriority;
+    }
+}
