@@ -1,6 +1,7 @@
 package io.hotshard.server.http;
 
 import io.hotshard.api.ErrorCode;
+import io.hotshard.api.HotshardException;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -47,7 +48,7 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     private final HttpRouter router;
     private final Queue<Object> waitingMessages = new ArrayDeque<>();
     private State state = State.IDLE;
-    private long lastResponseTimeNs;
+    private long idleDeadlineNs;
     private @Nullable Future<?> idleTimer;
 
     HttpConnectionHandler(HttpRouter router) {
@@ -56,7 +57,7 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-        lastResponseTimeNs = context.executor().ticker().nanoTime();
+        idleDeadlineNs = context.executor().ticker().nanoTime() + HttpPipeline.FIRST_REQUEST_TIMEOUT.toNanos();
         closeIfIdle(context);
     }
 
@@ -109,10 +110,7 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     private void serveRequest(ChannelHandlerContext context, FullHttpRequest request) {
         Throwable failure = request.decoderResult().cause();
         if (failure != null) {
-            ErrorCode code =
-                    failure instanceof TooLongFrameException ? ErrorCode.TOO_LARGE : ErrorCode.INVALID_ARGUMENT;
-            ApiResponse refusal = ErrorResponses.createRefusal(code, "invalid HTTP request: " + failure.getMessage());
-            writeResponse(context, encodeResponse(refusal, HttpVersion.HTTP_1_1, false));
+            writeResponse(context, encodeResponse(createRefusal(failure), HttpVersion.HTTP_1_1, false));
             return;
         }
         HttpVersion version = request.protocolVersion();
@@ -131,6 +129,14 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
                 });
     }
 
+    private static ApiResponse createRefusal(Throwable failure) {
+        if (failure instanceof HotshardException) {
+            return ErrorResponses.createResponse(failure);
+        }
+        ErrorCode code = failure instanceof TooLongFrameException ? ErrorCode.TOO_LARGE : ErrorCode.INVALID_ARGUMENT;
+        return ErrorResponses.createRefusal(code, "invalid HTTP request: " + failure.getMessage());
+    }
+
     private static FullHttpResponse encodeResponse(ApiResponse source, HttpVersion version, boolean keepAlive) {
         FullHttpResponse response =
                 new DefaultFullHttpResponse(version, source.status(), Unpooled.wrappedBuffer(source.body()));
@@ -145,7 +151,7 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
 
     private void writeResponse(ChannelHandlerContext context, FullHttpResponse response) {
         state = State.WRITING;
-        lastResponseTimeNs = context.executor().ticker().nanoTime();
+        idleDeadlineNs = context.executor().ticker().nanoTime() + HttpPipeline.IDLE_TIMEOUT.toNanos();
         boolean keepAlive = HttpUtil.isKeepAlive(response);
         ChannelFuture write = context.writeAndFlush(response);
         write.addListener(_ -> {
@@ -183,8 +189,9 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
 
     /** Measures from the last response and not the last byte, so that a slow peer cannot hold a connection. */
     private void closeIfIdle(ChannelHandlerContext context) {
-        long idleNs = state == State.EXECUTING ? 0 : context.executor().ticker().nanoTime() - lastResponseTimeNs;
-        long remainingNs = HttpPipeline.IDLE_TIMEOUT.toNanos() - idleNs;
+        long remainingNs = state == State.EXECUTING
+                ? HttpPipeline.IDLE_TIMEOUT.toNanos()
+                : idleDeadlineNs - context.executor().ticker().nanoTime();
         if (remainingNs > 0) {
             idleTimer = context.executor().schedule(() -> closeIfIdle(context), remainingNs, TimeUnit.NANOSECONDS);
         } else {

@@ -10,6 +10,8 @@ public final class HttpPipeline {
     static final int MAX_BODY_BYTES = 1024 * 1024;
     /** The time that a peer has to send a complete request, or to read a response. */
     static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
+    /** The shorter time for the first request, so that silent peers do not use up the connection limit. */
+    static final Duration FIRST_REQUEST_TIMEOUT = Duration.ofSeconds(10);
 
     private HttpPipeline() {}
 
@@ -20,6 +22,7 @@ public final class HttpPipeline {
                 new HttpConnectionHandler.ReadGate(),
                 new HttpRequestDecoder(),
                 new HttpResponseEncoder(),
+                new BodyLimiter(router),
                 new RequestAggregator(),
                 new HttpConnectionHandler(router));
     }

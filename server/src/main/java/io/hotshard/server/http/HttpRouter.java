@@ -17,6 +17,7 @@ import java.security.MessageDigest;
 import java.util.List;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,7 @@ public final class HttpRouter {
     private final byte[] applicationToken;
     private final byte[] adminToken;
     private final List<Route> routes = new CopyOnWriteArrayList<>();
+    private final Semaphore largeBodyPermits = new Semaphore(BodyLimiter.MAX_LARGE_BODY_COUNT);
 
     public HttpRouter(String applicationToken, String adminToken) {
         if (applicationToken.isEmpty() || adminToken.isEmpty()) {
@@ -102,7 +104,11 @@ public final class HttpRouter {
                 .withHeader("allow", allowedMethods);
     }
 
-    private void requireAccess(Access requiredAccess, @Nullable String authorization) {
+    Semaphore getLargeBodyPermits() {
+        return largeBodyPermits;
+    }
+
+    void requireAccess(Access requiredAccess, @Nullable String authorization) {
         Access grantedAccess = getGrantedAccess(authorization);
         if (grantedAccess.compareTo(requiredAccess) >= 0) {
             return;

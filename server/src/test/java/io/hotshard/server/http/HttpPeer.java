@@ -25,12 +25,17 @@ final class HttpPeer {
         }
     }
 
-    final HttpRouter router = new HttpRouter(TOKEN, ADMIN_TOKEN);
+    final HttpRouter router;
     final EmbeddedChannel channel = new EmbeddedChannel();
     private final EmbeddedChannel decoder =
             new EmbeddedChannel(new HttpResponseDecoder(), new HttpObjectAggregator(Integer.MAX_VALUE));
 
     HttpPeer() {
+        this(new HttpRouter(TOKEN, ADMIN_TOKEN));
+    }
+
+    HttpPeer(HttpRouter router) {
+        this.router = router;
         channel.freezeTime();
         HttpPipeline.installHandlers(channel.pipeline(), router);
     }

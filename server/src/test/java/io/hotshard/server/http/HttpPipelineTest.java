@@ -135,7 +135,7 @@ class HttpPipelineTest {
 
     @Test
     void refusesOversizedChunkedBody() throws IOException {
-        peer.sendText("POST /echo/ HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n100001\r\n" + "x".repeat(0x100001));
+        peer.sendText("POST /echo/ HTTP/1.1\r\nAuthorization: Bearer " + HttpPeer.TOKEN + "\r\nTransfer-Encoding: chunked\r\n\r\n100001\r\n" + "x".repeat(0x100001));
         assertClosingRefusal(413, "1048576 bytes");
     }
 
@@ -172,6 +172,14 @@ class HttpPipelineTest {
         assertEquals(200, peer.readResponse().status());
         peer.advanceTime(HttpPipeline.IDLE_TIMEOUT.minusSeconds(1));
         peer.sendText("GET /sl");
+        assertTrue(peer.channel.isOpen());
+        peer.advanceTime(Duration.ofSeconds(1));
+        assertFalse(peer.channel.isOpen());
+    }
+
+    @Test
+    void closesSilentPeerEarly() {
+        peer.advanceTime(HttpPipeline.FIRST_REQUEST_TIMEOUT.minusSeconds(1));
         assertTrue(peer.channel.isOpen());
         peer.advanceTime(Duration.ofSeconds(1));
         assertFalse(peer.channel.isOpen());

@@ -1,0 +1,89 @@
+package io.hotshard.server.http;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.HotshardException;
+import io.hotshard.api.Outcome;
+import io.netty.channel.ChannelDuplexHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
+import io.netty.handler.codec.DecoderResult;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the memory of request bodies over all connections. A body above MAX_SMALL_BODY_BYTES needs a token and one of
+ * the router's permits, which the connection keeps until it has answered all its requests.
+ */
+final class BodyLimiter extends ChannelDuplexHandler {
+    static final int MAX_SMALL_BODY_BYTES = 8 * 1024;
+    static final int MAX_LARGE_BODY_COUNT = 64;
+
+    private final HttpRouter router;
+    private @Nullable String authorization;
+    private long bodyBytes;
+    private int unansweredRequestCount;
+    private boolean holdsPermit;
+
+    BodyLimiter(HttpRouter router) {
+        this.router = router;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (message instanceof HttpRequest request) {
+            authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION);
+            bodyBytes = 0;
+            unansweredRequestCount++;
+        }
+        if (message instanceof HttpContent content && bodyBytes <= MAX_SMALL_BODY_BYTES) {
+            bodyBytes += content.content().readableBytes();
+            if (bodyBytes > MAX_SMALL_BODY_BYTES) {
+                admitLargeBody(content);
+            }
+        }
+        context.fireChannelRead(message);
+    }
+
+    @Override
+    public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
+        if (message instanceof HttpResponse response
+                && !response.status().equals(HttpResponseStatus.CONTINUE)
+                && --unansweredRequestCount == 0) {
+            releasePermit();
+        }
+        var _ = context.write(message, promise);
+    }
+
+    @Override
+    public void handlerRemoved(ChannelHandlerContext context) {
+        releasePermit();
+    }
+
+    /** The aggregator ends a request at a failed part, and drops the rest of its body. */
+    private void admitLargeBody(HttpContent content) {
+        try {
+            router.requireAccess(Access.APPLICATION, authorization);
+            holdsPermit = holdsPermit || router.getLargeBodyPermits().tryAcquire();
+            if (!holdsPermit) {
+                throw new HotshardException(
+                        ErrorCode.OVERLOADED,
+                        Outcome.NOT_APPLIED,
+                        "the node is handling " + MAX_LARGE_BODY_COUNT + " other request bodies of more than "
+                                + MAX_SMALL_BODY_BYTES + " bytes");
+            }
+        } catch (HotshardException refusal) {
+            content.setDecoderResult(DecoderResult.failure(refusal));
+        }
+    }
+
+    private void releasePermit() {
+        if (holdsPermit) {
+            holdsPermit = false;
+            router.getLargeBodyPermits().release();
+        }
+    }
+}

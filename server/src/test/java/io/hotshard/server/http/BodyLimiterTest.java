@@ -1,0 +1,70 @@
+package io.hotshard.server.http;
+
+import static io.hotshard.server.http.BodyLimiter.MAX_LARGE_BODY_COUNT;
+import static io.hotshard.server.http.BodyLimiter.MAX_SMALL_BODY_BYTES;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import io.hotshard.server.http.HttpPeer.Response;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BodyLimiterTest {
+    private static final String AUTHORIZATION = "Authorization: Bearer " + HttpPeer.TOKEN;
+    private static final String LARGE_BODY = "x".repeat(MAX_SMALL_BODY_BYTES + 1);
+
+    private final HttpRouter router = new HttpRouter(HttpPeer.TOKEN, HttpPeer.ADMIN_TOKEN);
+
+    @BeforeEach
+    void addRoute() {
+        router.addRoute(
+                HttpMethod.POST,
+                "/length",
+                Access.PUBLIC,
+                request -> completedFuture(ApiResponse.createJson(request.body().length)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"Content-Length: 1000000\r\n\r\n", "Transfer-Encoding: chunked\r\n\r\nf0000\r\n"})
+    void refusesLargeBodyWithoutTokenBeforeItsEnd(String endOfHeaders) {
+        HttpPeer peer = new HttpPeer(router);
+        peer.sendText("POST /length HTTP/1.1\r\nAuthorization: Bearer wrong\r\n" + endOfHeaders + LARGE_BODY);
+        Response response = peer.readResponse();
+        assertEquals(401, response.status());
+        assertEquals("close", response.headers().get("Connection"));
+    }
+
+    @Test
+    void limitsLargeBodiesAcrossConnections() {
+        List<HttpPeer> senders =
+                Stream.generate(this::startLargeRequest).limit(MAX_LARGE_BODY_COUNT).toList();
+        senders.forEach(sender -> assertNull(sender.readResponse()));
+        assertEquals(429, startLargeRequest().readResponse().status());
+        assertEquals(
+                200,
+                new HttpPeer(router)
+                        .sendRequest("POST /length", LARGE_BODY.substring(1))
+                        .status());
+
+        senders.get(0).sendText("x");
+        assertEquals("" + (LARGE_BODY.length() + 1), senders.get(0).readResponse().body());
+        assertNull(startLargeRequest().readResponse(), "a response frees a permit");
+        var _ = senders.get(1).channel.close();
+        assertNull(startLargeRequest().readResponse(), "a closed connection frees a permit");
+        assertEquals(429, startLargeRequest().readResponse().status());
+    }
+
+    /** Sends all but the last byte. */
+    private HttpPeer startLargeRequest() {
+        HttpPeer peer = new HttpPeer(router);
+        String request = HttpPeer.formatRequest("POST /length", LARGE_BODY + "x", AUTHORIZATION);
+        peer.sendText(request.substring(0, request.length() - 1));
+        return peer;
+    }
+}
