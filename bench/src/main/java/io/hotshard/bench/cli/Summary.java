@@ -59,6 +59,9 @@ final class Summary {
                     fault.paidOrderGapMs(), fault.queuedRequestCount(), fault.queueAnsweredAfterRecoveryMs());
             text.format("  paid in fault %s (excluded above)%n", fault.paidLatencyMs());
         }
+        if (fault != null && fault.pausedWallets() != null) {
+            text.format("  paused fans   %s%n  other fans    %s%n", fault.pausedWallets(), fault.otherWallets());
+        }
         Report.Overload overload = report.overload();
         if (overload != null) {
             text.format(

@@ -6,6 +6,7 @@ import io.hotshard.api.Result;
 import io.hotshard.bench.history.History;
 import io.hotshard.bench.history.Status;
 import io.hotshard.bench.history.Violations;
+import io.hotshard.bench.measurement.FaultPeriod;
 import io.hotshard.bench.measurement.Measurements;
 import io.hotshard.bench.workload.Operation;
 import io.hotshard.client.HotshardClient;
@@ -176,12 +177,19 @@ final class TrafficSender {
                 && call.isOk()
                 && call.operation.createsOrder()
                 && context.calls().isCrossShard(call, directory);
-        measurements.recordCall(
-                call,
-                isHot,
-                isCrossShard,
-                call.scheduledUs,
-                nowUs,
-                context.faultPeriod().get());
+        FaultPeriod fault = context.faultPeriod().get();
+        if (!fault.pausedShardIds().isEmpty() && isHot && call.operation == Operation.PURCHASE_SEATS) {
+            measurePurchaseInPause(call, nowUs, fault);
+        }
+        measurements.recordCall(call, isHot, isCrossShard, call.scheduledUs, nowUs, fault);
+    }
+
+    private void measurePurchaseInPause(PendingCall call, long nowUs, FaultPeriod fault) {
+        long pauseUs = context.dataset().getWorkload().fault().pauseMs() * 1_000L;
+        if (call.scheduledUs >= fault.faultUs() && call.scheduledUs < fault.faultUs() + pauseUs) {
+            boolean isWalletPaused =
+                    fault.pausedShardIds().contains(context.calls().findWalletShardId(call, directory));
+            measurements.recordPurchaseInPause(call, isWalletPaused, nowUs - call.scheduledUs);
+        }
     }
 }

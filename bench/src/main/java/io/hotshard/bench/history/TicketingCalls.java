@@ -122,7 +122,11 @@ public final class TicketingCalls {
     /** Returns whether the call's fan is on another shard than its event. */
     public boolean isCrossShard(CallRecord call, Directory directory) {
         return directory.findShardId(Tables.EVENT.hashPartition(dataset.getEventId(call.eventIndex)))
-                != directory.findShardId(Tables.FAN.hashPartition(dataset.getFanId(call.fanIndex)));
+                != findWalletShardId(call, directory);
+    }
+
+    public int findWalletShardId(CallRecord call, Directory directory) {
+        return directory.findShardId(Tables.FAN.hashPartition(dataset.getFanId(call.fanIndex)));
     }
 
     private void recordRejection(CallRecord call, Rejection rejection) {

@@ -1,18 +1,25 @@
 package io.hotshard.bench.measurement;
 
+import java.util.Set;
+
 /**
  * The times of a run's injected fault, in microseconds from the start of the run. The period lasts from the start of
  * the stall until 2 s after the fault. The injector replaces the value as the fault proceeds.
  *
  * @param queuedRequestCount the hot calls that were unanswered at faultUs
+ * @param pausedShardIds the shards that lost their leader or their majority to the pause of a wallet shard
  */
-public record FaultPeriod(long startUs, long faultUs, long queuedRequestCount) {
+public record FaultPeriod(long startUs, long faultUs, long queuedRequestCount, Set<Integer> pausedShardIds) {
     /** Later than any time of a run, and safe to add to. */
     public static final long NEVER = Long.MAX_VALUE / 2;
 
     public static final FaultPeriod NONE = new FaultPeriod(NEVER, NEVER, 0);
 
     static final long RECOVERY_US = 2_000_000;
+
+    public FaultPeriod(long startUs, long faultUs, long queuedRequestCount) {
+        this(startUs, faultUs, queuedRequestCount, Set.of());
+    }
 
     public boolean hasOccurred() {
         return faultUs != NEVER;

@@ -24,6 +24,8 @@ public final class Measurements {
     private final Tally[] functionTallies = new Tally[2 * OPERATION_COUNT];
     private final Tally steadyTally = addTally(Tally.createPeriodTally());
     private final Tally faultTally = addTally(Tally.createPeriodTally());
+    private final Tally pausedWalletTally = addTally(Tally.createPeriodTally());
+    private final Tally otherWalletTally = addTally(Tally.createPeriodTally());
     /** The milliseconds in which a paid order of the hot traffic was acknowledged. */
     private final BitSet paidMilliseconds;
     /** The milliseconds in which a hot call that was scheduled before the fault got its result after it. */
@@ -86,6 +88,20 @@ public final class Measurements {
         if (scheduledUs <= fault.faultUs() && nowUs > fault.faultUs()) {
             backlogMilliseconds.set((int) (nowUs / 1_000));
         }
+    }
+
+    /** Also counts a hot purchase that was scheduled while a wallet shard was paused in its fan's group. */
+    public void recordPurchaseInPause(CallRecord call, boolean isWalletPaused, long latencyUs) {
+        Tally group = getWalletTally(isWalletPaused);
+        group.incrementIf(true, call.status.isResult() ? Counter.HOT_RESULTS : Counter.HOT_ERRORS);
+        if (call.isOk()) {
+            group.incrementIf(true, Counter.PAID_ORDERS);
+            group.recordLatency(Latency.PAID, latencyUs);
+        }
+    }
+
+    Tally getWalletTally(boolean isWalletPaused) {
+        return isWalletPaused ? pausedWalletTally : otherWalletTally;
     }
 
     /** Keeps one error as the example for the report. */

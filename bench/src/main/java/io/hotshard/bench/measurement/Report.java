@@ -62,7 +62,8 @@ public record Report(
     public record AuditCounts(
             long callCount, long orderCount, long walletCount, long retryCount, long hotSoldSeatCount) {}
 
-    /** paidOrderGapMs is -1 if no order was paid after the fault. */
+    /** paidOrderGapMs is -1 if no order was paid after the fault. The groups need a paused wallet shard. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
     public record Fault(
             long startMs,
             long faultAtMs,
@@ -72,7 +73,23 @@ public record Report(
             long queueAnsweredAfterRecoveryMs,
             long lastPaidOrderAtMs,
             LatencyMs paidLatencyMs,
-            LatencyMs backgroundLatencyMs) {}
+            LatencyMs backgroundLatencyMs,
+            @Nullable FanGroup pausedWallets,
+            @Nullable FanGroup otherWallets) {}
+
+    /** The hot purchases that some fans started during the pause of a wallet shard. */
+    public record FanGroup(long resultCount, long errorCount, long paidOrderCount, LatencyMs paidLatencyMs) {
+        @Override
+        public String toString() {
+            return String.format(
+                    Locale.ROOT,
+                    "%,d results, %,d errors, %,d paid; %s",
+                    resultCount,
+                    errorCount,
+                    paidOrderCount,
+                    paidLatencyMs);
+        }
+    }
 
     /** recoverySeconds is -1 if latency did not return to normal. */
     public record Overload(

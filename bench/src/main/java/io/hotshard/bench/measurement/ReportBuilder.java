@@ -4,6 +4,7 @@ import io.hotshard.bench.history.Status;
 import io.hotshard.bench.measurement.Report.LatencyMs;
 import io.hotshard.bench.measurement.Tally.Counter;
 import io.hotshard.bench.measurement.Tally.Latency;
+import io.hotshard.bench.workload.Fault;
 import io.hotshard.bench.workload.Operation;
 import io.hotshard.bench.workload.RunPlan;
 import io.hotshard.bench.workload.Workload;
@@ -121,7 +122,21 @@ public final class ReportBuilder {
                 Math.max(0, lastBacklogMs - outage.endMs()),
                 measurements.getPaidMilliseconds().length() - 1,
                 summarizePeriod(Latency.PAID, true),
-                summarizePeriod(Latency.BACKGROUND, true));
+                summarizePeriod(Latency.BACKGROUND, true),
+                summarizeFanGroup(true),
+                summarizeFanGroup(false));
+    }
+
+    private Report.@Nullable FanGroup summarizeFanGroup(boolean isWalletPaused) {
+        if (workload.fault().target() != Fault.Target.WALLET_SHARD) {
+            return null;
+        }
+        Tally group = measurements.getWalletTally(isWalletPaused);
+        return new Report.FanGroup(
+                group.getCount(Counter.HOT_RESULTS),
+                group.getCount(Counter.HOT_ERRORS),
+                group.getCount(Counter.PAID_ORDERS),
+                summarizeLatency(group, Latency.PAID, null));
     }
 
     private List<Report.Function> summarizeFunctions() {

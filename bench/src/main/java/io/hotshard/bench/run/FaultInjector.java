@@ -5,15 +5,19 @@ import io.hotshard.bench.generator.RunClock;
 import io.hotshard.bench.measurement.FaultPeriod;
 import io.hotshard.bench.workload.Fault;
 import io.hotshard.bench.workload.RunPlan;
+import io.hotshard.server.admin.ClusterStatus.ReplicaSummary;
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;
 import io.hotshard.server.admin.Location;
 import io.hotshard.server.local.LocalCluster;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Injects a workload's fault into a local cluster during a run. */
@@ -47,7 +51,8 @@ final class FaultInjector {
             throw new IOException("the hot event's shardId=" + hotShard.shardId() + " has no leader before the fault");
         }
         int hotLeaderId = hotShard.leaderNodeId();
-        List<Integer> nodeIds = selectNodes(hotLeaderId);
+        List<ShardSummary> shards = cluster.getAdminClient().getClusterStatus().shards();
+        List<Integer> nodeIds = selectNodes(hotShard.shardId(), hotLeaderId, shards);
         List<ProcessHandle> processes = nodeIds.stream()
                 .flatMap(nodeId -> cluster.findProcess(nodeId).stream())
                 .toList();
@@ -61,7 +66,7 @@ final class FaultInjector {
             stallUntilQueued(hotLeaderId, hotShard.shardId());
         }
         long queuedCount = generator.countOutstandingHotCalls();
-        FaultPeriod period = new FaultPeriod(startUs, clock.getNowUs(), queuedCount);
+        FaultPeriod period = new FaultPeriod(startUs, clock.getNowUs(), queuedCount, findPausedShards(shards, nodeIds));
         generator.setFaultPeriod(period);
         if (fault.action() == Fault.Action.KILL) {
             processes.forEach(ProcessHandle::destroyForcibly);
@@ -75,20 +80,44 @@ final class FaultInjector {
         }
     }
 
-    private List<Integer> selectNodes(int hotLeaderId) throws IOException {
+    private List<Integer> selectNodes(int hotShardId, int hotLeaderId, List<ShardSummary> shards) throws IOException {
         return switch (fault.target()) {
             case HOT_LEADER -> List.of(hotLeaderId);
             case ALL_NODES -> IntStream.range(0, cluster.getNodeCount()).boxed().toList();
             // Fans are spread by hash, so every shard holds wallets.
             case WALLET_LEADER ->
-                List.of(cluster.getAdminClient().getClusterStatus().shards().stream()
+                List.of(shards.stream()
                         .map(ShardSummary::leaderNodeId)
                         .filter(Objects::nonNull)
                         .filter(nodeId -> nodeId != hotLeaderId)
                         .findFirst()
                         .orElseThrow(
                                 () -> new IOException("the hot leader nodeId=" + hotLeaderId + " leads every shard")));
+            case WALLET_SHARD ->
+                shards.stream()
+                        .map(FaultInjector::getNodeIds)
+                        .filter(nodeIds -> Collections.disjoint(nodeIds, getNodeIds(shards.get(hotShardId))))
+                        .findFirst()
+                        .orElseThrow(() -> new IOException("every shard shares a node with the hot shardId="
+                                + hotShardId + "; use 6 nodes or more"));
         };
+    }
+
+    /** The paused nodes also hold replicas of the wallet shard's neighbors. */
+    private Set<Integer> findPausedShards(List<ShardSummary> shards, List<Integer> nodeIds) {
+        if (fault.target() != Fault.Target.WALLET_SHARD) {
+            return Set.of();
+        }
+        return shards.stream()
+                .filter(shard -> nodeIds.contains(shard.leaderNodeId())
+                        || getNodeIds(shard).stream().filter(nodeIds::contains).count()
+                                > shard.replicas().size() / 2)
+                .map(ShardSummary::shardId)
+                .collect(Collectors.toUnmodifiableSet());
+    }
+
+    private static List<Integer> getNodeIds(ShardSummary shard) {
+        return shard.replicas().stream().map(ReplicaSummary::nodeId).collect(Collectors.toList());
     }
 
     /** Counts at the clients, because calls also queue there and in sockets when the leader's queue is full. */

@@ -17,11 +17,12 @@ public final class TemporaryCluster implements AutoCloseable {
     }
 
     public LocalCluster startNodes(int nodeCount) throws IOException {
+        return startNodes(nodeCount, LocalClusterOptions.DEFAULT);
+    }
+
+    public LocalCluster startNodes(int nodeCount, LocalClusterOptions options) throws IOException {
         return LocalCluster.startCluster(
-                directory,
-                LocalClusterOptions.DEFAULT
-                        .withNodeCount(nodeCount)
-                        .withBasePort(LoopbackPorts.findFreeBasePort(nodeCount)));
+                directory, options.withNodeCount(nodeCount).withBasePort(LoopbackPorts.findFreeBasePort(nodeCount)));
     }
 
     /**

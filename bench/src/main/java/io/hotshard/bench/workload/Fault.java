@@ -19,6 +19,8 @@ public record Fault(Action action, Target target, double atSeconds, int queuedRe
         HOT_LEADER,
         /** The leader of a shard that holds wallets, on another node than the hot leader. */
         WALLET_LEADER,
+        /** All replicas of a shard that shares no node with the hot shard. Only for PAUSE. */
+        WALLET_SHARD,
         /** Every node. Killed nodes are restarted at once. */
         ALL_NODES
     }
@@ -26,6 +28,9 @@ public record Fault(Action action, Target target, double atSeconds, int queuedRe
     public Fault {
         requireRange("queuedRequestCount", queuedRequestCount, 0, 10_000_000);
         requireRange("pauseMs", pauseMs, 1, 60_000);
+        if (action == Action.KILL && target == Target.WALLET_SHARD) {
+            throw new IllegalArgumentException("target=" + target + " needs action=" + Action.PAUSE);
+        }
     }
 
     public boolean isEnabled() {

@@ -42,8 +42,9 @@ class BodyLimiterTest {
 
     @Test
     void limitsLargeBodiesAcrossConnections() {
-        List<HttpPeer> senders =
-                Stream.generate(this::startLargeRequest).limit(MAX_LARGE_BODY_COUNT).toList();
+        List<HttpPeer> senders = Stream.generate(this::startLargeRequest)
+                .limit(MAX_LARGE_BODY_COUNT)
+                .toList();
         senders.forEach(sender -> assertNull(sender.readResponse()));
         assertEquals(429, startLargeRequest().readResponse().status());
         assertEquals(
@@ -53,7 +54,8 @@ class BodyLimiterTest {
                         .status());
 
         senders.get(0).sendText("x");
-        assertEquals("" + (LARGE_BODY.length() + 1), senders.get(0).readResponse().body());
+        assertEquals(
+                "" + (LARGE_BODY.length() + 1), senders.get(0).readResponse().body());
         assertNull(startLargeRequest().readResponse(), "a response frees a permit");
         var _ = senders.get(1).channel.close();
         assertNull(startLargeRequest().readResponse(), "a closed connection frees a permit");

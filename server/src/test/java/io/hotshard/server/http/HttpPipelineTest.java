@@ -135,7 +135,8 @@ class HttpPipelineTest {
 
     @Test
     void refusesOversizedChunkedBody() throws IOException {
-        peer.sendText("POST /echo/ HTTP/1.1\r\nAuthorization: Bearer " + HttpPeer.TOKEN + "\r\nTransfer-Encoding: chunked\r\n\r\n100001\r\n" + "x".repeat(0x100001));
+        peer.sendText("POST /echo/ HTTP/1.1\r\nAuthorization: Bearer " + HttpPeer.TOKEN
+                + "\r\nTransfer-Encoding: chunked\r\n\r\n100001\r\n" + "x".repeat(0x100001));
         assertClosingRefusal(413, "1048576 bytes");
     }
 
