@@ -34,6 +34,7 @@ public final class TransactionFunction<A extends Record, V extends Record> {
     private final ToLongFunction<A> homeSelector;
     private final Priority priority;
     private final boolean internal;
+    private final boolean bulk;
     private final boolean readOnly;
     private final Body<A, V> body;
 
@@ -58,6 +59,7 @@ public final class TransactionFunction<A extends Record, V extends Record> {
         this.homeSelector = builder.homeSelector;
         this.priority = builder.priority;
         this.internal = builder.internal;
+        this.bulk = builder.bulk;
         this.readOnly = readOnly;
         this.body = body;
     }
@@ -113,6 +115,10 @@ public final class TransactionFunction<A extends Record, V extends Record> {
         return internal;
     }
 
+    public boolean isBulk() {
+        return bulk;
+    }
+
     public boolean isReadOnly() {
         return readOnly;
     }
@@ -136,6 +142,7 @@ public final class TransactionFunction<A extends Record, V extends Record> {
         private @Nullable ToLongFunction<A> homeSelector;
         private Priority priority = Priority.NORMAL;
         private boolean internal;
+        private boolean bulk;
 
         private Builder(String name, Class<A> argumentType, Class<V> valueType) {
             this.name = name;
@@ -164,6 +171,16 @@ public final class TransactionFunction<A extends Record, V extends Record> {
         /** Hides the function from clients, so that it runs only as a scheduled call. */
         public Builder<A, V> makeInternal() {
             internal = true;
+            return this;
+        }
+
+        /**
+         * Lets the function access, by key, any row of the partitions on its home partition's shard. It borrows
+         * nothing: a row that is elsewhere ends the call with TOO_LARGE, and the caller divides the work. Since that
+         * depends on placement, a call requires the admin token.
+         */
+        public Builder<A, V> makeBulk() {
+            bulk = true;
             return this;
         }
 

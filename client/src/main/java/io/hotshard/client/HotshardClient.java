@@ -15,16 +15,19 @@ import io.hotshard.client.core.FunctionCall;
 import io.hotshard.client.net.Transports;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ShardRange;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
-import java.util.List;
+import java.util.Iterator;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  * without a request ID gets a new one, and all its attempts use the same ID.
  */
 public final class HotshardClient implements AutoCloseable {
+    private static final int MAX_PARALLEL_EXPORTED_RANGES = 16;
+    private static final int MAX_PARALLEL_EXPORTED_PARTITIONS = 8_192;
+
     private final ClusterFile cluster;
     private final ClientOptions options;
     private final long defaultTimeoutNs;
@@ -130,6 +136,28 @@ public final class HotshardClient implements AutoCloseable {
      * a linearizable read, but the pages together are not a snapshot.
      */
     public <R extends Record> void exportTable(Table<R> table, Consumer<? super R> consumer) {
+        exportRanges(
+                table,
+                directory -> directory.getRangeMap().getRanges().iterator(),
+                MAX_PARALLEL_EXPORTED_RANGES,
+                consumer);
+    }
+
+    /** Exports like {@link #exportTable}, but reads only the given partitions, whatever the size of the others. */
+    public <R extends Record> void exportPartitions(
+            Table<R> table, LongStream partitionIds, Consumer<? super R> consumer) {
+        Iterator<ShardRange> ranges = partitionIds
+                .map(table.getPartitionKind()::hashPartition)
+                .mapToObj(hash -> new ShardRange(hash, hash, Frames.NO_SHARD))
+                .iterator();
+        exportRanges(table, directory -> ranges, MAX_PARALLEL_EXPORTED_PARTITIONS, consumer);
+    }
+
+    private <R extends Record> void exportRanges(
+            Table<R> table,
+            Function<Directory, Iterator<ShardRange>> rangeSelector,
+            int maxParallelRanges,
+            Consumer<? super R> consumer) {
         requireBlockingAllowed();
         if (cluster.adminToken() == null) {
             throw new HotshardException(
@@ -137,8 +165,8 @@ public final class HotshardClient implements AutoCloseable {
         }
         CoreDriver adminDriver = new CoreDriver(cluster, cluster.adminToken(), ClientOptions.DEFAULT, eventLoop);
         try {
-            List<ShardRange> ranges = awaitDirectory(adminDriver).getRangeMap().getRanges();
-            new TableExport<>(adminDriver, table, defaultTimeoutNs).exportRows(ranges, consumer);
+            Iterator<ShardRange> ranges = rangeSelector.apply(awaitDirectory(adminDriver));
+            new TableExport<>(adminDriver, table, defaultTimeoutNs).exportRows(ranges, maxParallelRanges, consumer);
         } finally {
             adminDriver.closeCore().awaitUninterruptibly();
         }

@@ -7,15 +7,12 @@ import io.hotshard.client.core.ExportCall.Cursor;
 import io.hotshard.protocol.ShardRange;
 import java.util.ArrayDeque;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /** Reads a table in several hash ranges at once, with one page per range in flight. Ranges can move meanwhile. */
 final class TableExport<R extends Record> {
-    private static final int MAX_PARALLEL_RANGES = 16;
-
     private record PendingPage(long lastHash, CompletableFuture<ByteReader> page) {}
 
     private final CoreDriver driver;
@@ -29,10 +26,9 @@ final class TableExport<R extends Record> {
         this.pageTimeoutNs = pageTimeoutNs;
     }
 
-    void exportRows(List<ShardRange> ranges, Consumer<? super R> consumer) {
-        Iterator<ShardRange> unstarted = ranges.iterator();
+    void exportRows(Iterator<ShardRange> unstarted, int maxParallelRanges, Consumer<? super R> consumer) {
         while (unstarted.hasNext() || !pendingPages.isEmpty()) {
-            while (unstarted.hasNext() && pendingPages.size() < MAX_PARALLEL_RANGES) {
+            while (unstarted.hasNext() && pendingPages.size() < maxParallelRanges) {
                 ShardRange range = unstarted.next();
                 requestPage(new Cursor(range.firstHash(), Long.MIN_VALUE, Long.MIN_VALUE), range.lastHash());
             }
@@ -49,7 +45,8 @@ final class TableExport<R extends Record> {
         if (cursor.partitionHash() <= lastHash) {
             CompletableFuture<ByteReader> page = new CompletableFuture<>();
             pendingPages.add(new PendingPage(lastHash, page));
-            driver.submitCall(new ExportCall(table.getId(), cursor, new FutureCallback<>(page)), pageTimeoutNs);
+            driver.submitCall(
+                    new ExportCall(table.getId(), cursor, lastHash, new FutureCallback<>(page)), pageTimeoutNs);
         }
     }
 }

@@ -4,26 +4,49 @@ import io.hotshard.replication.Replica;
 import io.hotshard.storage.checkpoint.ShardStore;
 import io.hotshard.storage.log.Log;
 import io.hotshard.storage.log.LogPosition;
+import java.util.concurrent.Semaphore;
+import java.util.function.LongSupplier;
 
-/** Decides when a replica takes a checkpoint, and spreads the copying so that calls keep most of the thread. */
+/**
+ * Decides when a replica takes a checkpoint, and spreads the copying so that calls keep most of the thread. The old
+ * checkpoint and the log stay on disk until the new one is durable, so the replicas of one disk take turns.
+ */
 final class CheckpointScheduler {
     private static final long STEP_INTERVAL_NS = 400_000;
     private static final long START_CHECK_INTERVAL_NS = 20_000_000;
+
+    /** Space for the new checkpoint, and as much again for the other replicas' turns and the log meanwhile. */
+    private static final int LOW_SPACE_CHECKPOINT_COUNT = 2;
+
+    /** With low disk space, a checkpoint writes at most this many times the log bytes that it frees. */
+    private static final int MAX_WRITE_AMPLIFICATION = 8;
 
     private final Replica replica;
     private final Log log;
     private final ShardStore store;
     private final long minIntervalBytes;
     private final double intervalFactor;
+    private final Semaphore permit;
+    private final LongSupplier spareDiskBytes;
+    private boolean hasPermit;
     private long nextStepNs;
 
-    /** intervalFactor differs between replicas, so that they do not all take their checkpoints at once. */
-    CheckpointScheduler(Replica replica, Log log, ShardStore store, long minIntervalBytes, double intervalFactor) {
+    /** intervalFactor differs between the replicas of a shard, so that they do not all take a checkpoint at once. */
+    CheckpointScheduler(
+            Replica replica,
+            Log log,
+            ShardStore store,
+            long minIntervalBytes,
+            double intervalFactor,
+            Semaphore permit,
+            LongSupplier spareDiskBytes) {
         this.replica = replica;
         this.log = log;
         this.store = store;
         this.minIntervalBytes = minIntervalBytes;
         this.intervalFactor = intervalFactor;
+        this.permit = permit;
+        this.spareDiskBytes = spareDiskBytes;
     }
 
     /** Runs between batches. Returns when the next step is due, or Long.MAX_VALUE if other events will prompt it. */
@@ -33,17 +56,29 @@ final class CheckpointScheduler {
         }
         LogPosition appliedPosition = replica.getAppliedPosition();
         if (!store.isCheckpointInProgress()) {
-            if (!isCheckpointDue(appliedPosition.index())) {
+            releasePermit();
+            if (!isCheckpointDue(appliedPosition.index()) || !permit.tryAcquire()) {
                 nextStepNs = nowNs + START_CHECK_INTERVAL_NS;
                 return Long.MAX_VALUE;
             }
+            hasPermit = true;
             store.startCheckpoint(appliedPosition, replica.createCheckpointMetadata());
         }
         nextStepNs = nowNs + STEP_INTERVAL_NS;
         return store.continueCheckpoint(appliedPosition, replica.getCommitIndex()) ? nextStepNs : Long.MAX_VALUE;
     }
 
-    /** A log as long as the rows bounds both the replay time and the share of disk writes that checkpoints take. */
+    void releasePermit() {
+        if (hasPermit) {
+            hasPermit = false;
+            permit.release();
+        }
+    }
+
+    /**
+     * A log as long as the rows bounds both the replay time and the share of disk writes that checkpoints take. A
+     * small disk cannot hold such a log beside two checkpoints, so there the log is cut while a checkpoint still fits.
+     */
     private boolean isCheckpointDue(long appliedIndex) {
         long checkpointIndex = store.getCheckpointPosition().index();
         if (appliedIndex <= store.getCheckpointEndPosition().index()
@@ -51,8 +86,10 @@ final class CheckpointScheduler {
                 || appliedIndex > log.getLastIndex()) {
             return false;
         }
+        long rowBytes = store.getRows().getUsedBytes();
+        boolean isSpaceLow = spareDiskBytes.getAsLong() < LOW_SPACE_CHECKPOINT_COUNT * rowBytes;
+        long intervalBytes = Math.max(minIntervalBytes, isSpaceLow ? rowBytes / MAX_WRITE_AMPLIFICATION : rowBytes);
         long appliedBytes = log.getBytesAfter(checkpointIndex) - log.getBytesAfter(appliedIndex);
-        return appliedBytes
-                >= intervalFactor * Math.max(minIntervalBytes, store.getRows().getUsedBytes());
+        return appliedBytes >= intervalFactor * intervalBytes;
     }
 }

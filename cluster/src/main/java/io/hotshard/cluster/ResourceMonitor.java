@@ -18,6 +18,7 @@ final class ResourceMonitor implements WriteLimits {
     private @Nullable String logRefusal;
     private @Nullable String growthRefusal;
     private long nextDiskCheckNs;
+    private long spareDiskBytes = Long.MAX_VALUE;
 
     ResourceMonitor(int shardId, ShardOptions options, ShardStore store, Disk disk) {
         this.shardId = shardId;
@@ -31,6 +32,7 @@ final class ResourceMonitor implements WriteLimits {
             nextDiskCheckNs = Long.MAX_VALUE;
             disk.submit(Disk.Queue.READ, FileSystem::getUsableBytes, usableBytes -> {
                 nextDiskCheckNs = nowNs + DISK_CHECK_INTERVAL_NS;
+                spareDiskBytes = usableBytes - options.minUsableDiskBytes();
                 diskRefusal = usableBytes >= options.minUsableDiskBytes()
                         ? null
                         : "shard " + shardId + " is out of disk space: usableBytes=" + usableBytes + " is below "
@@ -46,6 +48,11 @@ final class ResourceMonitor implements WriteLimits {
             growthRefusal = "shard " + shardId + " is out of memory: its rows exceed maxRowMemoryBytes="
                     + options.maxRowMemoryBytes();
         }
+    }
+
+    /** Returns the disk space that can be used before writes are refused. */
+    long getSpareDiskBytes() {
+        return spareDiskBytes;
     }
 
     boolean isDiskFull() {

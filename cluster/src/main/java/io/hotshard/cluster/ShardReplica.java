@@ -91,7 +91,9 @@ public final class ShardReplica implements AutoCloseable {
                 log,
                 store,
                 options.minCheckpointIntervalBytes(),
-                environment.random().nextDouble(1, 1.5));
+                environment.random().nextDouble(1, 1.5),
+                environment.checkpointPermit(),
+                resources::getSpareDiskBytes);
         this.leadership = new LeadershipPolicy(engine, resources);
     }
 
@@ -237,6 +239,7 @@ public final class ShardReplica implements AutoCloseable {
     /** Frees the memory. No disk task may be running. */
     @Override
     public void close() {
+        checkpoints.releasePermit();
         log.close();
         store.close();
     }

@@ -7,4 +7,9 @@ public interface ClientConnection {
 
     /** Returns false while the client is not reading its replies, or the connection is closed. */
     boolean isWritable();
+
+    /** Returns whether the client authenticated with the admin token. */
+    default boolean isAdministrator() {
+        return false;
+    }
 }

@@ -4,15 +4,16 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 
 /**
- * Asks a shard for one page of a table, starting at a key inclusive. A page does not extend past the range
- * that the shard owns there, so the next page may be another shard's. Each page is a linearizable read, and its result is:
+ * Asks a shard for one page of a table, starting at a key inclusive. A page does not extend past lastHash, or
+ * past the range that the shard owns there, so the next page may be another shard's. Each page is a linearizable read,
+ * and its result is:
  *
  * <pre>
  * { true:1 partitionHash:8 firstKey:8 secondKey:8 length:var value }* false:1
  * hasNextPage:1 [ partitionHash:8 firstKey:8 secondKey:8 ]
  * </pre>
  */
-public record ExportFrame(int callId, int tableId, long partitionHash, long firstKey, long secondKey) {
+public record ExportFrame(int callId, int tableId, long partitionHash, long firstKey, long secondKey, long lastHash) {
     public byte[] encodeFrame(int shardId) {
         ByteWriter writer = new ByteWriter();
         Frames.writeHeader(writer, FrameType.EXPORT, shardId);
@@ -21,12 +22,18 @@ public record ExportFrame(int callId, int tableId, long partitionHash, long firs
         writer.writeLong(partitionHash);
         writer.writeLong(firstKey);
         writer.writeLong(secondKey);
+        writer.writeLong(lastHash);
         return writer.toByteArray();
     }
 
     public static ExportFrame decodeFrame(byte[] frame) {
         ByteReader reader = Frames.readBody(frame);
         return new ExportFrame(
-                reader.readInt(), reader.readByte(), reader.readLong(), reader.readLong(), reader.readLong());
+                reader.readInt(),
+                reader.readByte(),
+                reader.readLong(),
+                reader.readLong(),
+                reader.readLong(),
+                reader.readLong());
     }
 }

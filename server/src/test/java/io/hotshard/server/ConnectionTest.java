@@ -46,8 +46,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ParameterizedClass(name = "eventLoopCount={0}")
 @ValueSource(longs = {1, 3})
 final class ConnectionTest {
-    private static final byte[] EXPORT_FRAME =
-            new ExportFrame(1, Tables.WALLETS.getId(), Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE).encodeFrame(0);
+    private static final byte[] EXPORT_FRAME = new ExportFrame(
+                    1, Tables.WALLETS.getId(), Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE, Long.MAX_VALUE)
+            .encodeFrame(0);
     private static TestCluster cluster;
 
     @Parameter

@@ -87,7 +87,7 @@ public final class Requests {
         Cursor cursor = new Cursor(Long.MIN_VALUE, Long.MIN_VALUE, Long.MIN_VALUE);
         while (cursor != null) {
             CompletableFuture<ByteReader> page = new CompletableFuture<>();
-            ExportCall call = new ExportCall(table.getId(), cursor, new FutureCallback<>(page));
+            ExportCall call = new ExportCall(table.getId(), cursor, Long.MAX_VALUE, new FutureCallback<>(page));
             clients.getFirst().submitCall(call, 2 * MAX_TIMEOUT_MS * EventQueue.MS);
             cursor = ExportCall.readPage(table, awaitCall(page, table), Long.MAX_VALUE, rows::add);
         }

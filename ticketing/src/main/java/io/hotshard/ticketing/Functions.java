@@ -92,6 +92,18 @@ public final class Functions {
             .homeIn(FAN, ListOrdersRequest::fanId)
             .reads(Orders::listOrders);
 
+    public static final TransactionFunction<PastSalesRequest, Empty> LOAD_PAST_EVENTS = define(
+                    "loadPastEvents", PastSalesRequest.class, Empty.class)
+            .homeIn(EVENT, request -> request.sales().getEventId(request.firstIndex()))
+            .makeBulk()
+            .writes(PastSalesLoader::loadPastEvents);
+
+    public static final TransactionFunction<PastSalesRequest, Empty> LOAD_PAST_FANS = define(
+                    "loadPastFans", PastSalesRequest.class, Empty.class)
+            .homeIn(FAN, request -> request.sales().getFanId(request.firstIndex()))
+            .makeBulk()
+            .writes(PastSalesLoader::loadPastFans);
+
     static final TransactionFunction<HoldRequest, Empty> EXPIRE_HOLD = define(
                     "expireHold", HoldRequest.class, Empty.class)
             .homeIn(EVENT, HoldRequest::eventId)

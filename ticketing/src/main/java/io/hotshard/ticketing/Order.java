@@ -21,7 +21,7 @@ public record Order(
         return new Order(eventId, orderId, payerFanId, fanId, seats, totalCents, refunded);
     }
 
-    FanOrder toFanOrder() {
+    public FanOrder toFanOrder() {
         return new FanOrder(ownerFanId, eventId, orderId, seats, totalCents);
     }
 }

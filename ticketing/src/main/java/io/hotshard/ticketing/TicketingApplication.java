@@ -13,6 +13,8 @@ import static io.hotshard.ticketing.Functions.GET_SEAT_MAP;
 import static io.hotshard.ticketing.Functions.GET_WALLET;
 import static io.hotshard.ticketing.Functions.HOLD_SEATS;
 import static io.hotshard.ticketing.Functions.LIST_ORDERS;
+import static io.hotshard.ticketing.Functions.LOAD_PAST_EVENTS;
+import static io.hotshard.ticketing.Functions.LOAD_PAST_FANS;
 import static io.hotshard.ticketing.Functions.PURCHASE_SEATS;
 import static io.hotshard.ticketing.Functions.REFUND_ORDER;
 import static io.hotshard.ticketing.Functions.RELEASE_HOLD;
@@ -61,6 +63,8 @@ public final class TicketingApplication implements Application {
                 GET_SEAT_MAP,
                 GET_ORDER,
                 LIST_ORDERS,
+                LOAD_PAST_EVENTS,
+                LOAD_PAST_FANS,
                 EXPIRE_HOLD,
                 CONTINUE_CANCELLATION);
     }

@@ -48,7 +48,9 @@ class TicketingApplicationTest {
             database.advanceTime(1);
         }
         for (TransactionFunction<?, ?> function : application.getFunctions()) {
-            assertTrue(function.isInternal() || outcomes.contains(function + ":OK"), function.getName());
+            assertTrue(
+                    function.isInternal() || function.isBulk() || outcomes.contains(function + ":OK"),
+                    function.getName());
         }
         for (Rejection rejection : Rejection.values()) {
             assertTrue(outcomes.stream().anyMatch(outcome -> outcome.endsWith(":" + rejection)), rejection.name());

@@ -2,6 +2,7 @@ package io.hotshard.bench.audit;
 
 import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
+import io.hotshard.api.Table;
 import io.hotshard.bench.history.CallPipeline;
 import io.hotshard.bench.history.CallRecord;
 import io.hotshard.bench.history.History;
@@ -10,12 +11,15 @@ import io.hotshard.bench.history.Violations;
 import io.hotshard.bench.history.Violations.Kind;
 import io.hotshard.bench.measurement.Report.AuditCounts;
 import io.hotshard.bench.workload.Dataset;
+import io.hotshard.bench.workload.HistorySize;
 import io.hotshard.bench.workload.Operation;
 import io.hotshard.client.HotshardClient;
+import io.hotshard.ticketing.Tables;
 import java.time.Duration;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Checks a finished run: its answers against each other, against retries, and against the exported tables. */
 public final class Audit {
@@ -39,7 +43,12 @@ public final class Audit {
         TicketingCalls calls = new TicketingCalls(dataset, startWallMs, violations);
         long retryCount = retryCalls(client, calls);
         endRemainingHolds(client, calls, System.currentTimeMillis() - startWallMs);
-        StateAudit state = auditAnswersAndTables(client::exportTable);
+        HistorySize historySize = dataset.getWorkload().history();
+        StateAudit state =
+                auditAnswersAndTables(historySize.isEnabled() ? selectRunPartitions(client) : client::exportTable);
+        if (historySize.isEnabled()) {
+            new HistoryAudit(client, historySize.createSales(), violations).auditSample();
+        }
         return new AuditCounts(
                 history.streamCallIndexes().count(),
                 state.getOrderCount(),
@@ -48,6 +57,18 @@ public final class Audit {
                 IntStream.range(0, dataset.getHotEventCount())
                         .mapToLong(state::getSoldSeatCount)
                         .sum());
+    }
+
+    private TableSource selectRunPartitions(HotshardClient client) {
+        return new TableSource() {
+            @Override
+            public <R extends Record> void exportTable(Table<R> table, Consumer<? super R> consumer) {
+                LongStream partitionIds = table.getPartitionKind().equals(Tables.FAN)
+                        ? IntStream.range(0, dataset.getFanCount()).mapToLong(dataset::getFanId)
+                        : IntStream.range(0, dataset.getEventCount()).mapToLong(dataset::getEventId);
+                client.exportPartitions(table, partitionIds, consumer);
+            }
+        };
     }
 
     StateAudit auditAnswersAndTables(TableSource tables) {

@@ -16,6 +16,7 @@ import io.hotshard.server.cli.Subcommand;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -39,7 +40,9 @@ public final class BenchCommand implements Subcommand {
         AUDIT
     }
 
-    @Parameters(paramLabel = "WORKLOAD", description = "onsale, churn, sellout, sales, overload, or a workload file.")
+    @Parameters(
+            paramLabel = "WORKLOAD",
+            description = "onsale, churn, sellout, sales, overload, background, or a workload file.")
     private String workloadName;
 
     @Option(names = "--output", paramLabel = "FILE", description = "Writes the JSON report.")
@@ -59,6 +62,12 @@ public final class BenchCommand implements Subcommand {
             paramLabel = "HOST:PORT",
             description = "Where they connect. Default: ${DEFAULT-VALUE}.")
     private String listenAddress = "127.0.0.1:7399";
+
+    @Option(
+            names = "--start-at",
+            paramLabel = "TIME",
+            description = "Starts the run at a time such as 2030-01-31T09:00:00Z.")
+    private @Nullable Instant startTime;
 
     @Option(names = "--step", description = "Executes only one step: load, run or audit. load fixes the workload.")
     private @Nullable Step step;
@@ -103,7 +112,7 @@ public final class BenchCommand implements Subcommand {
             return RateSearch.findHighestRate(
                     workload,
                     rate -> benchmark.executeAllSteps(workloadOptions.createPlan(WorkloadFile.copyOf(workload)
-                            .setValue("hot.rate", rate)
+                            .setValue(workload.hasHotTraffic() ? "hot.rate" : "background.rate", rate)
                             .parseWorkload())));
         }
     }
@@ -140,7 +149,7 @@ public final class BenchCommand implements Subcommand {
         if (generatorCount < 0) {
             throw new IllegalArgumentException("--generators=" + generatorCount + " is negative");
         }
-        if (workload.fault().isEnabled() && (generatorCount > 0 || generatorOptions.findLocalCluster() == null)) {
+        if (workload.fault().isLocal() && (generatorCount > 0 || generatorOptions.findLocalCluster() == null)) {
             throw new IllegalArgumentException("a fault needs a cluster of 'local start', and no --generators");
         }
         String token = generatorOptions.readClusterFile().token();
@@ -151,11 +160,13 @@ public final class BenchCommand implements Subcommand {
 
     private Benchmark createBenchmark(@Nullable Coordinator coordinator) throws IOException {
         ClusterFile cluster = generatorOptions.readClusterFile();
-        return new Benchmark(
+        Benchmark benchmark = new Benchmark(
                 cluster,
                 generatorOptions.findLocalCluster(),
                 coordinator,
                 generatorOptions.getThreadCount(),
                 System.err);
+        benchmark.setStartTime(startTime);
+        return benchmark;
     }
 }

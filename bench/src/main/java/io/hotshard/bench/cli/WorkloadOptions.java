@@ -14,6 +14,10 @@ import picocli.CommandLine.Option;
 
 /** The options that change a workload. Most of them set one key of its file. */
 final class WorkloadOptions {
+    private static final int FANS_PER_SERVER = 6_667;
+    private static final int EVENTS_PER_SERVER = 20;
+    private static final int BACKGROUND_RATE_PER_SERVER = 667;
+
     private final Map<String, Object> valuesByKey = new LinkedHashMap<>();
 
     @Option(names = "--duration", paramLabel = "SECONDS", description = "Scales the phases to this total.")
@@ -55,6 +59,25 @@ final class WorkloadOptions {
         valuesByKey.put("fans.count", fanCount);
     }
 
+    @Option(
+            names = "--servers",
+            paramLabel = "N",
+            description = "Scales the fans, events and background rate by N/300.")
+    void setServerCount(int serverCount) {
+        valuesByKey.putIfAbsent("fans.count", (long) FANS_PER_SERVER * serverCount);
+        valuesByKey.putIfAbsent("background.events.count", (long) EVENTS_PER_SERVER * serverCount);
+        valuesByKey.putIfAbsent("background.rate", (long) BACKGROUND_RATE_PER_SERVER * serverCount);
+    }
+
+    @Option(names = "--history-size", paramLabel = "SIZE", description = "Past sales to hold, such as 500MB or 400GB.")
+    void setHistorySize(String size) {
+        if (!size.matches("[0-9]{1,7}[MG]B")) {
+            throw new IllegalArgumentException("--history-size=" + size + " is not a whole number of MB or GB");
+        }
+        long unitBytes = size.endsWith("GB") ? 1_000_000_000 : 1_000_000;
+        valuesByKey.put("history.encodedBytes", Long.parseLong(size, 0, size.length() - 2, 10) * unitBytes);
+    }
+
     @Option(names = "--seats", paramLabel = "N", description = "The seats of a hot event.")
     void setSeatCount(int seatCount) {
         valuesByKey.put("hot.events.seatCount", seatCount);
@@ -73,7 +96,7 @@ final class WorkloadOptions {
     @Option(
             names = "--fault",
             paramLabel = "ACTION",
-            description = "Injects a fault into a local cluster: kill or pause.")
+            description = "kill or pause a node of a local cluster, or time an external fault.")
     void setFaultAction(Fault.Action action) {
         valuesByKey.put("fault.action", action);
     }

@@ -1,5 +1,6 @@
 package io.hotshard.bench.generator;
 
+import io.hotshard.bench.measurement.FaultPeriod;
 import io.hotshard.bench.measurement.Tally;
 import java.io.IOException;
 
@@ -9,6 +10,9 @@ public interface Generator {
     void waitUntilReady() throws IOException;
 
     void startRun(RunClock clock) throws IOException;
+
+    /** Any thread, at any time after the start. */
+    void setFaultPeriod(FaultPeriod period) throws IOException;
 
     /** Waits until second has passed, and adds its calls to tally. Call it for each second of the duration. */
     void collectWindow(int second, Tally tally) throws IOException, InterruptedException;

@@ -98,6 +98,7 @@ public final class LocalGenerator implements Generator, AutoCloseable {
         return workers.stream().mapToLong(Worker::countOutstandingHotCalls).sum();
     }
 
+    @Override
     public void setFaultPeriod(FaultPeriod period) {
         faultPeriod = period;
     }

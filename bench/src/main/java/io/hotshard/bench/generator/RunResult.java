@@ -28,9 +28,7 @@ public final class RunResult implements AutoCloseable {
     public void writeTo(DataOutput output) throws IOException {
         output.writeInt(FORMAT_VERSION);
         output.writeLong(startWallMs);
-        output.writeLong(faultPeriod.startUs());
-        output.writeLong(faultPeriod.faultUs());
-        output.writeLong(faultPeriod.queuedRequestCount());
+        faultPeriod.writeTo(output);
         output.writeInt(generatorCount);
         output.writeInt(threadCount);
         measurements.writeTo(output);
@@ -45,7 +43,7 @@ public final class RunResult implements AutoCloseable {
             throw new IOException("result version=" + version + " is not the supported version=" + FORMAT_VERSION);
         }
         startWallMs = input.readLong();
-        faultPeriod = new FaultPeriod(input.readLong(), input.readLong(), input.readLong());
+        faultPeriod = FaultPeriod.readFrom(input);
         generatorCount += input.readInt();
         threadCount += input.readInt();
         measurements.mergeFrom(input);

@@ -40,6 +40,7 @@ final class TrafficSender {
             new PriorityQueue<>(Comparator.comparingLong(call -> call.scheduledUs));
     private int nextClientIndex;
     private long outstandingCount;
+    private long readCount;
 
     TrafficSender(
             RunContext context,
@@ -135,9 +136,7 @@ final class TrafficSender {
         if (!call.hasFailed) {
             measureCall(call, nowUs);
         }
-        if (rejectionFilter == null
-                || call.operation != Operation.PURCHASE_SEATS
-                || !rejectionFilter.observeAndTestImplied(call)) {
+        if (shouldRecord(call)) {
             history.appendCall(call);
         }
         PendingCall followUp = call.isOk() ? sampler.drawFollowUp(call, nowUs) : null;
@@ -170,6 +169,15 @@ final class TrafficSender {
             call.scheduledUs = nowUs + FAILED_CALL_RETRY_DELAY_US;
             delayedCalls.add(call);
         }
+    }
+
+    private boolean shouldRecord(PendingCall call) {
+        if (!call.operation.isWrite()) {
+            return readCount++ % context.dataset().getWorkload().recordedReadInterval() == 0;
+        }
+        return rejectionFilter == null
+                || call.operation != Operation.PURCHASE_SEATS
+                || !rejectionFilter.observeAndTestImplied(call);
     }
 
     private void measureCall(PendingCall call, long nowUs) {

@@ -25,7 +25,8 @@ public final class Violations {
         UNJUSTIFIED_REJECTION,
         CHANGED_RETRY_RESULT,
         UNEXPECTED_ERROR,
-        NOT_SOLD_OUT
+        NOT_SOLD_OUT,
+        WRONG_HISTORY
     }
 
     private record Occurrences(long count, String firstExample) {}

@@ -1,5 +1,8 @@
 package io.hotshard.bench.measurement;
 
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.Set;
 
 /**
@@ -19,6 +22,16 @@ public record FaultPeriod(long startUs, long faultUs, long queuedRequestCount, S
 
     public FaultPeriod(long startUs, long faultUs, long queuedRequestCount) {
         this(startUs, faultUs, queuedRequestCount, Set.of());
+    }
+
+    public static FaultPeriod readFrom(DataInput input) throws IOException {
+        return new FaultPeriod(input.readLong(), input.readLong(), input.readLong());
+    }
+
+    public void writeTo(DataOutput output) throws IOException {
+        output.writeLong(startUs);
+        output.writeLong(faultUs);
+        output.writeLong(queuedRequestCount);
     }
 
     public boolean hasOccurred() {

@@ -11,13 +11,16 @@ import io.hotshard.bench.measurement.ReportBuilder;
 import io.hotshard.bench.measurement.Tally;
 import io.hotshard.bench.measurement.Window;
 import io.hotshard.bench.workload.Dataset;
+import io.hotshard.bench.workload.HistorySize;
 import io.hotshard.bench.workload.RunPlan;
 import io.hotshard.bench.workload.Workload;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.client.core.ClientOptions;
 import io.hotshard.protocol.Directory;
+import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.local.LocalCluster;
+import io.hotshard.ticketing.PastSales;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.time.Duration;
@@ -41,6 +44,7 @@ public final class Benchmark {
     private final @Nullable Coordinator coordinator;
     private final int requestedThreadCount;
     private final PrintStream log;
+    private @Nullable Instant startTime;
     private boolean isWarm;
 
     /**
@@ -63,6 +67,11 @@ public final class Benchmark {
         this.log = log;
     }
 
+    /** Fixes when the run starts, so that a fault can be scheduled elsewhere. With null it starts when it is ready. */
+    public void setStartTime(@Nullable Instant time) {
+        startTime = time;
+    }
+
     public Report executeAllSteps(RunPlan plan) throws IOException, InterruptedException {
         loadData(plan);
         try (RunResult result = runWorkload(plan)) {
@@ -70,7 +79,10 @@ public final class Benchmark {
         }
     }
 
-    public void loadData(RunPlan plan) throws IOException {
+    public void loadData(RunPlan plan) throws IOException, InterruptedException {
+        if (plan.workload().history().isEnabled()) {
+            loadHistory(plan.workload().history());
+        }
         Dataset dataset = new Dataset(plan);
         long startNs = System.nanoTime();
         log.printf(
@@ -90,7 +102,7 @@ public final class Benchmark {
         if (coordinator != null) {
             restartNodesIfRequired(plan.workload());
             List<Generator> generators = coordinator.sendPlan(plan);
-            return collectRun(plan.workload(), generators, startGenerators(generators));
+            return collectRunWithExternalFault(plan, generators, startGenerators(generators));
         }
         GeneratorShare share = GeneratorShare.create(plan.workload(), 0, 1, requestedThreadCount);
         if (!isWarm) {
@@ -101,9 +113,9 @@ public final class Benchmark {
         restartNodesIfRequired(plan.workload());
         try (LocalGenerator generator = new LocalGenerator(cluster, plan, share)) {
             RunClock clock = startGenerators(List.of(generator));
-            return plan.workload().fault().isEnabled()
+            return plan.workload().fault().isLocal()
                     ? collectRunWithFault(plan, generator, clock)
-                    : collectRun(plan.workload(), List.of(generator), clock);
+                    : collectRunWithExternalFault(plan, List.of(generator), clock);
         }
     }
 
@@ -128,6 +140,31 @@ public final class Benchmark {
         }
     }
 
+    private void loadHistory(HistorySize size) throws IOException, InterruptedException {
+        if (cluster.adminToken() == null) {
+            throw new IllegalArgumentException("loading a history needs adminToken in the cluster file");
+        }
+        ClusterFile adminCluster =
+                new ClusterFile(cluster.adminToken(), cluster.adminToken(), cluster.caCertificate(), cluster.nodes());
+        PastSales sales = size.createSales();
+        try (HotshardClient client = HotshardClient.connect(adminCluster, BULK_OPTIONS)) {
+            HistoryLoader loader = new HistoryLoader(client, sales, log);
+            if (loader.isLoaded()) {
+                return;
+            }
+            log.printf(
+                    Locale.ROOT,
+                    "Loading %,d past events, %,d orders and %,d fans: %.2f GB of encoded rows before replication%n",
+                    sales.eventCount(),
+                    (long) sales.eventCount() * PastSales.ORDERS_PER_EVENT,
+                    sales.getFanCount(),
+                    sales.eventCount() * (double) size.measureBytesPerEvent() / 1e9);
+            long startNs = System.nanoTime();
+            loader.loadHistory();
+            logDuration("Loaded the history", startNs);
+        }
+    }
+
     private void restartNodesIfRequired(Workload workload) throws IOException {
         if (workload.restartAfterLoad() && localCluster == null) {
             log.println("The cluster is not local, so its nodes are not restarted; restart them between the steps");
@@ -138,11 +175,19 @@ public final class Benchmark {
         }
     }
 
-    private static RunClock startGenerators(List<Generator> generators) throws IOException {
+    private RunClock startGenerators(List<Generator> generators) throws IOException {
         for (Generator generator : generators) {
             generator.waitUntilReady();
         }
-        RunClock clock = RunClock.startAfter(START_DELAY_MS + START_DELAY_PER_GENERATOR_MS * generators.size());
+        long delayMs = START_DELAY_MS + START_DELAY_PER_GENERATOR_MS * generators.size();
+        if (startTime != null) {
+            long remainingMs = Duration.between(Instant.now(), startTime).toMillis();
+            if (remainingMs < delayMs) {
+                throw new IOException("the generators were not ready " + delayMs + " ms before " + startTime);
+            }
+            delayMs = remainingMs;
+        }
+        RunClock clock = RunClock.startAfter(delayMs);
         for (Generator generator : generators) {
             generator.startRun(clock);
         }
@@ -166,6 +211,21 @@ public final class Benchmark {
         }
         nodes.startAllNodes();
         return result;
+    }
+
+    /** A fault that does not arrive is reported in the log and not thrown, so that a long run keeps its audit. */
+    private RunResult collectRunWithExternalFault(RunPlan plan, List<Generator> generators, RunClock clock)
+            throws IOException, InterruptedException {
+        if (plan.workload().fault().isEnabled()) {
+            Thread.ofPlatform().name("fault-observer").daemon().start(() -> {
+                try {
+                    new ExternalFault(new AdminClient(cluster), plan, generators, log).observeFault(clock);
+                } catch (IOException | InterruptedException | RuntimeException exception) {
+                    log.println("No fault was observed, so the fault's figures are void: " + exception);
+                }
+            });
+        }
+        return collectRun(plan.workload(), generators, clock);
     }
 
     private RunResult collectRun(Workload workload, List<Generator> generators, RunClock clock)

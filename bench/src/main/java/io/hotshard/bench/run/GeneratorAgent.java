@@ -4,6 +4,7 @@ import io.hotshard.bench.generator.GeneratorShare;
 import io.hotshard.bench.generator.LocalGenerator;
 import io.hotshard.bench.generator.RunClock;
 import io.hotshard.bench.generator.RunResult;
+import io.hotshard.bench.measurement.FaultPeriod;
 import io.hotshard.bench.measurement.Tally;
 import io.hotshard.bench.workload.Json;
 import io.hotshard.bench.workload.RunPlan;
@@ -56,6 +57,10 @@ public final class GeneratorAgent {
                 RunResult result = new RunResult(plan.workload())) {
             connection.sendBoolean(true);
             generator.startRun(receiveClock(connection));
+            Thread receiver = Thread.ofPlatform()
+                    .name("fault-receiver")
+                    .daemon()
+                    .start(() -> receiveFaultPeriods(connection, generator));
             for (int second = 0; second < plan.workload().getDurationSeconds(); second++) {
                 Tally window = Tally.createPeriodTally();
                 generator.collectWindow(second, window);
@@ -65,6 +70,17 @@ public final class GeneratorAgent {
             generator.collectResult(result);
             result.writeTo(connection.output);
             connection.output.flush();
+            receiver.join();
+        }
+    }
+
+    private void receiveFaultPeriods(GeneratorConnection connection, LocalGenerator generator) {
+        try {
+            while (connection.input.readBoolean()) {
+                generator.setFaultPeriod(FaultPeriod.readFrom(connection.input));
+            }
+        } catch (IOException exception) {
+            log.println("The coordinator's connection failed: " + exception);
         }
     }
 

@@ -8,7 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 
-/** Finds the highest hot rate at which a run is valid and meets its p99 limit: doubles the rate, then bisects. */
+/** Finds the highest rate at which a run is valid and meets its p99 limit: doubles the rate, then bisects. */
 public final class RateSearch {
     /** Loads, runs and audits one step. */
     @FunctionalInterface
@@ -25,17 +25,22 @@ public final class RateSearch {
     public static Report findHighestRate(Workload workload, StepRunner runner)
             throws IOException, InterruptedException {
         Workload.Search search = workload.search();
+        boolean isHot = workload.hasHotTraffic();
         List<SearchStep> steps = new ArrayList<>();
         double passedRate = 0;
         double failedRate = Double.POSITIVE_INFINITY;
-        long rate = Math.round(workload.hot().rate());
+        long rate = Math.round(workload.getTraffic(isHot).rate());
         Report best = null;
         Report last;
         do {
             last = runner.runStep(rate);
-            double p99Ms = last.hotEvent().latencyMs().p99();
+            double p99Ms =
+                    (isHot ? last.hotEvent().latencyMs() : last.background().latencyMs()).p99();
+            long resultRate = isHot
+                    ? last.hotEvent().decisionsPerSecond()
+                    : last.background().transactionsPerSecond();
             boolean passed = last.valid() && p99Ms <= search.maxP99Ms();
-            steps.add(new SearchStep(rate, last.hotEvent().decisionsPerSecond(), p99Ms, passed));
+            steps.add(new SearchStep(rate, resultRate, p99Ms, passed));
             if (passed) {
                 best = last;
                 passedRate = (double) rate;

@@ -3,6 +3,7 @@ package io.hotshard.bench.run;
 import io.hotshard.bench.generator.Generator;
 import io.hotshard.bench.generator.RunClock;
 import io.hotshard.bench.generator.RunResult;
+import io.hotshard.bench.measurement.FaultPeriod;
 import io.hotshard.bench.measurement.Tally;
 import io.hotshard.bench.workload.Json;
 import io.hotshard.bench.workload.RunPlan;
@@ -11,6 +12,7 @@ import java.io.IOException;
 /** The coordinator's end of a connection to a {@link GeneratorAgent}, for one run. */
 final class RemoteGenerator implements Generator {
     private final GeneratorConnection connection;
+    private boolean isFinished;
 
     RemoteGenerator(GeneratorConnection connection, RunPlan plan, int generatorIndex, int generatorCount)
             throws IOException {
@@ -45,12 +47,25 @@ final class RemoteGenerator implements Generator {
     }
 
     @Override
+    public synchronized void setFaultPeriod(FaultPeriod period) throws IOException {
+        if (!isFinished) {
+            connection.output.writeBoolean(true);
+            period.writeTo(connection.output);
+            connection.output.flush();
+        }
+    }
+
+    @Override
     public void collectWindow(int second, Tally tally) throws IOException {
         tally.mergeFrom(connection.input);
     }
 
     @Override
     public void collectResult(RunResult result) throws IOException {
+        synchronized (this) {
+            isFinished = true;
+            connection.sendBoolean(false);
+        }
         result.mergeFrom(connection.input);
     }
 }

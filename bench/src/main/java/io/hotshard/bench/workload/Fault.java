@@ -3,16 +3,18 @@ package io.hotshard.bench.workload;
 import static io.hotshard.bench.workload.Ranges.requireRange;
 
 /**
- * A fault that the benchmark injects into a local cluster.
+ * A fault during a run.
  *
  * @param queuedRequestCount if positive, the hot leader's executor is stalled until this many calls wait for it
- * @param pauseMs the duration of a PAUSE
+ * @param pauseMs the duration of a PAUSE, or of the wait for an EXTERNAL fault
  */
 public record Fault(Action action, Target target, double atSeconds, int queuedRequestCount, int pauseMs) {
     public enum Action {
         NONE,
         KILL,
-        PAUSE
+        PAUSE,
+        /** Something else stops the hot leader, within pauseMs of atSeconds. */
+        EXTERNAL
     }
 
     public enum Target {
@@ -35,5 +37,10 @@ public record Fault(Action action, Target target, double atSeconds, int queuedRe
 
     public boolean isEnabled() {
         return action != Action.NONE;
+    }
+
+    /** Returns whether the benchmark itself injects the fault, which needs a local cluster. */
+    public boolean isLocal() {
+        return action == Action.KILL || action == Action.PAUSE;
     }
 }

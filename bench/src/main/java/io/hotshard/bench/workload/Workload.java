@@ -9,6 +9,7 @@ public record Workload(
         int version,
         String name,
         Fans fans,
+        HistorySize history,
         Traffic hot,
         Traffic background,
         List<Phase> phases,
@@ -19,6 +20,7 @@ public record Workload(
         boolean expectSellOut,
         boolean allowRefusals,
         int retrySampleSize,
+        int recordedReadInterval,
         int warmUpSeconds,
         double maxSendLagMs) {
     private static final int VERSION = 1;
@@ -31,6 +33,7 @@ public record Workload(
         requireRange("sum of phases[].durationSeconds", durationSeconds, 1, MAX_DURATION_SECONDS);
         requireRange("hot.events.count", hot.events().count(), 1, Integer.MAX_VALUE);
         requireRange("retrySampleSize", retrySampleSize, 0, Integer.MAX_VALUE);
+        requireRange("recordedReadInterval", recordedReadInterval, 1, Integer.MAX_VALUE);
         requireRange("warmUpSeconds", warmUpSeconds, 0, 60);
         requireRange("maxSendLagMs", maxSendLagMs, 0, 1e9);
         if (fault.isEnabled()) {
@@ -40,6 +43,11 @@ public record Workload(
 
     public int getDurationSeconds() {
         return sumDurations(phases);
+    }
+
+    /** Returns whether a search varies the hot rate. Without hot traffic it varies the background rate. */
+    public boolean hasHotTraffic() {
+        return hot.rate() > 0;
     }
 
     public Traffic getTraffic(boolean isHot) {

@@ -18,7 +18,8 @@ import java.util.stream.Collectors;
 
 /** The JSON of a workload, which options can edit before it is validated. Errors are IllegalArgumentException. */
 public final class WorkloadFile {
-    public static final List<String> BUILT_IN_NAMES = List.of("onsale", "churn", "sellout", "sales", "overload");
+    public static final List<String> BUILT_IN_NAMES =
+            List.of("onsale", "churn", "sellout", "sales", "overload", "background");
 
     /** Under "workload", the defaults of the root; under the name of an array, the defaults of its elements. */
     private static final ObjectNode DEFAULTS = readDefaults();
@@ -36,8 +37,11 @@ public final class WorkloadFile {
         ObjectNode root = BUILT_IN_NAMES.contains(nameOrPath) ? readResource(nameOrPath) : readFile(nameOrPath);
         root.putIfAbsent("name", root.textNode(nameOrPath));
         JsonNode background = root.path("background");
-        if (background.isTextual() && background.asText().equals("standard")) {
+        if (background.isTextual() && List.of("standard", "uniform").contains(background.asText())) {
             root.set("background", readResource("standard-background"));
+            if (background.asText().equals("uniform")) {
+                root.withObject("/background/events").put("skew", 0);
+            }
         }
         fillDefaults(root, DEFAULTS.path("workload"));
         return new WorkloadFile(nameOrPath, root);

@@ -5,11 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.hotshard.api.ErrorCode;
 import io.hotshard.bench.run.GeneratorAgent;
 import io.hotshard.bench.run.StateDirectory;
 import io.hotshard.bench.workload.Json;
+import io.hotshard.bench.workload.RunPlan;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.client.HotshardClient;
+import io.hotshard.client.core.CallException;
 import io.hotshard.client.net.Addresses;
 import io.hotshard.server.config.LoopbackPorts;
 import io.hotshard.server.config.Setting;
@@ -17,6 +20,10 @@ import io.hotshard.server.local.LocalCluster;
 import io.hotshard.server.local.LocalClusterOptions;
 import io.hotshard.ticketing.DepositRequest;
 import io.hotshard.ticketing.Functions;
+import io.hotshard.ticketing.Order;
+import io.hotshard.ticketing.OrderRequest;
+import io.hotshard.ticketing.PastSales;
+import io.hotshard.ticketing.PastSalesRequest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -137,6 +144,34 @@ class BenchCommandTest {
         }
         assertEquals(4_000, (double) attemptCount, 300, "purchase attempts of both generators");
         assertEquals(0, report.at("/audit/hotSoldSeatCount").asInt(), "every order is refunded");
+    }
+
+    @Test
+    void loadsHistoryAndAuditsRunPartitionsAndHistorySample() throws IOException {
+        String steps = "churn --duration 1 --history-size 3MB --state-directory " + directory + " --step ";
+        assertEquals(0, executeBench(steps + "load"));
+        assertEquals(0, executeBench(steps + "run"));
+        assertEquals(0, executeBench(steps + "audit"));
+
+        RunPlan plan = new StateDirectory(directory).readPlan();
+        PastSales sales = plan.workload().history().createSales();
+        try (HotshardClient client = HotshardClient.connect(cluster.getClusterFile())) {
+            CallException refusal = assertThrows(
+                    CallException.class,
+                    () -> client.call(Functions.LOAD_PAST_FANS, new PastSalesRequest(sales, 0, 1)));
+            assertEquals(ErrorCode.PERMISSION_DENIED, refusal.getErrorCode());
+            assertTrue(client.call(Functions.DEPOSIT_FUNDS, new DepositRequest(plan.firstId(), 1))
+                    .isOk());
+            for (int eventIndex = 0; eventIndex < sales.eventCount(); eventIndex++) {
+                Order order = sales.createEventOrders(eventIndex).getLast();
+                assertTrue(client.call(Functions.REFUND_ORDER, new OrderRequest(order.eventId(), order.orderId()))
+                        .isOk());
+            }
+        }
+        JsonNode violations = runBench(1, steps + "audit").get("violations");
+        assertEquals(2, violations.size(), violations.toString());
+        assertTrue(violations.get(0).asText().startsWith("WRONG_BALANCE (count=1)"), violations.toString());
+        assertTrue(violations.get(1).asText().startsWith("WRONG_HISTORY"), violations.toString());
     }
 
     @Test

@@ -16,11 +16,13 @@ public final class ExportCall extends PendingCall<ByteReader> {
 
     private final int tableId;
     private final Cursor cursor;
+    private final long lastHash;
 
-    public ExportCall(int tableId, Cursor cursor, CallCallback<ByteReader> callback) {
+    public ExportCall(int tableId, Cursor cursor, long lastHash, CallCallback<ByteReader> callback) {
         super(callback);
         this.tableId = tableId;
         this.cursor = cursor;
+        this.lastHash = lastHash;
     }
 
     /** Passes the rows of page up to lastHash to consumer. Returns the start of the next page, or null. */
@@ -42,7 +44,7 @@ public final class ExportCall extends PendingCall<ByteReader> {
     }
 
     byte[] encodeAttempt() {
-        return new ExportFrame(callId, tableId, cursor.partitionHash(), cursor.firstKey(), cursor.secondKey())
+        return new ExportFrame(callId, tableId, cursor.partitionHash(), cursor.firstKey(), cursor.secondKey(), lastHash)
                 .encodeFrame(shardId);
     }
 

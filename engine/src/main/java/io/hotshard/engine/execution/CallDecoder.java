@@ -33,6 +33,9 @@ final class CallDecoder {
             return refuseCall(
                     caller, ErrorCode.UNKNOWN_FUNCTION, "no function has functionId=" + frame.getFunctionId());
         }
+        if (function.isBulk() && !caller.connection().isAdministrator()) {
+            return refuseCall(caller, ErrorCode.PERMISSION_DENIED, function + " requires the admin token");
+        }
         if (frame.getArgumentLength() > Limits.MAX_ARGUMENT_BYTES) {
             return refuseCall(
                     caller, ErrorCode.TOO_LARGE, "the arguments exceed " + Limits.MAX_ARGUMENT_BYTES + " bytes");

@@ -267,7 +267,7 @@ public final class Executor {
             parkedCalls.parkCall(call, call.startKey, new RowKey[] {call.startKey});
             return;
         }
-        long lastHash = ownership.getLastServedHash(startHash);
+        long lastHash = Math.min(call.lastHash, ownership.getLastServedHash(startHash));
         if (lastHash < Long.MAX_VALUE && (endKey == null || endKey.partitionHash() > lastHash)) {
             endKey = new RowKey(lastHash + 1, call.startKey.tableId(), Long.MIN_VALUE, Long.MIN_VALUE);
         }

@@ -17,11 +17,13 @@ final class ExportCall extends Call {
 
     final Caller caller;
     final RowKey startKey;
+    final long lastHash;
     private int visitedRowCount;
     private @Nullable RowKey nextPageKey;
 
     ExportCall(Caller caller, ExportFrame frame) {
         this.caller = caller;
+        this.lastHash = frame.lastHash();
         this.startKey = new RowKey(frame.partitionHash(), frame.tableId(), frame.firstKey(), frame.secondKey());
     }
 

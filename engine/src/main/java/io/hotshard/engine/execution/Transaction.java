@@ -181,6 +181,9 @@ final class Transaction implements TransactionContext {
         if (caller.catalog.findFunction(function.getId()) != function) {
             throw new IllegalArgumentException("function " + function + " is not one of the application's functions");
         }
+        if (function.isBulk()) {
+            throw new IllegalArgumentException("bulk function " + function + " cannot be scheduled");
+        }
         if (function.hashHomePartition(arguments) != caller.partitionHash) {
             throw new IllegalArgumentException("scheduled function " + function + " has another home partition");
         }
@@ -304,7 +307,12 @@ final class Transaction implements TransactionContext {
             throw new IllegalArgumentException("table " + table + " is not one of the application's tables");
         }
         long partitionHash = table.getPartitionKind().hashPartition(partitionId);
-        if (!table.isLendable()) {
+        if (getCall().function.isBulk()) {
+            if (!loans.isOwned(partitionHash)) {
+                throw WriteSet.createLimitError(
+                        table.getPartitionKind() + ":" + partitionId + " is not on the home partition's shard");
+            }
+        } else if (!table.isLendable()) {
             requireHome(table, partitionHash, partitionId);
         }
         return partitionHash;
@@ -319,9 +327,11 @@ final class Transaction implements TransactionContext {
     }
 
     private @Nullable Access accessIfLendable(Table<?> table, long partitionHash, long firstKey, long secondKey) {
-        return table.isLendable()
-                ? lendableAccesses.accessRow(partitionHash, table.getId(), firstKey, secondKey)
-                : null;
+        // A bulk function waits only for the rows that are lent, so only those count toward MAX_LENDABLE_ROWS.
+        boolean isTracked = table.isLendable()
+                && (!getCall().function.isBulk()
+                        || loans.isLent(new RowKey(partitionHash, table.getId(), firstKey, secondKey)));
+        return isTracked ? lendableAccesses.accessRow(partitionHash, table.getId(), firstKey, secondKey) : null;
     }
 
     private FunctionCall getWritingCall() {

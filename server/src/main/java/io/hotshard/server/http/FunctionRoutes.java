@@ -72,7 +72,7 @@ public final class FunctionRoutes {
 
     private static TransactionFunction<?, ?> getPublicFunction(Catalog catalog, String name) {
         TransactionFunction<?, ?> function = catalog.findFunction(name);
-        if (function == null || function.isInternal()) {
+        if (function == null || function.isInternal() || function.isBulk()) {
             throw new HotshardException(
                     ErrorCode.UNKNOWN_FUNCTION, Outcome.NOT_APPLIED, "there is no function named '" + name + "'");
         }

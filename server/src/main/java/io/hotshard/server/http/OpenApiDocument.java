@@ -24,7 +24,7 @@ final class OpenApiDocument {
         document.putArray("security").addObject().putArray("token");
         ObjectNode paths = document.putObject("paths");
         for (TransactionFunction<?, ?> function : catalog.getFunctions()) {
-            if (!function.isInternal()) {
+            if (!function.isInternal() && !function.isBulk()) {
                 paths.putObject(FunctionRoutes.FUNCTIONS_PATH + function.getName())
                         .set("post", describeFunction(function));
             }

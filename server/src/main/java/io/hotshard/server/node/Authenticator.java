@@ -105,6 +105,7 @@ final class Authenticator {
                         ErrorCode.OVERLOADED, "the node has maxClientConnections=" + clientLimit.getMaxCount());
             } else {
                 Sockets.configureClientConnection(channel);
+                connection.setAdministrator(administrator);
                 channel.pipeline()
                         .replace(this, null, new ClientHandler(connection, router, directoryFrame, administrator));
                 connection.sendFrame(directoryFrame);

@@ -29,6 +29,7 @@ final class Connection implements ClientConnection {
     private final NodeLoop loop;
     private boolean flushScheduled;
     private volatile boolean closing;
+    private volatile boolean administrator;
 
     Connection(SocketChannel channel, NodeLoop loop) {
         this.channel = channel;
@@ -51,6 +52,15 @@ final class Connection implements ClientConnection {
     @Override
     public boolean isWritable() {
         return !closing && channel.isWritable();
+    }
+
+    @Override
+    public boolean isAdministrator() {
+        return administrator;
+    }
+
+    void setAdministrator(boolean value) {
+        administrator = value;
     }
 
     /** Returns whether input is to be ignored, because an error has ended the conversation. */
