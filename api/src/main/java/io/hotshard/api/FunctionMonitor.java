@@ -12,6 +12,11 @@ public interface FunctionMonitor {
     /** Throws if the current execution has exceeded a limit, even if its code caught the error. */
     default void checkLimits() {}
 
+    /** Returns whether the current execution was stopped only because its code may not be compiled yet. */
+    default boolean permitsRetry(TransactionFunction<?, ?> function) {
+        return false;
+    }
+
     /** Returns whether the execution was so slow that the thread should serve the network before the next one. */
     default boolean endExecution() {
         return false;

@@ -204,6 +204,10 @@ public final class Executor {
             parkClientCall(call, missingKey);
             return;
         }
+        if (status == Status.INTERRUPTED) {
+            refuseCall(call, "function " + call.function + " exceeded its time limit on a cold start");
+            return;
+        }
         if (status == Status.OK) {
             refusal = writeLimits.getGrowthRefusal();
             if (refusal != null && transaction.growsRows()) {
@@ -238,6 +242,11 @@ public final class Executor {
             if (missingKey != null) {
                 parkedCalls.parkCall(
                         call, missingKey, transaction.getLendableAccesses().getSortedKeys());
+                return;
+            }
+            if (status == Status.INTERRUPTED) {
+                scheduler.rewind();
+                parkedCalls.removeCall(call);
                 return;
             }
             if (status == Status.FAILED) {

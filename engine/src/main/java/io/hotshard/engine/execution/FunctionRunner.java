@@ -27,7 +27,9 @@ final class FunctionRunner {
     enum Status {
         OK,
         REJECTED,
-        FAILED
+        FAILED,
+        /** The execution has no reply, and must be repeated. */
+        INTERRUPTED
     }
 
     private final Clock clock;
@@ -62,6 +64,9 @@ final class FunctionRunner {
             }
             return status;
         } catch (Throwable thrown) {
+            if (monitor.permitsRetry(call.function)) {
+                return Status.INTERRUPTED;
+            }
             CallError error = describeFailure(call.function, thrown, ErrorCode.FUNCTION_FAILED);
             if (transaction.getLendableAccesses().getFirstMissingKey() == null) {
                 reportFailure(call, thrown, error.code());

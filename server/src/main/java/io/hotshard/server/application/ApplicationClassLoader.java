@@ -4,7 +4,7 @@ import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -25,24 +25,26 @@ final class ApplicationClassLoader extends ClassLoader {
             List.of("java.", "io.hotshard.api.", "org.jspecify.", "org.slf4j.", ExecutionGuard.class.getName());
 
     private final Map<String, byte[]> entriesByName;
+    private final Map<String, byte[]> reachableClassFilesByName = new LinkedHashMap<>();
+    private final CallGraph callGraph;
 
-    ApplicationClassLoader(Map<String, byte[]> entriesByName) {
+    /** Applies {@link ReferenceChecker} to the jar's classes that are reachable from rootClassName. */
+    ApplicationClassLoader(Map<String, byte[]> entriesByName, String rootClassName) {
         super(ApplicationClassLoader.class.getClassLoader());
         this.entriesByName = entriesByName;
-    }
-
-    /** Checks the jar's classes that are reachable from rootClassName, and returns their names. */
-    Set<String> checkReachableClasses(String rootClassName) {
-        Set<String> classNames = new LinkedHashSet<>();
         Deque<String> pendingNames = new ArrayDeque<>(List.of(rootClassName));
         while (!pendingNames.isEmpty()) {
             String className = pendingNames.remove();
             byte[] classFile = findClassFile(className);
-            if (classFile != null && classNames.add(className)) {
+            if (classFile != null && reachableClassFilesByName.put(className, classFile) == null) {
                 pendingNames.addAll(ReferenceChecker.checkClass(classFile));
             }
         }
-        return classNames;
+        this.callGraph = new CallGraph(reachableClassFilesByName.values());
+    }
+
+    Set<String> getReachableClassNames() {
+        return reachableClassFilesByName.keySet();
     }
 
     @Override
@@ -71,16 +73,21 @@ final class ApplicationClassLoader extends ClassLoader {
                 : entriesByName.get(className.replace('.', '/') + ".class");
     }
 
-    private static byte[] instrumentClass(byte[] classFile) {
+    private byte[] instrumentClass(byte[] classFile) {
+        ClassReader reader = new ClassReader(classFile);
         ClassWriter writer = new ClassWriter(0);
         ClassVisitor instrumenter = new ClassVisitor(Opcodes.ASM9, writer) {
             @Override
             public MethodVisitor visitMethod(
                     int access, String name, String descriptor, String signature, String[] exceptions) {
-                return new GuardInserter(super.visitMethod(access, name, descriptor, signature, exceptions));
+                // A lambda is synthetic, and can be the body of a loop inside the JDK.
+                boolean countsEntries = (access & Opcodes.ACC_SYNTHETIC) != 0
+                        || callGraph.mayRecurse(reader.getClassName(), name, descriptor);
+                return new GuardInserter(
+                        countsEntries, super.visitMethod(access, name, descriptor, signature, exceptions));
             }
         };
-        new ClassReader(classFile).accept(instrumenter, 0);
+        reader.accept(instrumenter, 0);
         return writer.toByteArray();
     }
 }

@@ -1,18 +1,22 @@
 package io.hotshard.server.application;
 
 import io.hotshard.api.FunctionMonitor;
+import io.hotshard.api.TransactionFunction;
 import io.netty.util.concurrent.FastThreadLocal;
 import java.lang.management.ClassLoadingMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 
 /**
- * Stops application code that runs too long or allocates too much. Instrumented code calls {@link #countStep} at each
- * method entry and back edge, which costs one read of a flag. A watchdog thread sets that flag only while some
+ * Stops application code that runs too long or allocates too much. Instrumented code calls {@link #countStep} in each
+ * loop, lambda and recursive method, which costs one read of a flag. A watchdog thread sets that flag only while some
  * execution has lasted a whole tick, so ordinary calls are never counted or timed.
  */
 public final class ExecutionGuard implements FunctionMonitor {
@@ -21,6 +25,8 @@ public final class ExecutionGuard implements FunctionMonitor {
     private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(10);
     /** Smaller arrays accumulate slowly enough for the watchdog. */
     private static final int MIN_CHARGED_ARRAY_LENGTH = 16_384;
+
+    private static final int COLD_START_RETRY_COUNT = 3;
 
     private static final List<ThreadBudget> BUDGETS = new CopyOnWriteArrayList<>();
     private static final FastThreadLocal<ThreadBudget> CURRENT_BUDGET = new FastThreadLocal<>() {
@@ -33,6 +39,9 @@ public final class ExecutionGuard implements FunctionMonitor {
     };
 
     private static volatile boolean counting;
+
+    private final Map<TransactionFunction<?, ?>, Integer> timeoutCountsByFunction =
+            Collections.synchronizedMap(new WeakHashMap<>());
 
     static {
         Thread.ofPlatform().name("function-watchdog").daemon().start(ExecutionGuard::runWatchdog);
@@ -78,6 +87,13 @@ public final class ExecutionGuard implements FunctionMonitor {
     @Override
     public void checkLimits() {
         CURRENT_BUDGET.get().checkLimits();
+    }
+
+    /** Interpreted code is many times slower, so a function's first timeouts in this process only train the JIT. */
+    @Override
+    public boolean permitsRetry(TransactionFunction<?, ?> function) {
+        return CURRENT_BUDGET.get().hasTimedOut()
+                && timeoutCountsByFunction.merge(function, 1, Integer::sum) <= COLD_START_RETRY_COUNT;
     }
 
     @Override

@@ -18,17 +18,20 @@ final class GuardInserter extends MethodVisitor {
             Pattern.compile("java/(util/(Array|Hash|Linked|Priority)\\w+\\.(<init>|copyOf)|lang/StringBuilder\\.<init>"
                     + "|lang/String\\.repeat|nio/ByteBuffer\\.allocate)\\([^)]*I\\).*");
 
+    private final boolean countsEntries;
     private final Set<Label> visitedLabels = new HashSet<>();
 
-    GuardInserter(MethodVisitor output) {
+    GuardInserter(boolean countsEntries, MethodVisitor output) {
         super(Opcodes.ASM9, output);
+        this.countsEntries = countsEntries;
     }
 
-    /** Counting entries covers recursion, and lambdas that a loop inside the JDK calls. */
     @Override
     public void visitCode() {
         super.visitCode();
-        emitGuardCall("countStep", "()V");
+        if (countsEntries) {
+            emitGuardCall("countStep", "()V");
+        }
     }
 
     @Override

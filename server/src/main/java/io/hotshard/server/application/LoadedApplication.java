@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
-import java.util.Set;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 import org.jspecify.annotations.Nullable;
@@ -49,12 +48,11 @@ public record LoadedApplication(Application application, Catalog catalog) {
     public static LoadedApplication loadJar(byte[] jar, long version) throws IOException {
         Map<String, byte[]> entriesByName = readEntries(jar);
         String className = findApplicationClassName(entriesByName);
-        ApplicationClassLoader loader = new ApplicationClassLoader(entriesByName);
-        Set<String> classNames = loader.checkReachableClasses(className);
+        ApplicationClassLoader loader = new ApplicationClassLoader(entriesByName, className);
         return ExecutionGuard.runInitialization(() -> {
             try {
                 // An initializer that the limits of a call interrupted would leave its class unusable.
-                for (String name : classNames) {
+                for (String name : loader.getReachableClassNames()) {
                     Class.forName(name, true, loader);
                 }
                 Application application = loader.loadClass(className)

@@ -24,7 +24,7 @@ final class ThreadBudget {
         static final Limits INITIALIZATION = new Limits(5000, 5000, 512L << 20);
     }
 
-    private record Violation(long sequence, String message) {}
+    private record Violation(long sequence, String message, boolean timeout) {}
 
     private static final long MIN_RUNAWAY_STEP_COUNT = 1_000_000;
     private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
@@ -35,7 +35,9 @@ final class ThreadBudget {
     /** Identifies the current execution, and is odd while one runs. */
     private final AtomicLong sequence = new AtomicLong();
 
-    private final AtomicLong stepCount = new AtomicLong();
+    /** The watchdog can read a stale value, which only delays the soft limit. */
+    private long stepCount;
+
     private long arrayBytes;
 
     private volatile Limits limits = Limits.CALL;
@@ -74,14 +76,14 @@ final class ThreadBudget {
     }
 
     void countStep() {
-        stepCount.setOpaque(stepCount.getPlain() + 1);
+        stepCount++;
         checkLimits();
     }
 
     void chargeArray(int length, int elementBytes) {
         arrayBytes += (long) length * elementBytes;
         if (isRunning(sequence.getPlain()) && arrayBytes > limits.allocatedBytes()) {
-            violation = new Violation(sequence.getPlain(), describeAllocationLimit());
+            violation = createAllocationViolation(sequence.getPlain());
         }
         checkLimits();
     }
@@ -92,6 +94,11 @@ final class ThreadBudget {
         if (current != null && current.sequence() == sequence.getPlain()) {
             throw new ResourceLimitError(current.message());
         }
+    }
+
+    boolean hasTimedOut() {
+        Violation current = violation;
+        return current != null && current.sequence() == sequence.getPlain() && current.timeout();
     }
 
     boolean hasThreadEnded() {
@@ -114,32 +121,26 @@ final class ThreadBudget {
         long allocatedBytes = THREADS.getThreadAllocatedBytes(thread.threadId());
         if (tickCount == 2) {
             chargedCpuNs = 0;
-            initialStepCount = stepCount.getOpaque();
+            initialStepCount = stepCount;
             initialAllocatedBytes = allocatedBytes;
         } else if (!classesLoaded) {
             chargedCpuNs += cpuNs - lastCpuNs;
         }
         lastCpuNs = cpuNs;
-        String message =
-                findExceededLimit(stepCount.getOpaque() - initialStepCount, allocatedBytes - initialAllocatedBytes);
-        if (message != null) {
-            violation = new Violation(currentSequence, message);
+        long maxCpuMs =
+                stepCount - initialStepCount >= MIN_RUNAWAY_STEP_COUNT ? limits.softCpuMs() : limits.hardCpuMs();
+        if (allocatedBytes - initialAllocatedBytes > limits.allocatedBytes()) {
+            violation = createAllocationViolation(currentSequence);
+        } else if (chargedCpuNs >= TimeUnit.MILLISECONDS.toNanos(maxCpuMs)) {
+            violation = new Violation(
+                    currentSequence, "the execution used more than " + maxCpuMs + " ms of CPU time", true);
         }
         return true;
     }
 
-    private @Nullable String findExceededLimit(long chargedStepCount, long chargedBytes) {
-        if (chargedBytes > limits.allocatedBytes()) {
-            return describeAllocationLimit();
-        }
-        long maxCpuMs = chargedStepCount >= MIN_RUNAWAY_STEP_COUNT ? limits.softCpuMs() : limits.hardCpuMs();
-        return chargedCpuNs >= TimeUnit.MILLISECONDS.toNanos(maxCpuMs)
-                ? "the execution used more than " + maxCpuMs + " ms of CPU time"
-                : null;
-    }
-
-    private String describeAllocationLimit() {
-        return "the execution allocated more than " + (limits.allocatedBytes() >> 20) + " MiB";
+    private Violation createAllocationViolation(long executionSequence) {
+        String message = "the execution allocated more than " + (limits.allocatedBytes() >> 20) + " MiB";
+        return new Violation(executionSequence, message, false);
     }
 
     private static boolean isRunning(long executionSequence) {
