@@ -19,6 +19,10 @@
       <artifactId>hotshard-ticketing</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.hotshard</groupId>
+      <artifactId>hotshard-testkit</artifactId>
+    </dependency>
+    <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
     </dependency>

@@ -29,7 +29,6 @@
     <dependency>
       <groupId>io.hotshard</groupId>
       <artifactId>hotshard-testkit</artifactId>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>com.tngtech.archunit</groupId>

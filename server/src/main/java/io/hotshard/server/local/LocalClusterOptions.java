@@ -41,6 +41,10 @@ public record LocalClusterOptions(
         return new LocalClusterOptions(nodeCount, shardCount, basePort, value, applicationJar, settings);
     }
 
+    public LocalClusterOptions withApplicationJar(Path value) {
+        return new LocalClusterOptions(nodeCount, shardCount, basePort, cpuList, value, settings);
+    }
+
     public LocalClusterOptions withSetting(Setting setting, long value) {
         Map<String, Long> newSettings = new TreeMap<>(settings);
         newSettings.put(setting.getKey(), value);

@@ -59,6 +59,19 @@ public final class HistoryChecker {
         return checker.violations;
     }
 
+    /** Returns a violation for each acknowledged scheduled append that no attempt observed, not even a final read. */
+    public static List<String> findLostScheduledCalls(List<Attempt> attempts) {
+        Set<Long> observedElements = new HashSet<>();
+        attempts.forEach(attempt -> attempt.observedLists().forEach(observedElements::addAll));
+        return attempts.stream()
+                .filter(attempt -> attempt.status() == Status.OK)
+                .flatMap(attempt -> attempt.transaction().scheduledOperations().stream())
+                .filter(append -> !observedElements.contains(append.value()))
+                .distinct()
+                .map(append -> "an acknowledged scheduled call never ran: " + append)
+                .toList();
+    }
+
     private void collectRequests(List<Attempt> attempts) {
         Map<String, Request> requestsById = new HashMap<>();
         for (Attempt attempt : attempts) {

@@ -39,8 +39,10 @@ public final class ListAppendApplication implements Application {
     }
 
     public static final PartitionKind GROUP = PartitionKind.define("group");
-    public static final Table<ListRow> LENDABLE_LISTS = Table.defineLendable(1, "lendableLists", GROUP, ListRow.class);
-    public static final Table<ListRow> HOME_LISTS = Table.define(2, "homeLists", GROUP, ListRow.class);
+    // The table IDs differ from those of ticketing, so that one cluster can serve both applications.
+    public static final Table<ListRow> LENDABLE_LISTS =
+            Table.defineLendable(101, "lendableLists", GROUP, ListRow.class);
+    public static final Table<ListRow> HOME_LISTS = Table.define(102, "homeLists", GROUP, ListRow.class);
 
     public static final TransactionFunction<Transaction, Observations> READ_LISTS =
             defineFunction("readLists").reads(ListAppendApplication::runTransaction);

@@ -11,22 +11,18 @@ import io.hotshard.testkit.history.HistoryChecker;
 import io.hotshard.testkit.history.Transaction;
 import io.hotshard.testkit.listappend.ListAppendApplication.Observations;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.random.RandomGenerator;
 
 /** Runs random list-append transactions in a simulation, and checks their history. */
 public final class ListAppendWorkload implements Workload {
     private final TransactionGenerator generator;
     private final List<Attempt> history = new ArrayList<>();
-    private final Set<Long> scheduledElements = new HashSet<>();
-    private final Set<Long> observedElements = new HashSet<>();
 
     public ListAppendWorkload(RandomGenerator random) {
         generator =
-                new TransactionGenerator(random, random.nextInt(2, 9), random.nextInt(1, 5), random.nextDouble(0.8));
+                new TransactionGenerator(random, 0, random.nextInt(2, 9), random.nextInt(1, 5), random.nextDouble(0.8));
     }
 
     @Override
@@ -53,13 +49,10 @@ public final class ListAppendWorkload implements Workload {
         for (Transaction read : generator.generateFinalReads()) {
             recordAttempt(read, requests.executeRequest(ListAppendApplication.READ_LISTS, read));
         }
-        List<String> violations = HistoryChecker.findViolations(history);
+        List<String> violations = new ArrayList<>(HistoryChecker.findViolations(history));
+        violations.addAll(HistoryChecker.findLostScheduledCalls(history));
         if (!violations.isEmpty()) {
             throw new AssertionError(violations.size() + " violations; the first: " + violations.getFirst());
-        }
-        scheduledElements.removeAll(observedElements);
-        if (!scheduledElements.isEmpty()) {
-            throw new AssertionError("acknowledged scheduled calls never appended elements=" + scheduledElements);
         }
     }
 
@@ -71,8 +64,6 @@ public final class ListAppendWorkload implements Workload {
         List<List<Long>> observedLists = List.of();
         if (result != null && result.isOk()) {
             observedLists = result.getValue().lists();
-            observedLists.forEach(observedElements::addAll);
-            transaction.scheduledOperations().forEach(append -> scheduledElements.add(append.value()));
         }
         String requestId =
                 outcome.requestId() == null ? null : outcome.requestId().toString();

@@ -21,6 +21,7 @@ public final class TransactionGenerator {
     private static final int MAX_SCHEDULE_DELAY_MS = 500;
 
     private final RandomGenerator random;
+    private final long firstPartitionId;
     private final int partitionCount;
     private final int windowKeyCount;
     private final double readOnlyFraction;
@@ -28,15 +29,20 @@ public final class TransactionGenerator {
     private long lastElement;
 
     public TransactionGenerator(
-            RandomGenerator random, int partitionCount, int windowKeyCount, double readOnlyFraction) {
+            RandomGenerator random,
+            long firstPartitionId,
+            int partitionCount,
+            int windowKeyCount,
+            double readOnlyFraction) {
         this.readOnlyFraction = readOnlyFraction;
         this.random = random;
+        this.firstPartitionId = firstPartitionId;
         this.partitionCount = partitionCount;
         this.windowKeyCount = windowKeyCount;
     }
 
     public Transaction generateTransaction() {
-        long homePartitionId = random.nextInt(partitionCount);
+        long homePartitionId = generatePartitionId();
         boolean readOnly = random.nextDouble() < readOnlyFraction;
         List<Operation> operations = new ArrayList<>();
         for (int remaining = random.nextInt(MAX_OPERATION_COUNT); remaining >= 0; remaining--) {
@@ -56,7 +62,7 @@ public final class TransactionGenerator {
     /** Returns transactions that together read every list used so far. */
     public List<Transaction> generateFinalReads() {
         List<Transaction> reads = new ArrayList<>();
-        for (int partitionId = 0; partitionId < partitionCount; partitionId++) {
+        for (long partitionId = firstPartitionId; partitionId < firstPartitionId + partitionCount; partitionId++) {
             for (long key = 0; key < getWindowStart() + windowKeyCount; key += windowKeyCount) {
                 Operation lendableScan = new Operation(Kind.SCAN, new ListKey(true, partitionId, key), windowKeyCount);
                 Operation homeScan = new Operation(Kind.SCAN, new ListKey(false, partitionId, key), windowKeyCount);
@@ -86,7 +92,11 @@ public final class TransactionGenerator {
     private ListKey generateList(long homePartitionId) {
         return random.nextInt(4) == 0
                 ? new ListKey(false, homePartitionId, generateKey())
-                : new ListKey(true, random.nextInt(partitionCount), generateKey());
+                : new ListKey(true, generatePartitionId(), generateKey());
+    }
+
+    private long generatePartitionId() {
+        return firstPartitionId + random.nextInt(partitionCount);
     }
 
     private long generateKey() {

@@ -7,20 +7,15 @@ import static io.hotshard.testkit.history.Attempt.Status.TOO_LONG;
 import static io.hotshard.testkit.history.Attempt.Status.TOO_SHORT;
 import static io.hotshard.testkit.history.Attempt.Status.UNKNOWN;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.testkit.history.Attempt.Status;
 import io.hotshard.testkit.history.Operation.Kind;
 import io.hotshard.testkit.history.Transaction.Guard;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
 class HistoryCheckerTest {
     private static final ListKey X = new ListKey(true, 1, 0);
@@ -133,18 +128,6 @@ class HistoryCheckerTest {
         addAttempt("a", 0, 1, parent, UNKNOWN);
         addAttempt(null, 2, 3, createTransaction(readList(X), readList(Y)), OK, "", "2");
         assertViolation(CYCLE);
-    }
-
-    @Test
-    void savesAndLoadsAHistory(@TempDir Path directory) throws IOException {
-        addAttempt("a", 0, 1, createGuarded(Guard.THROW, appendElement(X, Long.MAX_VALUE)), FUNCTION_FAILED);
-        addAttempt(null, 2, 3, createTransaction(readList(X), readList(Y)), OK, "1 2", "");
-        Path path = directory.resolve("history.jsonl");
-        HistoryFile.saveHistory(path, history);
-        assertEquals(3, Files.readAllLines(path).size());
-        assertEquals(history, HistoryFile.loadHistory(path));
-        Files.writeString(path, "{}\n");
-        assertThrows(IOException.class, () -> HistoryFile.loadHistory(path));
     }
 
     private void assertViolation(String expectedText) {

@@ -1,0 +1,133 @@
+package io.hotshard.bench.check;
+
+import io.hotshard.client.ClusterFile;
+import io.hotshard.server.cli.Subcommand;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** Checks the guarantees of a running cluster, using only what its clients send and receive. */
+@Command(name = "check", description = "Records client histories under faults, and checks the guarantees against them.")
+@SuppressWarnings("NullAway.Init") // picocli injects the fields.
+public final class CheckCommand implements Subcommand {
+    enum Workload {
+        TICKETING,
+        LIST_APPEND
+    }
+
+    @Spec
+    private CommandSpec spec;
+
+    @Override
+    public Integer call() {
+        throw new CommandLine.ParameterException(spec.commandLine(), "Missing required subcommand");
+    }
+
+    @Command(name = "write-application", description = "Writes the application jar that serves both workloads.")
+    void writeApplication(@Parameters(paramLabel = "JAR") Path jar) throws IOException {
+        CheckApplication.writeJar(jar);
+    }
+
+    @Command(name = "history", description = "Checks a recorded history.")
+    int checkHistory(@Parameters(paramLabel = "FILE") Path historyPath) throws IOException {
+        Verdict verdict = Verdict.checkHistory(HistoryFile.readCalls(historyPath));
+        spec.commandLine().getOut().print(verdict.formatReport());
+        spec.commandLine().getOut().flush();
+        return verdict.violations().isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE;
+    }
+
+    @Command(
+            name = "run",
+            description = "Records a history while you inject faults, and checks it.",
+            showDefaultValues = true)
+    int runCheck(
+            @Option(
+                            names = "--cluster",
+                            paramLabel = "FILE",
+                            required = true,
+                            defaultValue = "${env:HOTSHARD_CLUSTER}",
+                            description = "The cluster file.")
+                    Path clusterPath,
+            @Option(names = "--history", paramLabel = "FILE", required = true, description = "A new JSON Lines file.")
+                    Path historyPath,
+            @Option(
+                            names = "--workloads",
+                            paramLabel = "NAME",
+                            split = ",",
+                            defaultValue = "ticketing",
+                            description = "${COMPLETION-CANDIDATES}. LIST_APPEND needs the jar of write-application.")
+                    List<Workload> workloads,
+            @Option(
+                            names = "--duration",
+                            paramLabel = "SECONDS",
+                            defaultValue = "60",
+                            description = "The time in which faults are allowed.")
+                    int durationSeconds,
+            @Option(
+                            names = "--concurrency",
+                            paramLabel = "N",
+                            defaultValue = "4",
+                            description = "Groups of each workload at a time, with 6 workers each.")
+                    int concurrency,
+            @Option(
+                            names = "--recovery-timeout",
+                            paramLabel = "SECONDS",
+                            defaultValue = "60",
+                            description = "The limit for each request after the duration.")
+                    int recoveryTimeoutSeconds)
+            throws IOException, InterruptedException {
+        if (durationSeconds < 1 || concurrency < 1 || recoveryTimeoutSeconds < 1) {
+            throw new IllegalArgumentException("--duration, --concurrency and --recovery-timeout must be at least 1");
+        }
+        ClusterFile cluster = ClusterFile.readFile(clusterPath);
+        List<String> livenessViolations;
+        try (HistoryFile history = new HistoryFile(historyPath);
+                Recorder recorder = new Recorder(cluster, history);
+                ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor()) {
+            var _ = timer.scheduleAtFixedRate(() -> printProgress(recorder.takeProgress()), 1, 1, TimeUnit.SECONDS);
+            CheckRun run = new CheckRun(
+                    recorder, createSources(workloads, concurrency), Duration.ofSeconds(recoveryTimeoutSeconds));
+            long startNs = System.nanoTime();
+            run.runLoad(() -> System.nanoTime() - startNs > TimeUnit.SECONDS.toNanos(durationSeconds));
+            printProgress("the load has ended; every request must now get a result");
+            livenessViolations = run.runRecovery();
+        }
+        livenessViolations.forEach(
+                violation -> spec.commandLine().getOut().println("LIVENESS VIOLATION: " + violation));
+        int exitCode = checkHistory(historyPath);
+        return livenessViolations.isEmpty() ? exitCode : ExitCode.SOFTWARE;
+    }
+
+    private static List<RequestSource> createSources(List<Workload> workloads, int concurrency) {
+        List<RequestSource> sources = new ArrayList<>();
+        for (Workload workload : workloads) {
+            for (int count = 0; count < concurrency; count++) {
+                sources.add(
+                        switch (workload) {
+                            case TICKETING -> new TicketingSource(new SplittableRandom());
+                            case LIST_APPEND -> new ListAppendSource(new SplittableRandom());
+                        });
+            }
+        }
+        return sources;
+    }
+
+    private void printProgress(String message) {
+        spec.commandLine().getErr().println(Instant.now().truncatedTo(ChronoUnit.SECONDS) + " " + message);
+    }
+}

@@ -1,0 +1,42 @@
+package io.hotshard.bench.check;
+
+import io.hotshard.api.Call;
+import io.hotshard.testkit.history.Transaction;
+import io.hotshard.testkit.listappend.ListAppendApplication;
+import io.hotshard.testkit.listappend.TransactionGenerator;
+import java.util.List;
+import java.util.random.RandomGenerator;
+
+/** One group of list-append transactions, on the partitions from groupId on. */
+final class ListAppendSource implements RequestSource {
+    private static final int PARTITION_COUNT = 8;
+    private static final int WINDOW_KEY_COUNT = 3;
+    private static final double READ_ONLY_FRACTION = 0.4;
+
+    private final long groupId;
+    private final TransactionGenerator generator;
+
+    ListAppendSource(RandomGenerator random) {
+        groupId = GroupIds.generateGroupId(random);
+        generator = new TransactionGenerator(random, groupId, PARTITION_COUNT, WINDOW_KEY_COUNT, READ_ONLY_FRACTION);
+    }
+
+    @Override
+    public synchronized Request generateRequest() {
+        return createRequest(generator.generateTransaction());
+    }
+
+    @Override
+    public synchronized List<Request> generateFinalReads() {
+        return generator.generateFinalReads().stream().map(this::createRequest).toList();
+    }
+
+    @Override
+    public boolean allowsDeferredRetries() {
+        return true;
+    }
+
+    private Request createRequest(Transaction transaction) {
+        return new Request(groupId, new Call<>(ListAppendApplication.selectFunction(transaction), transaction));
+    }
+}

@@ -1,0 +1,21 @@
+package io.hotshard.bench.check;
+
+import io.hotshard.api.Call;
+import io.hotshard.api.Result;
+import java.util.List;
+
+/** Generates the requests of several concurrent workers. Implementations are thread-safe. */
+interface RequestSource {
+    record Request(long groupId, Call<?, ?> call) {}
+
+    Request generateRequest();
+
+    /** Lets later requests refer to what request created. */
+    default void observeResult(Request request, Result<?> result) {}
+
+    /** Returns reads that together cover every row that a request may have written. */
+    List<Request> generateFinalReads();
+
+    /** Returns whether the checker stays efficient if many outcomes are unknown until the end of the run. */
+    boolean allowsDeferredRetries();
+}
