@@ -32,6 +32,7 @@ public final class TransactionFunction<A extends Record, V extends Record> {
     private final Codec<Result<V>> resultCodec;
     private final PartitionKind homeKind;
     private final ToLongFunction<A> homeSelector;
+    private final @Nullable ToLongFunction<A> hintHasher;
     private final Priority priority;
     private final boolean internal;
     private final boolean bulk;
@@ -57,6 +58,7 @@ public final class TransactionFunction<A extends Record, V extends Record> {
         this.resultCodec = new ResultCodec<>(valueType, builder.rejections);
         this.homeKind = builder.homeKind;
         this.homeSelector = builder.homeSelector;
+        this.hintHasher = builder.hintHasher;
         this.priority = builder.priority;
         this.internal = builder.internal;
         this.bulk = builder.bulk;
@@ -107,6 +109,11 @@ public final class TransactionFunction<A extends Record, V extends Record> {
         return homeKind.hashPartition(homeSelector.applyAsLong(arguments));
     }
 
+    /** Returns the hash of the partition named by {@link Builder#alsoAccesses}, or else of the home partition. */
+    public long hashHintedPartition(A arguments) {
+        return hintHasher == null ? hashHomePartition(arguments) : hintHasher.applyAsLong(arguments);
+    }
+
     public Priority getPriority() {
         return priority;
     }
@@ -140,6 +147,7 @@ public final class TransactionFunction<A extends Record, V extends Record> {
         private Enum<?>[] rejections = {};
         private @Nullable PartitionKind homeKind;
         private @Nullable ToLongFunction<A> homeSelector;
+        private @Nullable ToLongFunction<A> hintHasher;
         private Priority priority = Priority.NORMAL;
         private boolean internal;
         private boolean bulk;
@@ -154,6 +162,15 @@ public final class TransactionFunction<A extends Record, V extends Record> {
         public Builder<A, V> homeIn(PartitionKind kind, ToLongFunction<A> partitionIdSelector) {
             homeKind = kind;
             homeSelector = partitionIdSelector;
+            return this;
+        }
+
+        /**
+         * Names another partition that the function usually accesses. It is only a hint: where that partition is on
+         * the same shard, the engine loads it into the processor's cache ahead of the call.
+         */
+        public Builder<A, V> alsoAccesses(PartitionKind kind, ToLongFunction<A> partitionIdSelector) {
+            hintHasher = arguments -> kind.hashPartition(partitionIdSelector.applyAsLong(arguments));
             return this;
         }
 

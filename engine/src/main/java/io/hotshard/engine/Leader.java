@@ -7,6 +7,7 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.engine.admission.AdmissionQueue;
 import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.batch.EffectWriter;
+import io.hotshard.engine.batch.PartitionPrefetcher;
 import io.hotshard.engine.batch.PipelineStatistics;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.execution.CallStatistics;
@@ -30,12 +31,17 @@ import io.hotshard.protocol.ExportFrame;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.replication.Replica;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
 
 /** One term of leadership. It holds all state that is not replicated, so stepping down drops it in one piece. */
 final class Leader {
-    /** After this long the executor yields its thread to the network and to other shards. */
-    private static final long TIME_SLICE_NS = 200_000;
+    /**
+     * After this long the executor yields its thread to the network and to other shards. It must exceed the time that
+     * one pass over the sockets takes, or a backlog would get ever less of the thread.
+     */
+    private static final long TIME_SLICE_NS = 2_000_000;
     /** Bounds a slice where time stands still, as it does in a simulation. */
     private static final int MAX_ROUNDS_PER_SLICE = 64;
 
@@ -52,6 +58,7 @@ final class Leader {
     private final Ownership ownership;
     private final Loans loans;
     private final Moves moves;
+    private final PartitionPrefetcher prefetcher;
     private final Executor executor;
     private final AdmissionQueue.CallHandler callHandler = this::startCall;
     private long catalogVersion;
@@ -78,6 +85,7 @@ final class Leader {
         EffectWriter effects = pipeline.getEffects();
         MoveTable moveTable = new MoveTable(effects);
         WriteLimits limits = context.writeLimits();
+        this.prefetcher = new PartitionPrefetcher(effects.getRows());
         this.links = new ShardLinks(shardId, term, directory, context.network(), pipeline);
         this.ownership = new Ownership(shardId, moveTable, context.foundingDirectory(), directory.get());
         this.loans = new Loans(ownership, links, effects, metadata);
@@ -132,12 +140,26 @@ final class Leader {
         loans.setTime(nowNs);
         ByteReader reader = Frames.readBody(frame);
         ShardLink link = links.receiveHeader(senderNodeId, reader, loans);
-        while (link != null && reader.hasRemaining()) {
+        if (link == null) {
+            return;
+        }
+        List<LinkMessage> messages = new ArrayList<>();
+        while (reader.hasRemaining()) {
             int type = reader.readByte();
-            if (type < LinkMessage.FIRST_MOVE_TYPE) {
-                loans.handleMessage(link, LoanMessage.decode(type, reader));
+            LinkMessage message = type < LinkMessage.FIRST_MOVE_TYPE
+                    ? LoanMessage.decode(type, reader)
+                    : MoveMessage.decode(type, reader);
+            if (message instanceof LoanMessage.Acquire acquire) {
+                prefetcher.addPartition(acquire.keys()[0].partitionHash());
+            }
+            messages.add(message);
+        }
+        prefetcher.prefetchPartitions();
+        for (LinkMessage message : messages) {
+            if (message instanceof LoanMessage loanMessage) {
+                loans.handleMessage(link, loanMessage);
             } else {
-                moves.handleMessage(link, MoveMessage.decode(type, reader), nowNs);
+                moves.handleMessage(link, (MoveMessage) message, nowNs);
             }
         }
     }
@@ -202,7 +224,11 @@ final class Leader {
     }
 
     private boolean hasWork() {
-        return canStartCall() && (executor.canResumeCall() || !queue.isEmpty() || executor.hasDueCalls());
+        return canStartCall()
+                && (executor.canResumeCall()
+                        || executor.countDecodedCalls() > 0
+                        || !queue.isEmpty()
+                        || executor.hasDueCalls());
     }
 
     /** A slow function ends the slice, because a round of such calls would outlast the election timeout. */
@@ -221,13 +247,17 @@ final class Leader {
                 return;
             }
         }
-        for (int count = 0; count < CALLS_PER_TURN && !queue.isEmpty() && canStartCall(); ) {
+        for (int count = executor.countDecodedCalls(); count < CALLS_PER_TURN && !queue.isEmpty() && canStartCall(); ) {
             count += queue.serveTurn(CALLS_PER_TURN, nowNs, callHandler);
+        }
+        executor.prefetchDecodedCalls();
+        while (executor.countDecodedCalls() > 0 && canStartCall()) {
+            executor.startDecodedCall();
         }
     }
 
     private boolean startCall(ClientConnection connection, CallFrame frame, long arrivalNs) {
-        executor.startCall(connection, frame, arrivalNs);
+        executor.decodeCall(connection, frame, arrivalNs);
         return canStartCall();
     }
 }

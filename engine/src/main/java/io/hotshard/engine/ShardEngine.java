@@ -7,6 +7,7 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.admission.AdmissionQueue;
 import io.hotshard.engine.admission.HeldProbes;
 import io.hotshard.engine.batch.BatchFormat;
+import io.hotshard.engine.batch.PartitionPrefetcher;
 import io.hotshard.engine.batch.PipelineStatistics;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.StoreWriter;
@@ -155,6 +156,8 @@ public final class ShardEngine implements StateMachine {
     @Override
     public void applyBatch(LogPosition position, byte[] batch) {
         ResultStore results = context.store().getResults();
+        BatchFormat.prefetchPartitions(
+                batch, new PartitionPrefetcher(context.store().getRows()));
         BatchFormat.applyBatch(batch, new StoreWriter(context.store().getRows(), results));
         results.closeBatch(position.index());
         results.commitThrough(position.index());

@@ -9,11 +9,12 @@ import org.jspecify.annotations.Nullable;
  * Writes, and iterates over, a batch of replies from one shard, in any order.
  *
  * <pre>
- * header { callId:4 length:var reply }*
+ * header batchIntervalUs:var { callId:4 length:var reply }*
  * reply = RESULT:1 result | ERROR:1 {@link CallError}
  * </pre>
  *
  * A length of 0 repeats the previous reply, which must be an error.
+ * The shard closes a batch about every batchIntervalUs, so a client gains little by sending to it more often.
  */
 public final class ReplyFrame {
     public static final int RESULT = 0;
@@ -21,15 +22,22 @@ public final class ReplyFrame {
 
     private final ByteReader reader;
     private final ByteReader body = new ByteReader();
+    private final int batchIntervalUs;
     private int callId;
     private @Nullable CallError error;
 
     public ReplyFrame(byte[] frame) {
         reader = Frames.readBody(frame);
+        batchIntervalUs = reader.readVarInt();
     }
 
     public static void writeHeader(ByteWriter writer, int shardId) {
+        writeHeader(writer, shardId, 0);
+    }
+
+    public static void writeHeader(ByteWriter writer, int shardId, int batchIntervalUs) {
         Frames.writeHeader(writer, FrameType.REPLIES, shardId);
+        writer.writeVarLong(batchIntervalUs);
     }
 
     public static void writeReply(ByteWriter writer, int callId, byte[] reply, int replyLength) {
@@ -60,6 +68,10 @@ public final class ReplyFrame {
             writeRefusals(writer, new CallFrame(requestFrame), error.encodeReply());
         }
         return writer.toByteArray();
+    }
+
+    public int getBatchIntervalUs() {
+        return batchIntervalUs;
     }
 
     public boolean hasNextReply() {

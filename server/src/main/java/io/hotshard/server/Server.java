@@ -16,15 +16,22 @@ import io.hotshard.server.http.HttpRouter;
 import io.hotshard.server.node.DataDirectory;
 import io.hotshard.server.node.Node;
 import io.hotshard.server.node.NodeTls;
+import io.hotshard.storage.Prefaulter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A node as its configuration directory describes it, with its HTTP API. */
 public final class Server implements AutoCloseable {
+    static {
+        Prefaulter.startPrefaulting(Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name("prefaulter").daemon().factory()));
+    }
+
     private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
 
     private final DataDirectory data;

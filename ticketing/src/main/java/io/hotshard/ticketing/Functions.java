@@ -38,6 +38,7 @@ public final class Functions {
     public static final TransactionFunction<SeatRequest, Purchase> PURCHASE_SEATS = define(
                     "purchaseSeats", SeatRequest.class, Purchase.class)
             .homeIn(EVENT, SeatRequest::eventId)
+            .alsoAccesses(FAN, SeatRequest::fanId)
             .writes(Orders::purchaseSeats);
 
     public static final TransactionFunction<SeatRequest, HeldSeats> HOLD_SEATS = define(
@@ -55,6 +56,7 @@ public final class Functions {
                     "checkoutHold", HoldRequest.class, Purchase.class)
             .homeIn(EVENT, HoldRequest::eventId)
             .withPriority(Priority.HIGH)
+            .alsoAccesses(FAN, HoldRequest::fanId)
             .writes(Holds::checkoutHold);
 
     public static final TransactionFunction<OrderRequest, Refund> REFUND_ORDER = define(

@@ -81,11 +81,27 @@ public final class ByteReader {
     }
 
     public long readVarLong() {
+        int offset = position;
+        if (offset < limit && array[offset] >= 0) {
+            position = offset + 1;
+            return array[offset];
+        }
+        return readMultiByteVarLong();
+    }
+
+    private long readMultiByteVarLong() {
+        byte[] bytes = array;
+        int offset = position;
         long value = 0;
         for (int shift = 0; shift < Long.SIZE; shift += 7) {
-            byte next = array[skipBytes(1)];
+            if (offset == limit) {
+                position = offset;
+                throw createTruncationError(1);
+            }
+            byte next = bytes[offset++];
             value |= (next & 0x7FL) << shift;
             if (next >= 0) {
+                position = offset;
                 return value;
             }
         }

@@ -84,6 +84,14 @@ public final class ByteWriter {
 
     /** Writes value as an unsigned integer of 1 to 10 bytes. */
     public void writeVarLong(long value) {
+        if ((value & ~0x7FL) == 0) {
+            writeByte((int) value);
+        } else {
+            writeMultiByteVarLong(value);
+        }
+    }
+
+    private void writeMultiByteVarLong(long value) {
         ensureCapacity(MAX_VAR_LONG_BYTES);
         byte[] bytes = array;
         int offset = length;

@@ -73,12 +73,13 @@ final class ValueCodecs {
         }
     }
 
+    /** Fixed-width, because such arrays mostly hold bitmaps, which a variable width makes longer and slower. */
     private static final class LongArrayCodec implements Codec<long[]> {
         @Override
         public void encode(long[] values, ByteWriter writer) {
             writer.writeVarLong(values.length);
             for (long value : values) {
-                writer.writeSignedVarLong(value);
+                writer.writeLong(value);
             }
         }
 
@@ -86,7 +87,7 @@ final class ValueCodecs {
         public long[] decode(ByteReader reader) {
             long[] values = new long[reader.readLength()];
             for (int i = 0; i < values.length; i++) {
-                values[i] = reader.readSignedVarLong();
+                values[i] = reader.readLong();
             }
             return values;
         }

@@ -357,7 +357,12 @@ public final class ClientCore {
         public void handleReplies(NodeConnection node, byte[] frame) {
             long nowNs = clock.getMonotonicNs();
             int shardId = Frames.getShardId(frame);
-            for (ReplyFrame replies = new ReplyFrame(frame); replies.hasNextReply(); ) {
+            ReplyFrame replies = new ReplyFrame(frame);
+            ShardRoute route = routes.findRoute(shardId);
+            if (route != null && replies.getBatchIntervalUs() > 0) {
+                route.setShardBatchIntervalUs(replies.getBatchIntervalUs());
+            }
+            while (replies.hasNextReply()) {
                 replies.readNextReply();
                 handleReply(node, shardId, replies, nowNs);
             }

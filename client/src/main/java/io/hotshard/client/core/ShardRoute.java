@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Queues one shard's calls and sends them to its leader in batches. A batch leaves at once if the shard has no
- * unanswered calls or a frame is full, and otherwise one batchInterval after the previous batch. Sending never waits
+ * unanswered calls or a frame is full, and otherwise one batchInterval after the previous batch, or the shard's own
+ * interval if that is longer. Sending never waits
  * for a reply, because a parked call can stay unanswered for long.
  */
 final class ShardRoute {
@@ -41,6 +42,9 @@ final class ShardRoute {
     private int inFlightCount;
     private long latestDeadlineNs;
     private long nextBatchTimeNs;
+    /** As the shard last advertised it. */
+    private long shardBatchIntervalNs;
+
     private long lastReplyTimeNs;
     private @Nullable NodeConnection lastKnownLeader;
     /** When to take back the calls that former leaders have not answered. */
@@ -70,6 +74,10 @@ final class ShardRoute {
 
     RetryBudget getRetryBudget() {
         return retryBudget;
+    }
+
+    void setShardBatchIntervalUs(int intervalUs) {
+        shardBatchIntervalNs = intervalUs * 1000L;
     }
 
     boolean hasCalls() {
@@ -144,7 +152,7 @@ final class ShardRoute {
         if (inFlightCount > 0 && queuedCount < maxCallsPerFrame && nowNs < nextBatchTimeNs) {
             return nextBatchTimeNs;
         }
-        nextBatchTimeNs = nowNs + batchIntervalNs;
+        nextBatchTimeNs = nowNs + Math.max(batchIntervalNs, shardBatchIntervalNs);
         for (Priority priority : PRIORITIES) {
             Queue<PendingCall<?>> queue = queuesByPriority.get(priority.ordinal());
             while (!queue.isEmpty()) {

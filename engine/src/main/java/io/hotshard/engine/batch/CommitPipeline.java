@@ -17,7 +17,11 @@ import java.util.List;
  */
 public final class CommitPipeline {
     /** Spaces the batches of a busy shard, which bounds its packets and fsyncs. An idle shard does not wait. */
-    private static final long MIN_BATCH_INTERVAL_NS = 500_000;
+    private static final long MIN_BATCH_INTERVAL_NS = 1_000_000;
+    /** Each connection in a batch costs a packet, so a batch that answers many is followed by a longer interval. */
+    private static final long INTERVAL_PER_CONNECTION_NS = 40_000;
+
+    private static final long MAX_BATCH_INTERVAL_NS = 8_000_000;
     /** A batch of this size closes regardless of the interval. */
     private static final int FULL_BATCH_BYTES = 256 * 1024;
 
@@ -112,7 +116,12 @@ public final class CommitPipeline {
         batch.requiredIndex = lastLoggedIndex;
         batchesInFlight.add(batch);
         openBatch = spareBatches.isEmpty() ? new Batch(shardId) : spareBatches.pop();
-        nextCloseNs = nowNs + MIN_BATCH_INTERVAL_NS;
+        long intervalNs = Math.clamp(
+                batch.replies.getConnectionCount() * INTERVAL_PER_CONNECTION_NS,
+                MIN_BATCH_INTERVAL_NS,
+                MAX_BATCH_INTERVAL_NS);
+        openBatch.replies.setBatchIntervalNs(intervalNs);
+        nextCloseNs = nowNs + intervalNs;
     }
 
     /** Releases the outputs of committed batches, in order. */

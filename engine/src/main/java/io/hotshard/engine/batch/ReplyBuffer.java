@@ -22,6 +22,7 @@ public final class ReplyBuffer {
     private final LongArrayList arrivalRuns = new LongArrayList();
 
     private int replyBytes;
+    private int batchIntervalUs;
 
     public ReplyBuffer(int shardId) {
         this.shardId = shardId;
@@ -29,6 +30,15 @@ public final class ReplyBuffer {
 
     boolean isEmpty() {
         return connections.isEmpty();
+    }
+
+    int getConnectionCount() {
+        return connections.size();
+    }
+
+    /** Sets the interval that this buffer's frames advertise. */
+    void setBatchIntervalNs(long intervalNs) {
+        batchIntervalUs = (int) (intervalNs / 1000);
     }
 
     int getReplyBytes() {
@@ -92,7 +102,7 @@ public final class ReplyBuffer {
             }
             frame = frames.get(connectionCount);
             frame.clear();
-            ReplyFrame.writeHeader(frame, shardId);
+            ReplyFrame.writeHeader(frame, shardId, batchIntervalUs);
             connections.add(connection);
             framesByConnection.put(connection, frame);
         }

@@ -2,17 +2,17 @@ package io.hotshard.engine.execution;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.api.TransactionFunction;
-import io.hotshard.engine.batch.RowKey;
 import io.hotshard.protocol.CallFrame;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A client's attempt at a request. Attempts at the same request are equal. */
+/** A client's attempt at a request. */
 final class ClientCall extends FunctionCall {
     final Caller caller;
     final long requestIdHigh;
     final long requestIdLow;
     final int fingerprint;
+    final long hintedPartitionHash;
     /** Other attempts that arrived while this one was waiting, and get its reply. */
     List<Caller> retries = List.of();
     /** Whether retries can attach to this attempt. */
@@ -30,6 +30,7 @@ final class ClientCall extends FunctionCall {
         this.requestIdHigh = frame.getRequestIdHigh();
         this.requestIdLow = frame.getRequestIdLow();
         this.fingerprint = fingerprint;
+        this.hintedPartitionHash = hashHintedPartition(function, arguments);
     }
 
     @Override
@@ -37,16 +38,17 @@ final class ClientCall extends FunctionCall {
         return Stream.concat(Stream.of(caller), retries.stream()).toList();
     }
 
-    @Override
-    public boolean equals(Object other) {
-        return other instanceof ClientCall call
-                && requestIdLow == call.requestIdLow
-                && requestIdHigh == call.requestIdHigh
-                && partitionHash == call.partitionHash;
+    boolean isSameRequest(ClientCall other) {
+        return requestIdLow == other.requestIdLow
+                && requestIdHigh == other.requestIdHigh
+                && partitionHash == other.partitionHash;
     }
 
-    @Override
-    public int hashCode() {
-        return RowKey.hashKey(partitionHash, 0, requestIdHigh, requestIdLow);
+    long hashRequest() {
+        return (requestIdLow + partitionHash) * 0x9E3779B97F4A7C15L + requestIdHigh;
+    }
+
+    private static <A extends Record> long hashHintedPartition(TransactionFunction<A, ?> function, Record arguments) {
+        return function.hashHintedPartition(function.getArgumentType().cast(arguments));
     }
 }

@@ -8,6 +8,7 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.ClientConnection;
 import io.hotshard.engine.EngineContext;
 import io.hotshard.engine.batch.CommitPipeline;
+import io.hotshard.engine.batch.PartitionPrefetcher;
 import io.hotshard.engine.batch.ReplyBuffer;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.batch.ShardMetadata;
@@ -20,6 +21,7 @@ import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.ExportFrame;
 import io.hotshard.protocol.Frames;
 import io.hotshard.storage.rows.RowStore;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -45,6 +47,11 @@ public final class Executor {
     private final Transaction transaction;
     private final ByteWriter result = new ByteWriter();
     private Catalog catalog;
+    private final ArrayDeque<ClientCall> decodedCalls = new ArrayDeque<>();
+    private final PartitionPrefetcher prefetcher;
+    /** False while calls end in their home partition, as they do once an event has sold out. */
+    private boolean hintsAreUseful;
+
     private int schedulerEpoch;
 
     public Executor(
@@ -58,6 +65,7 @@ public final class Executor {
         this.catalog = context.catalog();
         this.runner = new FunctionRunner(context.clock());
         this.rows = context.store().getRows();
+        this.prefetcher = new PartitionPrefetcher(rows);
         this.loans = loans;
         this.writeLimits = context.writeLimits();
         this.statistics = statistics;
@@ -85,14 +93,32 @@ public final class Executor {
         runner.clearOverrun();
     }
 
-    /** Starts the current call of frame. */
-    public void startCall(ClientConnection connection, CallFrame frame, long arrivalNs) {
+    /** Queues the current call of frame for {@link #startDecodedCall}, or answers it if it is invalid. */
+    public void decodeCall(ClientConnection connection, CallFrame frame, long arrivalNs) {
         ClientCall call = decoder.decodeCall(catalog, new Caller(connection, frame.getCallId(), arrivalNs), frame);
-        if (call == null) {
-            return;
+        if (call != null) {
+            decodedCalls.add(call);
+            prefetcher.addPartition(call.partitionHash);
+            if (hintsAreUseful && ownership.isServed(call.hintedPartitionHash)) {
+                prefetcher.addPartition(call.hintedPartitionHash);
+            }
         }
+    }
+
+    public void prefetchDecodedCalls() {
+        prefetcher.prefetchPartitions();
+        hintsAreUseful &= decodedCalls.isEmpty();
+    }
+
+    public int countDecodedCalls() {
+        return decodedCalls.size();
+    }
+
+    public void startDecodedCall() {
+        ClientCall call = decodedCalls.removeFirst();
         statistics.samplePartition(call);
         dispatchClientCall(call);
+        hintsAreUseful |= !transaction.getLendableAccesses().isEmpty();
     }
 
     public void startExport(ClientConnection connection, ExportFrame frame, long arrivalNs) {
@@ -160,6 +186,7 @@ public final class Executor {
     public void refuseWaitingCalls(int shardId, CallError error) {
         List<Call> calls = new ArrayList<>(parkedCalls.getCalls());
         calls.addAll(requests.getCallsAwaitingDisk());
+        calls.addAll(decodedCalls);
         ReplyBuffer replies = new ReplyBuffer(shardId);
         byte[] reply = error.encodeReply();
         for (Call call : calls) {

@@ -4,6 +4,7 @@ import io.hotshard.api.Limits;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.loan.BorrowedRow;
 import io.hotshard.engine.loan.Loans;
+import io.hotshard.engine.loan.Reservation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,6 +20,7 @@ final class LendableAccesses {
 
     private final Loans loans;
     private final List<Access> accesses = new ArrayList<>();
+    private @Nullable Reservation reservation;
     private int scannedKeyCount;
     private @Nullable RowKey firstMissingKey;
 
@@ -26,7 +28,13 @@ final class LendableAccesses {
         this.loans = loans;
     }
 
-    void clear() {
+    boolean isEmpty() {
+        return accesses.isEmpty();
+    }
+
+    /** Starts an execution of a call that holds the rows of newReservation, or none. */
+    void reset(@Nullable Reservation newReservation) {
+        reservation = newReservation;
         accesses.clear();
         scannedKeyCount = 0;
         firstMissingKey = null;
@@ -80,7 +88,7 @@ final class LendableAccesses {
         if (loans.isOwned(key.partitionHash())) {
             access = new Access(key, null, loans.isLent(key));
         } else {
-            BorrowedRow borrowedRow = loans.findBorrowedRow(key);
+            BorrowedRow borrowedRow = reservation == null ? null : reservation.findBorrowedRow(key);
             access = new Access(key, borrowedRow, borrowedRow == null);
         }
         if (access.missing() && firstMissingKey == null) {

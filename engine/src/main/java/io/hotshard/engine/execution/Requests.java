@@ -13,9 +13,8 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.storage.results.ResultStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +38,9 @@ final class Requests {
     private final CommitPipeline pipeline;
     private final ShardMetadata metadata;
     private final CallStatistics statistics;
-    private final Map<ClientCall, ClientCall> waitingCalls = new HashMap<>();
+    /** By the hash of the request. Requests whose hashes collide take turns. */
+    private final Long2ObjectHashMap<ClientCall> waitingCalls = new Long2ObjectHashMap<>();
+
     private final List<ClientCall> callsAwaitingDisk = new ArrayList<>();
     private final ArrayDeque<DiskLookup> completedLookups = new ArrayDeque<>();
     private final ByteWriter storedResult = new ByteWriter();
@@ -57,7 +58,7 @@ final class Requests {
         if (!checkTimestamp(call)) {
             return false;
         }
-        ClientCall original = waitingCalls.isEmpty() ? null : waitingCalls.get(call);
+        ClientCall original = waitingCalls.isEmpty() ? null : waitingCalls.get(call.hashRequest());
         if (original != null && original != call) {
             attachRetry(original, call);
             return false;
@@ -93,7 +94,7 @@ final class Requests {
     void markWaiting(ClientCall call) {
         if (!call.waiting && !call.function.isReadOnly()) {
             call.waiting = true;
-            waitingCalls.put(call, call);
+            waitingCalls.put(call.hashRequest(), call);
         }
     }
 
@@ -170,7 +171,7 @@ final class Requests {
         statistics.countReply(call.function, reply, offset, length);
         sendReply(call.caller, reply, offset, length);
         if (call.waiting) {
-            waitingCalls.remove(call);
+            waitingCalls.remove(call.hashRequest());
             for (Caller retry : call.retries) {
                 sendReply(retry, reply, offset, length);
             }
@@ -187,7 +188,7 @@ final class Requests {
     }
 
     private void attachRetry(ClientCall original, ClientCall retry) {
-        if (retry.fingerprint != original.fingerprint) {
+        if (retry.fingerprint != original.fingerprint || !retry.isSameRequest(original)) {
             // The original may yet be refused, so this is not a conflict until it has a result.
             failCall(retry, createOverloadError("a call with this request ID and other arguments is in progress"));
             return;

@@ -53,7 +53,7 @@ final class Transaction implements TransactionContext {
         call = newCall;
         writeSet.clear();
         unknownFields.clear();
-        lendableAccesses.clear();
+        lendableAccesses.reset(newCall.reservation);
         scannedRowCount = 0;
     }
 

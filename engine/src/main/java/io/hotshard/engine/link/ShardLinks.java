@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's links to other shards. It paces their frames, so that many messages share a packet. */
 public final class ShardLinks {
-    private static final long MIN_FLUSH_INTERVAL_NS = 500_000;
+    private static final long MIN_FLUSH_INTERVAL_NS = 1_000_000;
 
     /** Learns that a link's other end has a new leader. */
     public interface LeaderListener {
@@ -83,11 +83,13 @@ public final class ShardLinks {
         return link;
     }
 
-    /** Sends message once the open batch has committed. Batches are already paced, so it then waits no longer. */
+    /** Sends message once the open batch has committed. Batches are already paced, so an urgent one then waits no longer. */
     public void sendAfterCommit(ShardLink link, LinkMessage message) {
         pipeline.runAfterCommit(() -> {
             link.sendMessage(message);
-            nextFlushNs = 0;
+            if (message.isUrgent()) {
+                nextFlushNs = 0;
+            }
         });
     }
 

@@ -3,6 +3,7 @@ package io.hotshard.engine.loan;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.loan.LoanMessage.Grant;
+import org.jspecify.annotations.Nullable;
 
 /** A loan on the borrower's side. It is open from its grant until its last pin is released. */
 final class BorrowedLoan implements Pin {
@@ -13,6 +14,7 @@ final class BorrowedLoan implements Pin {
 
     final BorrowedRow[] rows;
     private final Borrower borrower;
+    long openNumber;
     int pinCount;
     boolean outboxStale;
     byte[] outboxChanges = LoanMessage.Return.NO_CHANGES;
@@ -37,14 +39,19 @@ final class BorrowedLoan implements Pin {
         }
     }
 
-    @Override
-    public boolean coversKey(RowKey key) {
+    @Nullable
+    BorrowedRow findRow(RowKey key) {
         for (int index = 0; index < rows.length; index++) {
             if (keys[index].equals(key)) {
-                return true;
+                return rows[index];
             }
         }
-        return false;
+        return null;
+    }
+
+    @Override
+    public boolean coversKey(RowKey key) {
+        return findRow(key) != null;
     }
 
     @Override

@@ -12,11 +12,8 @@ import io.hotshard.engine.loan.LoanMessage.Return;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,27 +25,35 @@ import org.jspecify.annotations.Nullable;
 final class Borrower {
     private static final long RESEND_INTERVAL_NS = 250_000_000;
 
+    private static final int RECENT_ACQUIRE_SLOTS = 2048;
+
     /** What this shard has requested from and holds of one owner. */
     private static final class Owner {
         final ShardLink link;
-        final Long2ObjectHashMap<PendingAcquire> acquiresByNumber = new Long2ObjectHashMap<>();
-        final Long2ObjectHashMap<BorrowedLoan> openLoansById = new Long2ObjectHashMap<>();
+        final SequenceMap<PendingAcquire> acquiresByNumber = new SequenceMap<>();
+        final SequenceMap<BorrowedLoan> openLoans = new SequenceMap<>();
         /** Outbox rows through this ID were there at the previous sweep, so their acknowledgement is late. */
         long lateLoanId;
 
         Owner(ShardLink link) {
             this.link = link;
         }
+
+        /** Takes linear time, but few loans are open, and only a fault or a delay raises the question. */
+        boolean isOpen(long loanId) {
+            return openLoans.listValues().stream().anyMatch(loan -> loan.loanId == loanId);
+        }
     }
 
     private final ShardLinks links;
     private final EffectWriter effects;
     private final Int2ObjectHashMap<Owner> ownersByShardId = new Int2ObjectHashMap<>();
-    private final Map<RowKey, PendingAcquire> acquiresByFirstKey = new HashMap<>();
-    private final Map<RowKey, BorrowedRow> borrowedRows = new HashMap<>();
+    /** Recent acquires, direct-mapped by their first key. A collision only keeps a loan from being shared. */
+    private final @Nullable PendingAcquire[] recentAcquires = new PendingAcquire[RECENT_ACQUIRE_SLOTS];
+
     private final List<BorrowedLoan> loansWithStaleOutbox = new ArrayList<>();
     private final ByteWriter scratch = new ByteWriter();
-    private long lastAcquireNumber;
+    private int borrowedRowCount;
     private long nextOutboxSweepNs;
     private long nowNs;
 
@@ -66,13 +71,8 @@ final class Borrower {
         nowNs = newNowNs;
     }
 
-    @Nullable
-    BorrowedRow findRow(RowKey key) {
-        return borrowedRows.get(key);
-    }
-
     int getBorrowedRowCount() {
-        return borrowedRows.size();
+        return borrowedRowCount;
     }
 
     int countOutboxRows() {
@@ -84,12 +84,17 @@ final class Borrower {
     /** Makes reservation wait for its keys from firstIndex to endIndex, which all belong to ownerShardId. */
     void waitForRows(int ownerShardId, Reservation reservation, int firstIndex, int endIndex) {
         RowKey[] keys = reservation.getKeys();
-        PendingAcquire acquire = acquiresByFirstKey.get(keys[firstIndex]);
+        int slot = keys[firstIndex].hashCode() & (RECENT_ACQUIRE_SLOTS - 1);
+        PendingAcquire acquire = recentAcquires[slot];
+        if (acquire != null && !acquire.keys[0].equals(keys[firstIndex])) {
+            acquire = null;
+        }
         if (acquire == null || !acquire.canServe(keys, firstIndex)) {
             // A contended row is requested alone, so that every later call can share its loan.
             acquire = new PendingAcquire(
                     Arrays.copyOfRange(keys, firstIndex, acquire == null ? endIndex : firstIndex + 1));
-            acquiresByFirstKey.put(keys[firstIndex], acquire);
+            acquire.recentSlot = slot;
+            recentAcquires[slot] = acquire;
             startAcquire(getOwner(ownerShardId), acquire);
         }
         acquire.waiters.add(reservation);
@@ -102,12 +107,10 @@ final class Borrower {
             returnIfClosed(owner, grant.loanId());
             return;
         }
-        acquiresByFirstKey.remove(acquire.keys[0], acquire);
+        stopSharing(acquire);
         BorrowedLoan loan = new BorrowedLoan(this, link.getShardId(), acquire.keys, grant);
-        owner.openLoansById.put(loan.loanId, loan);
-        for (int index = 0; index < loan.rows.length; index++) {
-            borrowedRows.put(loan.keys[index], loan.rows[index]);
-        }
+        loan.openNumber = owner.openLoans.addValue(loan);
+        borrowedRowCount += loan.rows.length;
         loan.pinCount = acquire.waiters.size();
         for (int index = 0; index < acquire.waiters.size(); index++) {
             acquire.waiters.get(index).acceptPin(loan);
@@ -131,7 +134,7 @@ final class Borrower {
         if (acquire == null) {
             return List.of();
         }
-        acquiresByFirstKey.remove(acquire.keys[0], acquire);
+        stopSharing(acquire);
         return acquire.waiters;
     }
 
@@ -163,10 +166,8 @@ final class Borrower {
 
     void closeLoan(BorrowedLoan loan) {
         Owner owner = getOwner(loan.ownerShardId);
-        owner.openLoansById.remove(loan.loanId);
-        for (int index = 0; index < loan.rows.length; index++) {
-            borrowedRows.remove(loan.keys[index]);
-        }
+        owner.openLoans.removeValue(loan.openNumber);
+        borrowedRowCount -= loan.rows.length;
         links.sendAfterCommit(owner.link, new Return(loan.loanId, loan.outboxChanges));
     }
 
@@ -174,7 +175,7 @@ final class Borrower {
     void resendToNewLeader(ShardLink link) {
         Owner owner = getOwner(link.getShardId());
         resendReturns(owner, Long.MAX_VALUE);
-        for (PendingAcquire acquire : owner.acquiresByNumber.values()) {
+        for (PendingAcquire acquire : owner.acquiresByNumber.listValues()) {
             sendAcquire(owner, acquire);
         }
     }
@@ -196,7 +197,7 @@ final class Borrower {
     }
 
     private void resendLateAcquires(Owner owner) {
-        for (PendingAcquire acquire : owner.acquiresByNumber.values()) {
+        for (PendingAcquire acquire : owner.acquiresByNumber.listValues()) {
             if (acquire.nextResendNs <= nowNs) {
                 sendAcquire(owner, acquire);
             }
@@ -209,7 +210,7 @@ final class Borrower {
             if (ownerShardId != shardId) {
                 return false;
             }
-            if (loanId <= maxLoanId && !owner.openLoansById.containsKey(loanId)) {
+            if (loanId <= maxLoanId && !owner.isOpen(loanId)) {
                 links.sendAfterCommit(owner.link, new Return(loanId, Arrays.copyOf(changes, length)));
                 owner.link.expectReply(nowNs);
             }
@@ -220,7 +221,7 @@ final class Borrower {
 
     /** An open loan is left alone: the pin timeout bounds how long it stays open. */
     private void returnIfClosed(Owner owner, long loanId) {
-        if (!owner.openLoansById.containsKey(loanId)) {
+        if (!owner.isOpen(loanId)) {
             scratch.clear();
             effects.getRows()
                     .get(SystemTables.PARTITION_HASH, SystemTables.OUTBOX, owner.link.getShardId(), loanId, scratch);
@@ -229,12 +230,17 @@ final class Borrower {
     }
 
     private @Nullable PendingAcquire removeAcquire(Owner owner, long borrowerTerm, long acquireNumber) {
-        return borrowerTerm == links.getLocalTerm() ? owner.acquiresByNumber.remove(acquireNumber) : null;
+        return borrowerTerm == links.getLocalTerm() ? owner.acquiresByNumber.removeValue(acquireNumber) : null;
+    }
+
+    private void stopSharing(PendingAcquire acquire) {
+        if (recentAcquires[acquire.recentSlot] == acquire) {
+            recentAcquires[acquire.recentSlot] = null;
+        }
     }
 
     private void startAcquire(Owner owner, PendingAcquire acquire) {
-        acquire.acquireNumber = ++lastAcquireNumber;
-        owner.acquiresByNumber.put(acquire.acquireNumber, acquire);
+        acquire.acquireNumber = owner.acquiresByNumber.addValue(acquire);
         sendAcquire(owner, acquire);
     }
 

@@ -19,10 +19,6 @@ import io.hotshard.engine.move.Ownership;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.rows.RowStore;
 import java.util.Arrays;
-import java.util.Collection;
-import java.util.HashMap;
-import java.util.Map;
-import org.agrona.collections.Long2LongCounterMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -37,10 +33,7 @@ final class Lender {
     private final Ownership ownership;
     private final EffectWriter effects;
     private final ShardMetadata metadata;
-    private final Map<RowKey, OwnedRow> ownedRows = new HashMap<>();
-    /** Lets a scan skip ownedRows when its partition has none. */
-    private final Long2LongCounterMap ownedRowCountsByPartition = new Long2LongCounterMap(0);
-
+    private final OwnedRows ownedRows = new OwnedRows();
     private final Long2ObjectHashMap<Loan> loansById = new Long2ObjectHashMap<>();
     private final ByteWriter scratch = new ByteWriter();
     private long nowNs;
@@ -65,16 +58,12 @@ final class Lender {
 
     @Nullable
     Loan findLoan(RowKey key) {
-        OwnedRow row = ownedRows.get(key);
+        OwnedRow row = ownedRows.findRow(key);
         return row == null ? null : row.loan;
     }
 
-    boolean hasOwnedRows(long partitionHash) {
-        return ownedRowCountsByPartition.get(partitionHash) > 0;
-    }
-
-    Collection<OwnedRow> getOwnedRows() {
-        return ownedRows.values();
+    OwnedRows getOwnedRows() {
+        return ownedRows;
     }
 
     /** Pins the row for reservation if that needs no wait, and returns whether it did. */
@@ -93,7 +82,7 @@ final class Lender {
     }
 
     void handleAcquire(ShardLink link, Acquire acquire) {
-        OwnedRow row = ownedRows.get(acquire.keys()[0]);
+        OwnedRow row = ownedRows.findRow(acquire.keys()[0]);
         if (row == null) {
             grantLoan(link, acquire);
         } else if (!row.hasAcquire(link.getShardId(), link.getTerm(), acquire.acquireNumber())) {
@@ -139,8 +128,7 @@ final class Lender {
             row.waiters.removeFirst();
         }
         if (row.loan == null && row.pinCount == 0) {
-            ownedRows.remove(row.key);
-            ownedRowCountsByPartition.decrementAndGet(row.key.partitionHash());
+            ownedRows.removeRow(row);
         }
     }
 
@@ -178,7 +166,7 @@ final class Lender {
         }
         int freeCount = 1;
         while (freeCount < keys.length
-                && !ownedRows.containsKey(keys[freeCount])
+                && ownedRows.findRow(keys[freeCount]) == null
                 && ownership.isServed(keys[freeCount].partitionHash())) {
             freeCount++;
         }
@@ -215,11 +203,10 @@ final class Lender {
     }
 
     private OwnedRow getOrAddRow(RowKey key) {
-        OwnedRow row = ownedRows.get(key);
+        OwnedRow row = ownedRows.findRow(key);
         if (row == null) {
             row = new OwnedRow(this, key);
-            ownedRows.put(key, row);
-            ownedRowCountsByPartition.incrementAndGet(key.partitionHash());
+            ownedRows.addRow(row);
         }
         return row;
     }

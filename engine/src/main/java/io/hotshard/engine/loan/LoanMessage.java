@@ -55,6 +55,11 @@ public sealed interface LoanMessage extends LinkMessage {
         static final byte[] NO_CHANGES = {};
 
         @Override
+        public boolean isUrgent() {
+            return false;
+        }
+
+        @Override
         public void encode(ByteWriter writer) {
             writer.writeByte(RETURN);
             writer.writeVarLong(loanId);
@@ -64,6 +69,11 @@ public sealed interface LoanMessage extends LinkMessage {
 
     /** Owner to borrower: the returned changes are applied, so the outbox row can go. */
     record ReturnAck(long loanId) implements LoanMessage {
+        @Override
+        public boolean isUrgent() {
+            return false;
+        }
+
         @Override
         public void encode(ByteWriter writer) {
             writer.writeByte(RETURN_ACK);

@@ -52,12 +52,9 @@ public final class Loans implements ShardLinks.LeaderListener {
     }
 
     public boolean hasLentRows(ShardRange range) {
-        return lender.getOwnedRows().stream()
+        return lender.getOwnedRows()
+                .streamRows()
                 .anyMatch(row -> row.loan != null && range.containsHash(row.key.partitionHash()));
-    }
-
-    public @Nullable BorrowedRow findBorrowedRow(RowKey key) {
-        return borrower.findRow(key);
     }
 
     /** Returns the other shard that has a row which is missing here. */
@@ -68,19 +65,21 @@ public final class Loans implements ShardLinks.LeaderListener {
 
     /** Returns the keys in one partition's table that are lent, pinned or waited for, absent rows included. */
     public List<RowKey> findContendedKeys(long partitionHash, int tableId) {
-        if (!lender.hasOwnedRows(partitionHash)) {
+        if (!lender.getOwnedRows().hasRows(partitionHash)) {
             return List.of();
         }
-        return lender.getOwnedRows().stream()
+        return lender.getOwnedRows()
+                .streamPartition(partitionHash)
                 .map(row -> row.key)
-                .filter(key -> key.isInTable(partitionHash, tableId))
+                .filter(key -> key.tableId() == tableId)
                 .sorted()
                 .toList();
     }
 
     /** Returns the lowest lent key of startKey's table, in any partition, from startKey on. */
     public @Nullable RowKey findFirstLentKey(RowKey startKey) {
-        return lender.getOwnedRows().stream()
+        return lender.getOwnedRows()
+                .streamRows()
                 .filter(row -> row.loan != null && row.key.tableId() == startKey.tableId())
                 .map(row -> row.key)
                 .filter(key -> key.compareTo(startKey) >= 0)
@@ -190,8 +189,10 @@ public final class Loans implements ShardLinks.LeaderListener {
     }
 
     public int countLentRows() {
-        return (int)
-                lender.getOwnedRows().stream().filter(row -> row.loan != null).count();
+        return (int) lender.getOwnedRows()
+                .streamRows()
+                .filter(row -> row.loan != null)
+                .count();
     }
 
     public int countBorrowedRows() {

@@ -22,6 +22,12 @@ final class OwnedRow implements Pin {
 
     int pinCount;
 
+    @Nullable
+    OwnedRow nextInPartition;
+
+    @Nullable
+    OwnedRow previousInPartition;
+
     OwnedRow(Lender lender, RowKey key) {
         this.lender = lender;
         this.key = key;

@@ -9,6 +9,7 @@ import java.util.List;
 final class PendingAcquire {
     final RowKey[] keys;
     final List<Reservation> waiters = new ArrayList<>(1);
+    int recentSlot;
     long acquireNumber;
     long nextResendNs;
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** The lendable rows that one parked call needs, and the pins that it holds on them so far. */
 public final class Reservation {
@@ -43,6 +44,17 @@ public final class Reservation {
             }
         }
         return false;
+    }
+
+    /** Returns the row if one of this call's loans has it. */
+    public @Nullable BorrowedRow findBorrowedRow(RowKey key) {
+        for (int index = 0; index < pins.size(); index++) {
+            BorrowedRow row = pins.get(index) instanceof BorrowedLoan loan ? loan.findRow(key) : null;
+            if (row != null) {
+                return row;
+            }
+        }
+        return null;
     }
 
     void addPin(Pin pin) {

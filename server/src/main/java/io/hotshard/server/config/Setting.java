@@ -69,9 +69,10 @@ public enum Setting {
         return () -> option.applyAsLong(ShardOptions.createDefault(0, Long.MAX_VALUE));
     }
 
-    /** Leaves one core to the disk threads, the collector and the kernel. See journal/threading.md. */
+    /** From three cores on, leaves one to the disk threads, the collector and the kernel. See journal/threading.md. */
     private static long computeEventLoopCount() {
-        return Math.clamp(Runtime.getRuntime().availableProcessors() - 1L, 1, 8);
+        int coreCount = Runtime.getRuntime().availableProcessors();
+        return coreCount <= 2 ? coreCount : Math.min(coreCount - 1, 8);
     }
 
     private static long computeRowMemoryBytes() {

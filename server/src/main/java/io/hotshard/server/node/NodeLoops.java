@@ -9,8 +9,8 @@ import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 
 /**
- * Assigns a node's work to its loops. One loop does everything. Two divide sockets from replicas. From three on,
- * peer sockets have a loop of their own, so that clients cannot delay replication.
+ * Assigns a node's work to its loops. One loop does everything. Of two, one has the clients' sockets, so that
+ * clients cannot delay replication. From three on, peer sockets have a loop of their own too.
  */
 final class NodeLoops {
     private final List<NodeLoop> loops;
@@ -34,7 +34,7 @@ final class NodeLoops {
     }
 
     NodeLoop getPeerLoop() {
-        return loops.getFirst();
+        return loops.size() == 2 ? loops.getLast() : loops.getFirst();
     }
 
     List<NodeLoop> getClientLoops() {

@@ -1,5 +1,6 @@
 package io.hotshard.storage.results;
 
+import io.hotshard.storage.Prefaulter;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
@@ -27,6 +28,7 @@ final class ZeroPages {
         if (segment.address() == 0) {
             throw new OutOfMemoryError("calloc refused sizeBytes=" + sizeBytes);
         }
+        Prefaulter.prefaultMemory(segment.address(), sizeBytes);
         return segment.reinterpret(sizeBytes);
     }
 

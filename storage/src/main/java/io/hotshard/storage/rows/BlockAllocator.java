@@ -6,6 +6,7 @@ import static io.hotshard.storage.rows.NativeMemory.getLong;
 import static io.hotshard.storage.rows.NativeMemory.setInt;
 import static io.hotshard.storage.rows.NativeMemory.setLong;
 
+import io.hotshard.storage.Prefaulter;
 import org.agrona.collections.LongArrayList;
 
 /**
@@ -23,7 +24,7 @@ final class BlockAllocator implements AutoCloseable {
     private static final int GRANULE_BYTES = 16;
     private static final int SLAB_BYTES = 64 * 1024;
     private static final long MIN_CHUNK_BYTES = 4L * SLAB_BYTES;
-    private static final long MAX_CHUNK_BYTES = 64L * 1024 * 1024;
+    private static final long MAX_CHUNK_BYTES = 16L * 1024 * 1024;
 
     // Slabs and large blocks start with the links of a doubly linked list.
     private static final int NEXT_OFFSET = 0;
@@ -42,6 +43,7 @@ final class BlockAllocator implements AutoCloseable {
     private final LongArrayList chunks = new LongArrayList();
     private long nextSlab;
     private long chunkEnd;
+    private long spareChunk;
     private long chunkBytes = MIN_CHUNK_BYTES;
     private long usedBytes;
 
@@ -131,7 +133,7 @@ final class BlockAllocator implements AutoCloseable {
             removeFromList(EMPTY_SLAB_LIST, slab);
         } else {
             if (nextSlab == chunkEnd) {
-                allocateChunk();
+                advanceChunk();
             }
             slab = nextSlab;
             nextSlab += SLAB_BYTES;
@@ -141,14 +143,27 @@ final class BlockAllocator implements AutoCloseable {
         return slab;
     }
 
-    private void allocateChunk() {
-        nextSlab = NativeMemory.allocate(chunkBytes, SLAB_BYTES);
-        chunks.addLong(nextSlab);
-        chunkEnd = nextSlab + chunkBytes;
-        if (chunkEnd >>> ADDRESS_BITS != 0) {
-            throw new IllegalStateException("chunkEnd=" + chunkEnd + " exceeds " + ADDRESS_BITS + " bits");
+    /** Continues in the spare chunk, and allocates the next, so that its pages are mapped by the time it is needed. */
+    private void advanceChunk() {
+        if (spareChunk == NULL) {
+            allocateSpareChunk();
         }
+        nextSlab = spareChunk;
+        chunkEnd = spareChunk + chunkBytes;
         chunkBytes = Math.min(2 * chunkBytes, MAX_CHUNK_BYTES);
+        spareChunk = NULL;
+        if (chunkBytes >= Prefaulter.HUGE_PAGE_BYTES) {
+            allocateSpareChunk();
+        }
+    }
+
+    private void allocateSpareChunk() {
+        spareChunk = NativeMemory.allocate(chunkBytes, Math.min(chunkBytes, Prefaulter.HUGE_PAGE_BYTES));
+        chunks.addLong(spareChunk);
+        if ((spareChunk + chunkBytes) >>> ADDRESS_BITS != 0) {
+            throw new IllegalStateException("chunk=" + spareChunk + " exceeds " + ADDRESS_BITS + " bits");
+        }
+        Prefaulter.prefaultMemory(spareChunk, chunkBytes);
     }
 
     private long allocateLarge(int blockBytes) {

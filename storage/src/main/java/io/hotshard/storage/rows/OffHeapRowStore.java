@@ -116,6 +116,12 @@ public final class OffHeapRowStore implements RowStore {
     }
 
     @Override
+    public void prefetchPartitions(long[] partitionHashes, int count) {
+        checkAccess(0);
+        partitionIndex.prefetchPartitions(partitionHashes, count);
+    }
+
+    @Override
     public void scanPartition(long partitionHash, int tableId, long firstKey, long secondKey, RowVisitor visitor) {
         checkAccess(tableId);
         long rootAddress = cursor.seekPartition(partitionHash);

@@ -3,6 +3,8 @@ package io.hotshard.storage.rows;
 import static io.hotshard.storage.rows.NativeMemory.NULL;
 import static io.hotshard.storage.rows.NativeMemory.getLong;
 
+import java.util.Arrays;
+
 /**
  * Maps each partitionHash, in signed order, to the partition's root word: an {@link InlineRow}, a reference to a {@link
  * Leaf}, or the root node of a {@link LeafIndex}.
@@ -12,8 +14,21 @@ import static io.hotshard.storage.rows.NativeMemory.getLong;
  */
 final class PartitionIndex extends EntryTree {
     private static final int ENTRY_BYTES = 16;
+    private static final int PREFETCH_GROUP_SIZE = 32;
+    private static final int CACHE_LINE_BYTES = 64;
 
     private final long[] newEntry = new long[ENTRY_BYTES / Long.BYTES];
+    /** The state of each search of {@link #prefetchPartitions}. */
+    private final long[] groupNodes = new long[PREFETCH_GROUP_SIZE];
+
+    private final long[] groupEntries = new long[PREFETCH_GROUP_SIZE];
+    private final long[] groupLowHashes = new long[PREFETCH_GROUP_SIZE];
+    private final long[] groupHighHashes = new long[PREFETCH_GROUP_SIZE];
+
+    /** Written so that the compiler keeps the prefetching loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
+
     private long root = NULL;
     /** The node at height 0 in which a search last found an entry. */
     private long lastSearchedNode = NULL;
@@ -72,6 +87,45 @@ final class PartitionIndex extends EntryTree {
         root = removeAtPath(root);
     }
 
+    void prefetchPartitions(long[] partitionHashes, int count) {
+        for (int offset = 0; root != NULL && offset < count; offset += PREFETCH_GROUP_SIZE) {
+            prefetchGroup(partitionHashes, offset, Math.min(PREFETCH_GROUP_SIZE, count - offset));
+        }
+    }
+
+    /** Descends for all hashes in step. The loads that miss are in loops of their own, so the processor overlaps them. */
+    private void prefetchGroup(long[] hashes, int offset, int count) {
+        long firstHash = getHash(getAddress(root));
+        Arrays.fill(groupNodes, root);
+        Arrays.fill(groupLowHashes, firstHash);
+        Arrays.fill(groupHighHashes, getHash(getLastEntry(root)));
+        long sum = 0;
+        for (int height = getHeight(root); height >= 0; height--) {
+            for (int index = 0; index < count; index++) {
+                long node = groupNodes[index];
+                long hash = Math.max(hashes[offset + index], firstHash);
+                long entry = estimateEntry(node, hash, groupLowHashes[index], groupHighHashes[index]);
+                groupEntries[index] = entry;
+                sum += getLong(entry)
+                        + getLong(Math.max(entry - CACHE_LINE_BYTES, getAddress(node)))
+                        + getLong(Math.min(entry + CACHE_LINE_BYTES, getLastEntry(node)));
+            }
+            for (int index = 0; index < count; index++) {
+                long node = groupNodes[index];
+                long entry = scanToFloor(node, groupEntries[index], Math.max(hashes[offset + index], firstHash));
+                groupNodes[index] = getLong(entry);
+                groupLowHashes[index] = getHash(entry);
+                if (entry != getLastEntry(node)) {
+                    groupHighHashes[index] = getHash(entry + ENTRY_BYTES);
+                }
+            }
+        }
+        for (int index = 0; index < count; index++) {
+            sum += Leaf.prefetchIfLeaf(groupNodes[index]);
+        }
+        prefetchSink = sum;
+    }
+
     private long findFloor(long partitionHash) {
         long node = root;
         if (node == NULL) {
@@ -84,7 +138,7 @@ final class PartitionIndex extends EntryTree {
         }
         long highHash = getHash(getLastEntry(node));
         while (true) {
-            long entry = searchNode(node, partitionHash, lowHash, highHash);
+            long entry = scanToFloor(node, estimateEntry(node, partitionHash, lowHash, highHash), partitionHash);
             recordPath(node, entry);
             if (getHeight(node) == 0) {
                 lastSearchedNode = node;
@@ -98,12 +152,16 @@ final class PartitionIndex extends EntryTree {
     }
 
     /** lowHash is the node's first hash, and is at most partitionHash. highHash only guides the estimate. */
-    private static long searchNode(long node, long partitionHash, long lowHash, long highHash) {
-        long lastEntry = getLastEntry(node);
+    private static long estimateEntry(long node, long partitionHash, long lowHash, long highHash) {
         // The differences are unsigned, and the shifts make them fit a signed long.
         float fraction = (float) ((partitionHash - lowHash) >>> 1) / (float) ((highHash - lowHash) >>> 1 | 1);
         int estimate = Math.min((int) (fraction * getEntryCount(node)), getEntryCount(node) - 1);
-        long entry = getAddress(node) + (long) estimate * ENTRY_BYTES;
+        return getAddress(node) + (long) estimate * ENTRY_BYTES;
+    }
+
+    /** Returns the node's last entry whose hash is at most partitionHash, searching from entry. */
+    private static long scanToFloor(long node, long entry, long partitionHash) {
+        long lastEntry = getLastEntry(node);
         if (getHash(entry) > partitionHash) {
             do {
                 entry -= ENTRY_BYTES;

@@ -35,6 +35,9 @@ public interface RowStore extends AutoCloseable {
     /** Removes a row. Appends its value to previousValue and returns its length, or returns ABSENT. */
     int delete(long partitionHash, int tableId, long firstKey, long secondKey, @Nullable ByteWriter previousValue);
 
+    /** Loads the first count partitions into the processor's cache. Their cache misses overlap, unlike a get's. */
+    void prefetchPartitions(long[] partitionHashes, int count);
+
     /** Visits the rows of one table in one partition, from the given key inclusive. */
     void scanPartition(long partitionHash, int tableId, long firstKey, long secondKey, RowVisitor visitor);
 

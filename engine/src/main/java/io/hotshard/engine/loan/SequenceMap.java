@@ -1,0 +1,65 @@
+package io.hotshard.engine.loan;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbers its values consecutively, and holds them in a ring. Where values leave in about the order in which they
+ * came, both ends of the ring stay in the processor's cache, as a hash table's scattered slots do not.
+ */
+final class SequenceMap<V> {
+    /** A value that stays while this many later ones come and go moves to the overflow map. */
+    private static final int RING_SIZE = 1024;
+
+    private final @Nullable Object[] ring = new Object[RING_SIZE];
+    private final Long2ObjectHashMap<V> overflow = new Long2ObjectHashMap<>();
+    private long nextNumber = RING_SIZE;
+    private int size;
+
+    /** Returns the value's number. */
+    long addValue(V value) {
+        V displaced = getSlot(nextNumber);
+        if (displaced != null) {
+            overflow.put(nextNumber - RING_SIZE, displaced);
+        }
+        ring[(int) nextNumber & (RING_SIZE - 1)] = value;
+        size++;
+        return nextNumber++;
+    }
+
+    @Nullable
+    V removeValue(long number) {
+        V value;
+        if (number < nextNumber && number >= nextNumber - RING_SIZE) {
+            value = getSlot(number);
+            ring[(int) number & (RING_SIZE - 1)] = null;
+        } else {
+            value = overflow.remove(number);
+        }
+        size -= value == null ? 0 : 1;
+        return value;
+    }
+
+    boolean isEmpty() {
+        return size == 0;
+    }
+
+    /** Returns a copy, oldest first except within the overflow. */
+    List<V> listValues() {
+        List<V> values = new ArrayList<>(overflow.values());
+        for (long number = nextNumber - RING_SIZE; values.size() < size; number++) {
+            V value = getSlot(number);
+            if (value != null) {
+                values.add(value);
+            }
+        }
+        return values;
+    }
+
+    @SuppressWarnings("unchecked")
+    private @Nullable V getSlot(long number) {
+        return (V) ring[(int) number & (RING_SIZE - 1)];
+    }
+}
