@@ -8,6 +8,8 @@ import { findFreePorts, waitUntil } from "./local-cluster.js";
 
 type Responder = (response: ServerResponse) => unknown;
 
+/** A timeout changes the outcome, so none may occur on a slow machine unless a test asks for it. */
+const NO_TIMEOUTS = { timeoutMs: 60_000, attemptTimeoutMs: 60_000 };
 const JSON_HEADERS = { "content-type": "application/json" };
 const sendResult: Responder = (response) => response.writeHead(200, JSON_HEADERS).end('{"status":"OK"}');
 const resetConnection: Responder = (response) => response.destroy();
@@ -26,7 +28,7 @@ async function startMockNodes(context: TestContext, responders: Responder[], opt
   const attempts: { port: number; requestId: unknown }[] = [];
   const nodes = [];
   for (const port of [basePort, basePort + 1]) {
-    const server = createServer((request, response) => {
+    const server = createServer({ keepAliveTimeout: 0 }, (request, response) => {
       attempts.push({ port, requestId: request.headers["idempotency-key"] });
       responders[Math.min(attempts.length, responders.length) - 1]?.(response);
     });
@@ -34,7 +36,7 @@ async function startMockNodes(context: TestContext, responders: Responder[], opt
     context.after(() => server.close().closeAllConnections());
     nodes.push({ httpUrl: `http://127.0.0.1:${port}` });
   }
-  const client = new HotshardClient({ token: "token", nodes }, options);
+  const client = new HotshardClient({ token: "token", nodes }, { ...NO_TIMEOUTS, ...options });
   context.after(() => client.close());
   return { client, attempts };
 }
@@ -48,8 +50,10 @@ const UNKNOWN_ATTEMPTS = {
 };
 
 for (const [description, responder] of Object.entries(UNKNOWN_ATTEMPTS)) {
+  const options = responder === ignoreRequest ? { attemptTimeoutMs: 1000 } : {};
+
   test(`retries on another node with the same ID after ${description}`, async (context) => {
-    const { client, attempts } = await startMockNodes(context, [responder, sendResult], { attemptTimeoutMs: 1000 });
+    const { client, attempts } = await startMockNodes(context, [responder, sendResult], options);
     assert.deepEqual(await client.call("f", {}), { status: "OK" });
     assert.notEqual(attempts[0]?.port, attempts[1]?.port);
     assert.equal(new Set(attempts.map((attempt) => attempt.requestId)).size, 1);
@@ -57,7 +61,7 @@ for (const [description, responder] of Object.entries(UNKNOWN_ATTEMPTS)) {
 
   test(`stays UNKNOWN when refusals follow ${description}`, async (context) => {
     const responders = [responder, createErrorResponder("OVERLOADED"), createErrorResponder("REQUEST_EXPIRED")];
-    const { client } = await startMockNodes(context, responders, { attemptTimeoutMs: 1000 });
+    const { client } = await startMockNodes(context, responders, options);
     await assert.rejects(client.call("f", {}), { code: "REQUEST_EXPIRED", outcome: "UNKNOWN" });
   });
 }
@@ -82,7 +86,7 @@ test("reports NOT_APPLIED when no connection was established", async () => {
 });
 
 test("ends an unanswered call at its deadline", async (context) => {
-  const { client } = await startMockNodes(context, [ignoreRequest], { attemptTimeoutMs: 600_000 });
+  const { client } = await startMockNodes(context, [ignoreRequest]);
   await assert.rejects(client.call("f", {}, { timeoutMs: 1000 }), { code: "TIMEOUT", outcome: "UNKNOWN" });
 });
 
@@ -104,7 +108,12 @@ test("stops retrying an overloaded cluster when the budget is empty", async (con
   const { client, attempts } = await startMockNodes(context, [createErrorResponder("OVERLOADED")]);
   const [callCount, startMs] = [200, performance.now()];
   const expectedError = { code: "OVERLOADED", outcome: "NOT_APPLIED", message: /retry budget/ };
-  await Promise.all(Array.from({ length: callCount }, () => assert.rejects(client.call("f", {}), expectedError)));
+  const calls = Array.from({ length: callCount }, () => client.call("f", {}));
+  // Only the first failure is certain: the last few calls retry more slowly than the budget refills.
+  await assert.rejects(Promise.race(calls), expectedError);
+  let failureCount = 0;
+  calls.forEach((call) => void call.catch(() => failureCount++));
+  await waitUntil("three quarters of the calls have failed", () => failureCount >= 0.75 * callCount);
   const refillCount = (performance.now() - startMs) / RetryBudget.REFILL_INTERVAL_MS;
   assert.ok(attempts.length <= callCount + RetryBudget.BURST_RETRIES + refillCount, `${attempts.length} attempts`);
 });

@@ -85,7 +85,8 @@ describe("the web console", { skip }, () => {
       /unavailable until it has nodes 500 and 501/,
     );
     assert.equal(await page.locator("#hot-partitions td", { hasText: markup }).count(), 1);
-    assert.ok((await page.evaluate(() => document.body.scrollHeight)) < 1200);
+    const pageHeight = await page.evaluate(() => document.body.scrollHeight);
+    assert.ok(pageHeight < 1200, `pageHeight=${pageHeight}`);
     await page.setViewportSize({ width: 400, height: 800 });
     await page.waitForFunction(() => document.documentElement.scrollWidth <= 400);
   });
