@@ -3,15 +3,15 @@
 ## The problem
 Raft assumes that a replica restarts with everything that it fsynced. A restored backup, a truncated log or a new disk breaks that, and a restored copy looks valid. Suppose A and B store a commit, C lags, and B is restored while A is unreachable. Plain Raft lets B and C elect a leader without the commit.
 
-**Fault model.** Any number of crashes, pauses and network faults. While it is stopped, a replica's directory can be emptied, damaged or replaced by any older copy, and its log and checkpoint can come from different times. Call it *damaged* from then until it is verified. At most a minority is damaged at once, and nobody knows which.
+**Fault model.** Any number of crashes, pauses and network faults. While it is stopped, a replica's directory can be emptied, damaged or replaced by any older copy, and its log and checkpoint can come from different times. Call it *damaged* from then until it is verified. Fewer than a majority of the voters are damaged at once, and nobody knows which.
 
 ## The rules
 1. Each start draws a random incarnation. Every message carries the sender's incarnation and whether it is verified.
-2. A quorum is a majority of the voters that are all verified, or else all voters. Elections, commits, read rounds and check-quorum share one class, `Quorum`.
+2. A quorum is a majority of the voters that are all verified, or else all voters, provided that fewer than a majority are rejoining. Elections, commits, read rounds and check-quorum share one class, `Quorum`.
 3. A leader that learns of an unverified incarnation appends a no-op, its *incarnation entry*, and names it in its frames to that follower. The follower is verified once it holds that entry durably and knows that it is committed. A leader's own entry is the first of its term.
 4. A vote is stored for the candidate's incarnation and echoes it. Acknowledgements echo the leader's.
 5. When a follower's incarnation changes, the leader forgets what it had acknowledged.
-6. A replica that knows that it is empty or damaged neither votes nor stands until it is verified. That flag is in the hard state, so another restart does not clear it.
+6. A replica that knows that it is empty or damaged is *rejoining* until it is verified. It does not stand, and as an unverified replica it counts only in a quorum of all voters. That flag is in the hard state, so another restart does not clear it.
 
 The entry has no payload. Storing the incarnation in it was the first plan, but a follower that installs a checkpoint skips entries, so checkpoints would have had to carry incarnations. What matters is only that the entry was created after the restart, and the leader can say that in a frame.
 
@@ -19,6 +19,8 @@ The entry has no payload. Storing the incarnation in it was the first plan, but 
 This is an argument backed by tests, not a machine-checked proof. Raft needs one thing of two quorums: a common member that remembers the first when it joins the second.
 
 **All voters.** They include the whole earlier quorum, which is a majority and so has an undamaged member.
+
+A rejoining voter needs no argument of its own: it is a damaged voter that admits it. Its log may be disregarded for the same reason, so it compares a candidate only with what it knows to be committed. If it insisted on its uncommitted suffix, it would block every election, because it never stands. The limit on rejoining voters adds nothing inside the fault model; it keeps a shard unavailable when it is evident that the model has been exceeded.
 
 **A verified majority.** It shares a member B with the earlier quorum. If B has not restarted since, it remembers. Otherwise its old incarnation b1 made the promise, and its new incarnation b2 holds an entry V that was created after b1 stopped and committed in a term W. By induction, V's quorum was sound. It remains to show that b2 honours each promise of b1.
 
@@ -47,9 +49,50 @@ A follower never installs a checkpoint whose P its log holds, because the reset 
 ## Forced verification
 It adds 1,000,000 to the term, so that the survivors reuse no term of the lost replicas. A lost replica that returns has its log truncated as usual. If its checkpoint holds lost entries, it detects the conflict and stops, and the error says to empty its directory. Forcing exactly the intact replicas loses nothing.
 
-Two cases need an operator although the data exists:
-- One replica is rejoining and no majority is verified, as after a full power loss that also damages one disk. Counting a rejoining replica's vote in an all-voter election would resume by itself and is safe within the fault model. With that change 2,000 seeds had no violation, and 287 of them used forced verification instead of 753. Rule 6 stays, because it also protects a shard in which a majority is empty.
+At first a rejoining replica never voted, so a full power loss that also damaged one disk needed this command; 38% of the randomized seeds used it. Now no seed needs it in order to recover.
+
+Three cases need an operator although the data exists:
+- A majority is rejoining.
+- A voter is restored to a copy from its time as a learner. It counts in no quorum until a leader verifies it; emptying its directory makes it an ordinary rejoining voter.
 - A survivor has the longest log of a forced majority but lacks its E. Its rows can never become consistent, so it cannot lead, and it refuses shorter logs. Its directory has to be emptied.
+
+A shard whose directories are all empty has no configuration, and forcing does not revive it.
+
+## Membership
+A change has a version, so that a leader with a stale directory cannot undo a later change. Its steps:
+
+1. The leader streams to the new nodes as learners. They are in no log entry, so a different target simply replaces them. The price is that a new leader starts their catch-up again.
+2. When every learner is verified and caught up, and so is a majority of the new voters, it appends the joint entry.
+3. Once that commits, an outgoing leader transfers its leadership to a new voter. If none can take over, it keeps serving.
+4. A leader among the new voters appends the final entry, and stops sending to the removed nodes.
+
+Handing over before the final entry means that a leader or candidate is always a member of its latest configuration, and that a removed directory can be deleted as soon as any replica reports the change as committed. Handing over afterwards was only reasoned about: it needs candidates that cannot vote for themselves, and the deletion races with the handover.
+
+A removed replica times out and asks for pre-votes. Its former peers ignore the request's term and answer with a removal notice, after which it is silent. They still consider a non-member whose log is at least as new when they have no leader, because it may be a voter whose entry they lack.
+
+**Storage.** The configuration is the last configuration entry of the log, or else the one in the checkpoint's manifest. The log keeps such entries in memory, also after opening. The first leader logs the founding voters as entry 1, so an empty replica learns them like any others. Keeping the configuration in the hard state was only reasoned about: a checkpoint restored beside an older hard state gives a candidate with a new log and old voters, whom the removed replicas would elect.
+
+### Why changes are safe
+Raft's argument for joint changes needs that two quorums of one voter set share a member that remembers. The quorum rule gives that for each half separately, and a verified replica stays verified across changes: the argument above uses only that its entry V is committed and that no earlier term can commit after a later election, and both hold under any configuration. A replica's configuration is a function of its log, so a restored disk is no more than a short log with the configuration that belongs to it.
+
+What is new is that *old* configurations stay dangerous. A stale replica, such as one that was cut off during its removal or restored from a copy, stands under an old voter set S. The change away from S was committed by a quorum of S, so a majority of S has a newer log and refuses. But removed replicas are deleted, and may be opened empty in order to be added again. So each member of that majority is in one of these states:
+
+| State | Effect on a quorum of S |
+|---|---|
+| It keeps its directory, or was added again and verified | It refuses the candidate, and has a higher term than a deposed leader. |
+| Deleted | It does not answer. It was not verified under S since, so no quorum includes it. |
+| Formatted as a learner | It counts in no quorum. This is the tombstone. |
+| Empty | It is rejoining. A whole majority in this state is no quorum. |
+| Restored, or founded again | It is unverified, so all of S must answer. |
+
+A verified majority of S is impossible, because it would contain a member of the first kind. All of S agree only if that whole majority is empty, restored or founded again, and at least one of them is not merely empty. So the fault model must hold for **every configuration that some replica or copy still holds**, not only for the current one; a replica that was deleted or formatted as a learner is not damaged. Founding a replica again is a restore to the oldest copy. A shard that once had a single voter has no such protection, and neither has one whose founders are founded again with other voters, so a node must not format a shard twice.
+
+**A hole in the earlier rule.** Acknowledgements of empty replicas used to count without limit in a quorum of all voters. With fixed voters that was inside the fault model. With changes, a paused leader whose followers had been removed and opened empty would have committed a second history, with no disk fault at all. The limit on rejoining voters therefore applies to commits and reads as well as to elections.
+
+A rejoining replica reports that it is verified only when its hard state says so durably. Otherwise a power loss after the joint entry could leave a voter that is still formatted as a learner.
+
+### Catch-up rate
+Each learner gets 32 MiB/s plus twice the rate at which the log grows, checkpoint and log together. It therefore gains on any log that the network can carry twice more, and the log grows by less than half of the checkpoint's size during the transfer. The leader retains that much: its limit for a follower rises by the checkpoint bytes that it has sent. With a fixed limit, a checkpoint with gigabytes of request results would be sent again and again under load. Lagging voters are not throttled. The 32 MiB/s is reasoned from the 67 MB/s of a slow TCP stream; its effect on a 2-core leader's latency has not been measured.
 
 ## Elections
 - Followers stand in rank order: 5 ms apart after a disconnect and 20 ms apart after silence, at a 200 ms timeout. A follower that refuses a pre-vote because its log is longer stands at once.

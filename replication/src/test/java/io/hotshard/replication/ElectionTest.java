@@ -113,6 +113,7 @@ final class ElectionTest {
         cluster.waitUntil(300, () -> !cluster.getNode(0).isServing());
         cluster.waitUntil(300, () -> cluster.findLeader() != null);
         assertNotEquals(0, cluster.findLeader().nodeId);
+        assertEquals(2, cluster.findLeader().replica.getTerm());
     }
 
     @ParameterizedTest(name = "seed={0}")

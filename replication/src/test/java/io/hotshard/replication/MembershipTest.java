@@ -259,6 +259,19 @@ final class MembershipTest {
     }
 
     @Test
+    void releasesTransferOfAbandonedLearner() {
+        cluster.commitBatches(50);
+        cluster.waitUntilConverged();
+        leader.writeCheckpoint();
+        cluster.runForMs(200);
+        leader.requestChange(1, List.of(0, 1, 3));
+        cluster.waitUntil(100, learner.store::isSinkOpen);
+        cluster.changeMembership(2, FOUNDERS);
+        assertEquals(0, leader.store.openSourceCount);
+        cluster.waitUntil(6_000, () -> !learner.store.isSinkOpen());
+    }
+
+    @Test
     void keepsConfigurationThroughCompactionTransferAndRestart() {
         cluster.changeMembership(1, List.of(0, 1, 3));
         MembershipStatus expectedMembership = leader.getMembership();

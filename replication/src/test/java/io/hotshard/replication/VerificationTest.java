@@ -86,6 +86,13 @@ final class VerificationTest {
         leader.startProcess();
         IllegalStateException error = assertThrows(IllegalStateException.class, () -> cluster.runForMs(500));
         assertTrue(error.getMessage().contains("empty its directory"), error.getMessage());
+
+        cluster.checker.forgetCommitsAfter(lostIndex - 1);
+        long term = cluster.findLeader().replica.getTerm();
+        leader.restartFrom(TestNode.Backup.EMPTY);
+        cluster.waitUntilConverged();
+        assertEquals(term, leader.log.getTerm(lostIndex));
+        assertEquals(follower.store.getDigest(Long.MAX_VALUE), leader.store.getDigest(Long.MAX_VALUE));
     }
 
     @Test

@@ -160,6 +160,9 @@ final class StoreScenario implements AutoCloseable {
     }
 
     void assertMatchesModel() {
+        if (store.getCheckpointPosition().index() > 0) {
+            assertArrayEquals(METADATA, store.findCheckpointMetadata());
+        }
         Map<RowKey, String> actualRows = new HashMap<>();
         store.getRows()
                 .scanAll(

@@ -57,15 +57,22 @@ final class LogScenario {
 
     static List<String> readAllEntries(SegmentedLog log, ManualDisk disk) {
         List<String> entries = new ArrayList<>();
+        List<String> pinnedEntries = new ArrayList<>();
         long firstIndex = log.getStartPosition().index() + 1;
         while (firstIndex + entries.size() <= log.getLastIndex()) {
             log.readEntries(firstIndex + entries.size(), 1000, batch -> {
                 assertFalse(batch.isEmpty());
                 batch.forEach(entry -> assertEquals(entry.term(), log.getTerm(entry.index())));
                 batch.forEach(entry -> entries.add(describeEntry(entry)));
+                batch.stream()
+                        .filter(entry -> entry.type() == LogEntry.PINNED_TYPE)
+                        .forEach(entry -> pinnedEntries.add(describeEntry(entry)));
             });
             disk.runUntilIdle();
         }
+        assertEquals(
+                pinnedEntries,
+                log.getPinnedEntries().stream().map(LogScenario::describeEntry).toList());
         return entries;
     }
 
