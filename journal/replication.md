@@ -91,6 +91,8 @@ A verified majority of S is impossible, because it would contain a member of the
 
 A rejoining replica reports that it is verified only when its hard state says so durably. Otherwise a power loss after the joint entry could leave a voter that is still formatted as a learner.
 
+**Found by the randomized test.** A node was removed, deleted and added again within one term. A delayed response of its deleted replica reported it verified and caught up, so the leader promoted an empty learner. No commit was at risk, but the shard stopped. A link now ignores responses to frames that precede it. An abandoned learner also kept a partial checkpoint for ever; it now discards it after 25 election timeouts.
+
 ### Catch-up rate
 Each learner gets 32 MiB/s plus twice the rate at which the log grows, checkpoint and log together. It therefore gains on any log that the network can carry twice more, and the log grows by less than half of the checkpoint's size during the transfer. The leader retains that much: its limit for a follower rises by the checkpoint bytes that it has sent. With a fixed limit, a checkpoint with gigabytes of request results would be sent again and again under load. Lagging voters are not throttled. The 32 MiB/s is reasoned from the 67 MB/s of a slow TCP stream; its effect on a 2-core leader's latency has not been measured.
 
@@ -138,3 +140,5 @@ Each defect below was planted by itself. A scripted scenario catches every one. 
 | Acknowledgements survive a follower's restart | 0 |
 | A rejoining replica votes | 0 |
 | Timers count the replica's own pause | 0 |
+
+A second variant of the test has seven nodes. It requests random sets of one to five voters, repeats stale requests, and deletes removed replicas, between the same faults. Scripted scenarios catch each of these planted defects: no limit on rejoining voters; a learner's acknowledgement counts; the outgoing half is ignored; a response to an earlier link counts; a non-member's term is adopted; a rejoining voter insists on its whole log; a learner is verified before that is durable; a fixed retention limit; a catch-up rate that ignores the log's.

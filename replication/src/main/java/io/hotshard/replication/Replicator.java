@@ -27,6 +27,7 @@ final class Replicator {
     private final int nodeId;
     private final SendWindow window = new SendWindow();
     private final CatchUpThrottle throttle;
+    private final long creationSequence;
 
     // What one incarnation of the follower has reported.
     private long incarnation = ReplicaContext.NO_INCARNATION;
@@ -59,6 +60,7 @@ final class Replicator {
         this.nodeId = nodeId;
         log = context.log;
         throttle = new CatchUpThrottle(context);
+        creationSequence = context.getLastSequence();
         nextIndex = termStartIndex;
         lastSendNs = context.getNowNs();
         lastResponseNs = context.getNowNs();
@@ -167,7 +169,9 @@ final class Replicator {
     }
 
     boolean needsIncarnationEntry() {
-        return !isVerified() && incarnationEntry == IncarnationEntry.NONE;
+        return incarnation != ReplicaContext.NO_INCARNATION
+                && !isVerified()
+                && incarnationEntry == IncarnationEntry.NONE;
     }
 
     void setIncarnationEntry(long index) {
@@ -175,6 +179,10 @@ final class Replicator {
     }
 
     void handleResponse(AppendResponse response) {
+        // It answers an earlier link, to a replica that may have been deleted since, and must not promote a new one.
+        if (response.sequence() <= creationSequence) {
+            return;
+        }
         if (response.header().incarnation() != incarnation) {
             adoptIncarnation(response.header());
         }

@@ -245,6 +245,29 @@ final class MembershipTest {
     }
 
     @Test
+    void promotesNoLearnerOnResponseOfItsDeletedPredecessor() {
+        List<Packet> oldResponses = cluster.capturePackets(false, packet -> packet.senderNodeId() == 2);
+        cluster.commitBatches(1);
+        cluster.changeMembership(1, List.of(0, 1));
+        cluster.healNetwork();
+        otherFollower.restartAsLearner();
+        otherFollower.setLogStalled(true);
+        leader.requestChange(2, FOUNDERS);
+        cluster.runForMs(10);
+        oldResponses.forEach(cluster::deliverPacket);
+        assertEquals(List.of(2), leader.getMembership().learnerNodeIds());
+    }
+
+    @Test
+    void reportsLearnerAsVerifiedOnlyOnceThatIsDurable() {
+        leader.requestChange(1, List.of(0, 1, 3));
+        cluster.waitUntil(100, learner::isVerified);
+        learner.losePower();
+        learner.startProcess();
+        assertFalse(learner.isFormattedAsLearner());
+    }
+
+    @Test
     void ignoresHigherTermOfRemovedReplica() {
         otherFollower.losePower();
         cluster.changeMembership(1, List.of(0, 1, 3));
