@@ -2,6 +2,7 @@ package io.hotshard.protocol;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.MalformedDataException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -80,11 +81,26 @@ public final class Directory {
 
     public static Directory decodeFrame(byte[] frame) {
         ByteReader reader = Frames.readBody(frame);
-        return new Directory(
-                reader.readVarLong(),
-                readList(reader, reader::readString),
-                readList(reader, () -> readList(reader, reader::readVarInt)),
-                new RangeMap(readList(reader, () -> ShardRange.decode(reader))));
+        long version = reader.readVarLong();
+        List<String> addresses = readList(reader, reader::readString);
+        List<List<Integer>> shards = readList(
+                reader, () -> readList(reader, () -> requireBelow("nodeId", reader.readVarInt(), addresses.size())));
+        List<ShardRange> ranges = readList(reader, () -> ShardRange.decode(reader));
+        for (int index = 0; index < ranges.size(); index++) {
+            ShardRange range = ranges.get(index);
+            requireBelow("shardId", range.shardId(), shards.size());
+            if (index > 0 && range.firstHash() <= ranges.get(index - 1).lastHash()) {
+                throw new MalformedDataException(range + " does not follow " + ranges.get(index - 1));
+            }
+        }
+        return new Directory(version, addresses, shards, new RangeMap(ranges));
+    }
+
+    private static int requireBelow(String name, int id, int count) {
+        if (id >= count) {
+            throw new MalformedDataException("the directory has " + name + "=" + id + ", but a count of " + count);
+        }
+        return id;
     }
 
     private static <T> List<T> readList(ByteReader reader, Supplier<T> elementReader) {

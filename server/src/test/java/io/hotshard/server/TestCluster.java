@@ -37,6 +37,12 @@ public final class TestCluster implements AutoCloseable {
     /** Writes the configuration, and starts no node. Nodes are addressed by host name. */
     public TestCluster(Path directory, int nodeCount, Transport transport, Map<String, Long> overrides)
             throws IOException {
+        this(directory, nodeCount, transport, overrides, null);
+    }
+
+    /** Serves the application of jarFile, or ticketing if that is null. */
+    public TestCluster(Path directory, int nodeCount, Transport transport, Map<String, Long> overrides, Path jarFile)
+            throws IOException {
         Map<String, Long> settings =
                 new HashMap<>(Map.of("warmUpMs", 0L, "eventLoopCount", 1L, "logSegmentBytes", 1L << 18));
         settings.putAll(overrides);
@@ -46,7 +52,7 @@ public final class TestCluster implements AutoCloseable {
                         .toList();
         ClusterConfig config = ClusterConfig.createCluster(addresses, nodeCount, nodeCount, transport);
         this.directory = directory;
-        this.file = new ClusterInitializer(config, settings, "data", null).writeCluster(directory);
+        this.file = new ClusterInitializer(config, settings, "data", jarFile).writeCluster(directory);
         this.admin = new AdminClient(file);
     }
 

@@ -243,6 +243,7 @@ public final class ClientCore {
             int failureCount = stale ? call.refusalCount : call.refusalCount - MAX_IMMEDIATE_REDIRECTS;
             scheduleRetry(call, error, failureCount, nowNs);
         } else if (error.code().isRetryable() && route.getRetryBudget().tryAcquireRetry(nowNs)) {
+            call.leaderRefusal = error;
             scheduleRetry(call, error, call.refusalCount, nowNs);
         } else {
             releaseCall(call).reportError(error);
@@ -259,7 +260,7 @@ public final class ClientCore {
         long backoffNs = failureCount > 0 ? RETRY_BACKOFF.drawDelayNs(failureCount, random) : 0;
         call.retryTimeNs = nowNs + MILLISECONDS.toNanos(error.retryDelayMs()) + backoffNs;
         if (call.retryTimeNs >= call.deadlineNs) {
-            releaseCall(call).reportError(error);
+            releaseCall(call).reportError(Objects.requireNonNullElse(call.leaderRefusal, error));
         } else if (call.retryTimeNs == nowNs) {
             routeCall(call, nowNs);
         } else {

@@ -23,6 +23,9 @@ public abstract sealed class PendingCall<T> permits FunctionCall, ExportCall {
 
     int callId;
     int refusalCount;
+    /** The latest refusal by a leader, which explains a failure better than a redirect that follows it. */
+    @Nullable
+    CallError leaderRefusal;
     /** UNKNOWN from the first attempt that was sent and not definitely refused. It never changes back. */
     Outcome outcome = Outcome.NOT_APPLIED;
 

@@ -40,6 +40,25 @@ class RetryTest {
         assertTrue(second.timeNs() - first.timeNs() >= MILLISECONDS.toNanos(50));
     }
 
+    @Test
+    void reportsRefusalOfLeaderInsteadOfLaterRedirects() {
+        cluster.leaderScript = attempt -> encodeError(
+                cluster.attempts.size() == 1 ? ErrorCode.OVERLOADED : ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED);
+        Completion call = cluster.submitCall(1);
+        cluster.advanceMs(FakeCluster.TIMEOUT_MS);
+        assertError(ErrorCode.OVERLOADED, Outcome.NOT_APPLIED, call);
+    }
+
+    @Test
+    void staysWithLeaderThatNamesItselfInUnavailable() {
+        byte[] refusal = new CallError(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, "", 250, 0, 0).encodeReply();
+        cluster.leaderScript = attempt -> refusal;
+        Completion call = cluster.submitCall(1);
+        cluster.advanceMs(FakeCluster.TIMEOUT_MS);
+        assertError(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, call);
+        assertEquals(0, cluster.probeCount);
+    }
+
     @ParameterizedTest
     @EnumSource(ErrorCode.class)
     void reportsNotAppliedIfEveryAttemptWasRefused(ErrorCode code) {

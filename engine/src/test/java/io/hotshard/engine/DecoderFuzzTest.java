@@ -1,0 +1,180 @@
+package io.hotshard.engine;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Outcome;
+import io.hotshard.api.Priority;
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.engine.batch.BatchFormat;
+import io.hotshard.engine.batch.RowKey;
+import io.hotshard.engine.link.LinkMessage;
+import io.hotshard.engine.loan.LoanMessage;
+import io.hotshard.engine.move.MoveMessage;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.ExportFrame;
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.Hello;
+import io.hotshard.protocol.RangeMap;
+import io.hotshard.protocol.ReplyFrame;
+import io.hotshard.protocol.ShardRange;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A decoder either accepts a mutated input or throws MalformedDataException, the one exception that callers handle. */
+final class DecoderFuzzTest {
+    private static final int MUTATION_COUNT = 10_000;
+    private static final byte[] VALUE = {1, 2, 3};
+    private static final ShardRange RANGE = new ShardRange(-5, 5, 1);
+    private static final byte[][] EXTREME_INTEGERS = {
+        {-1, -1, -1, -1, 7}, {-1, -1, -1, -1, 15}, {-1, -1, -1, -1, -1, -1, -1, -1, -1, 1}, {0, 0, 0, Byte.MIN_VALUE}
+    };
+
+    static List<LinkMessage> createLinkMessages() {
+        RowKey key = new RowKey(7, 1, -2, 3);
+        return List.of(
+                new LoanMessage.Acquire(1, new RowKey[] {key, key}),
+                new LoanMessage.Grant(1, 2, 3, new byte[][] {VALUE, null}),
+                new LoanMessage.Return(1, VALUE),
+                new LoanMessage.ReturnAck(1),
+                new LoanMessage.Recall(1, 2, 3),
+                new LoanMessage.Redirect(1, 2, RANGE),
+                new MoveMessage.Begin(1, RANGE),
+                new MoveMessage.Chunk(1, 2, VALUE),
+                new MoveMessage.Progress(1, 2),
+                new MoveMessage.Activate(1, 2, 3, 4),
+                new MoveMessage.Activated(1),
+                new MoveMessage.Query(1),
+                new MoveMessage.Abort(1));
+    }
+
+    @ParameterizedTest
+    @MethodSource("createLinkMessages")
+    void decodesLinkMessage(LinkMessage message) {
+        fuzzDecoder(encodeBytes(message::encode), input -> {
+            ByteReader reader = new ByteReader(input);
+            int type = reader.readByte();
+            var _ = type < LinkMessage.FIRST_MOVE_TYPE
+                    ? LoanMessage.decode(type, reader)
+                    : MoveMessage.decode(type, reader);
+        });
+    }
+
+    @Test
+    void decodesBatch() {
+        BatchFormat batch = new BatchFormat();
+        batch.putRow(7, 1, -2, 3, VALUE, 0, VALUE.length);
+        batch.deleteRow(8, 2, Long.MAX_VALUE, 0);
+        batch.addResult(8, 1, 2, VALUE, 0, VALUE.length);
+        fuzzDecoder(batch.takeBatch(), input -> {
+            try {
+                BatchFormat.applyBatch(input, new BatchFormat());
+            } catch (IllegalStateException e) {
+                // A batch has passed the log's checksum, so this decoder deliberately stops the replica.
+                assertTrue(e.getMessage().matches("batch (version|has unknown effectType)=.*"), e.getMessage());
+            }
+        });
+    }
+
+    @Test
+    void decodesOnlyDirectoriesThatCanRouteEveryHash() {
+        Directory original =
+                new Directory(3, List.of("a:1", "b:2"), List.of(List.of(0, 1), List.of(1), List.of(0)), RangeMap.divideEqually(3));
+        fuzzDecoder(original.encodeFrame(), input -> {
+            Directory directory = Directory.decodeFrame(input);
+            for (ShardRange range : directory.getRangeMap().getRanges()) {
+                assertEquals(range.shardId(), directory.findShardId(range.firstHash()));
+                if (range.shardId() != Frames.NO_SHARD) {
+                    directory.getReplicaNodeIds(range.shardId()).forEach(directory::getNodeAddress);
+                }
+            }
+        });
+    }
+
+    /** The admission queue checks a frame only by reading its tags, and the executor then reads its calls. */
+    @Test
+    void readsEveryCallOfFrameWhoseTagsWereRead() {
+        fuzzDecoder(createCallFrame(), input -> {
+            int callCount = CallFrame.readPartitionTags(input).length;
+            CallFrame calls = new CallFrame(input);
+            assertDoesNotThrow(() -> {
+                for (int index = 0; index < callCount; index++) {
+                    calls.readNextCall();
+                }
+            });
+            assertFalse(calls.hasNextCall());
+        });
+    }
+
+    @Test
+    void decodesReplies() {
+        CallError error = new CallError(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, "moved", 1, 2, 3, RANGE);
+        fuzzDecoder(ReplyFrame.refuseFrame(createCallFrame(), error), input -> {
+            for (ReplyFrame replies = new ReplyFrame(input); replies.hasNextReply(); ) {
+                replies.readNextReply();
+            }
+        });
+    }
+
+    @Test
+    void decodesHelloAndExport() {
+        fuzzDecoder(new Hello(1, "token").encodeFrame(), Hello::decodeFrame);
+        fuzzDecoder(new ExportFrame(1, 2, 3, 4, 5, 6).encodeFrame(0), ExportFrame::decodeFrame);
+    }
+
+    private static byte[] createCallFrame() {
+        return encodeBytes(writer -> {
+            CallFrame.writeHeader(writer, 0, Priority.NORMAL, 1_000);
+            CallFrame.writeCall(writer, 1, 2, 3, 4, 5, VALUE);
+            CallFrame.writeCall(writer, 2, 2, 3, 4, 6, new byte[0]);
+        });
+    }
+
+    private static byte[] encodeBytes(Consumer<ByteWriter> encoder) {
+        ByteWriter writer = new ByteWriter();
+        encoder.accept(writer);
+        return writer.toByteArray();
+    }
+
+    private static void fuzzDecoder(byte[] original, Consumer<byte[]> decoder) {
+        decoder.accept(original);
+        SplittableRandom random = new SplittableRandom(Arrays.hashCode(original));
+        int rejectedCount = 0;
+        for (int count = 0; count < MUTATION_COUNT; count++) {
+            byte[] input = mutateInput(original, random);
+            try {
+                decoder.accept(input);
+            } catch (MalformedDataException _) {
+                rejectedCount++;
+            } catch (RuntimeException | OutOfMemoryError e) {
+                throw new AssertionError("input=" + HexFormat.of().formatHex(input), e);
+            }
+        }
+        assertTrue(rejectedCount > 0 && rejectedCount < MUTATION_COUNT, "rejectedCount=" + rejectedCount);
+    }
+
+    private static byte[] mutateInput(byte[] original, SplittableRandom random) {
+        byte[] input = Arrays.copyOf(original, original.length + (random.nextInt(4) == 0 ? random.nextInt(16) : 0));
+        for (int count = random.nextInt(1, 4); count > 0; count--) {
+            int offset = random.nextInt(input.length);
+            byte[] patch = random.nextInt(4) == 0
+                    ? EXTREME_INTEGERS[random.nextInt(EXTREME_INTEGERS.length)]
+                    : new byte[] {(byte) (random.nextBoolean() ? random.nextInt(8) : random.nextInt())};
+            System.arraycopy(patch, 0, input, offset, Math.min(patch.length, input.length - offset));
+        }
+        return random.nextInt(4) == 0 ? Arrays.copyOf(input, random.nextInt(input.length)) : input;
+    }
+}
