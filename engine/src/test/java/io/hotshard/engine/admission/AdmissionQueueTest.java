@@ -70,6 +70,7 @@ final class AdmissionQueueTest {
     private final BitSet otherCallIds = new BitSet();
     private Group hot = new Group();
     private Group other = new Group();
+    private int callsPerMs = CALLS_PER_MS;
     private int nextCallId;
     private long nowNs;
 
@@ -146,6 +147,22 @@ final class AdmissionQueueTest {
     }
 
     @Test
+    void toleratesSlowStartButNotPermanentSlowness() {
+        callsPerMs = 1;
+        runFor(1_900, _ -> offerFrame(connection, Priority.NORMAL, 3, 0));
+        callsPerMs = CALLS_PER_MS;
+        runFor(1_000, _ -> offerFrame(connection, Priority.NORMAL, 3, 0));
+        assertEquals(3 * 2_900, hot.servedCount);
+
+        callsPerMs = 1;
+        runFor(6_000, _ -> offerFrame(connection, Priority.NORMAL, 3, 0));
+        resetGroups();
+        runFor(1_000, _ -> offerFrame(connection, Priority.NORMAL, 3, 0));
+        assertEquals(1_000, hot.servedCount);
+        assertAtMost(200, hot.maxDelayMs);
+    }
+
+    @Test
     void refusesNothingWhileTheExecutorIsStalled() {
         for (int ms = 0; ms < 1_000; ms++) {
             queue.advanceTime(nowNs += MS);
@@ -203,7 +220,7 @@ final class AdmissionQueueTest {
         for (int ms = 0; ms < durationMs; ms++) {
             queue.advanceTime(nowNs += MS);
             offerCalls.accept(ms);
-            int endCount = hot.servedCount + other.servedCount + CALLS_PER_MS;
+            int endCount = hot.servedCount + other.servedCount + callsPerMs;
             while (!queue.isEmpty() && hot.servedCount + other.servedCount < endCount) {
                 queue.serveTurn(Math.min(32, endCount - hot.servedCount - other.servedCount), nowNs, this::startCall);
             }
