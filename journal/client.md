@@ -34,8 +34,8 @@ The assumption that a killed process closes its sockets at once was wrong: a sep
 92 ms after the last result. The likely cause, not confirmed, is that Linux frees the process's memory (750 MB here)
 before it closes its files.
 
-Probing is polling: 300 clients at 3 ms send a follower up to 100,000 probes/s during an election. If that slows
-elections on small machines, a replica could hold a probe until it knows the leader.
+Probing is polling: 300 clients at 3 ms send a follower up to 100,000 probes/s during an election. Replicas now hold
+probes instead; see admission.md.
 
 ## Batching
 

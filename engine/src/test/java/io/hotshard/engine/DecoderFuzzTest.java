@@ -91,8 +91,8 @@ final class DecoderFuzzTest {
 
     @Test
     void decodesOnlyDirectoriesThatCanRouteEveryHash() {
-        Directory original =
-                new Directory(3, List.of("a:1", "b:2"), List.of(List.of(0, 1), List.of(1), List.of(0)), RangeMap.divideEqually(3));
+        Directory original = new Directory(
+                3, List.of("a:1", "b:2"), List.of(List.of(0, 1), List.of(1), List.of(0)), RangeMap.divideEqually(3));
         fuzzDecoder(original.encodeFrame(), input -> {
             Directory directory = Directory.decodeFrame(input);
             for (ShardRange range : directory.getRangeMap().getRanges()) {

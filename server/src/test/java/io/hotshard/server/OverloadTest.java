@@ -153,7 +153,9 @@ final class OverloadTest {
         long initialRowCount = countRows(cluster);
 
         String refusal = fillList(cluster, Limits.MAX_WRITE_SET_ROWS + 1);
-        assertTrue(refusal.matches("(?s)HTTP/1.1 413.*TOO_LARGE.*" + Limits.MAX_WRITE_SET_ROWS + ".*NOT_APPLIED.*"), refusal);
+        assertTrue(
+                refusal.matches("(?s)HTTP/1.1 413.*TOO_LARGE.*" + Limits.MAX_WRITE_SET_ROWS + ".*NOT_APPLIED.*"),
+                refusal);
         assertTrue(countRows(cluster) < initialRowCount + 10, "only system rows may have been added");
         assertTrue(fillList(cluster, 1_000).startsWith("HTTP/1.1 200"));
         assertTrue(countRows(cluster) >= initialRowCount + 1_000);
@@ -176,7 +178,8 @@ final class OverloadTest {
     private static void waitUntilReceived(TestCluster cluster, int callCount) throws IOException {
         long deadlineNs = System.nanoTime() + TestCluster.TIMEOUT.toNanos();
         while (true) {
-            var engine = cluster.admin.getNodeStatus(0).findShard(0).orElseThrow().engine();
+            var engine =
+                    cluster.admin.getNodeStatus(0).findShard(0).orElseThrow().engine();
             if (engine.queuedCallCount() + engine.refusedCallCount() == callCount) {
                 return;
             }
@@ -192,7 +195,8 @@ final class OverloadTest {
             for (ReplyFrame replies = new ReplyFrame(sender.receiveFrame()); replies.hasNextReply(); replyCount++) {
                 replies.readNextReply();
                 answeredCallIds.set(replies.getCallId());
-                assertTrue(replies.getError() == null || replies.getError().code().isRetryable());
+                assertTrue(
+                        replies.getError() == null || replies.getError().code().isRetryable());
                 resultCount += replies.getError() == null ? 1 : 0;
             }
         }

@@ -70,10 +70,15 @@ final class ContentionTest {
                 }
             });
             assertAtMost(1.5 * normalLatencyMs, awaitMaxLatencyMs(otherCalls), "latencyMs of the other fans");
-            EngineStatistics hotShard =
-                    scenario.cluster.getShards().getFirst().findLeader().findStatus().engine();
+            EngineStatistics hotShard = scenario.cluster
+                    .getShards()
+                    .getFirst()
+                    .findLeader()
+                    .findStatus()
+                    .engine();
             assertTrue(hotShard.replyCounts().get("purchaseSeats").containsKey("OVERLOADED"), "the parking limit");
-            assertEquals(2 * PAUSE_MS, hotShard.replyCounts().get("purchaseSeats").get("OK"));
+            assertEquals(
+                    2 * PAUSE_MS, hotShard.replyCounts().get("purchaseSeats").get("OK"));
 
             pausedNodes.forEach(SimulatedNode::resumeProcess);
             BitSet soldSeats = finishPurchases(scenario, delayedPurchases);
@@ -97,7 +102,8 @@ final class ContentionTest {
             long[] fanIds = IntStream.range(0, 4)
                     .mapToLong(index -> scenario.createWallets(index % 3, 1)[0])
                     .toArray();
-            long[] expectedBalances = LongStream.of(fanIds).map(_ -> BALANCE_CENTS).toArray();
+            long[] expectedBalances =
+                    LongStream.of(fanIds).map(_ -> BALANCE_CENTS).toArray();
             SplittableRandom random = new SplittableRandom(seed);
             List<Supplier<CallOutcome<Empty>>> transfers = new ArrayList<>();
             scenario.runOpenLoop(2_000, _ -> {
@@ -124,7 +130,8 @@ final class ContentionTest {
     @Test
     void servesReadsOfWalletThatEveryShardKeepsBorrowing() {
         try (TicketingScenario scenario = new TicketingScenario(1, 3, 3)) {
-            long[] eventIds = IntStream.range(0, 3).mapToLong(scenario::createEvent).toArray();
+            long[] eventIds =
+                    IntStream.range(0, 3).mapToLong(scenario::createEvent).toArray();
             long[] fanIds = scenario.createWallets(0, 1);
             List<Supplier<CallOutcome<Purchase>>> purchases = new ArrayList<>();
             List<Supplier<CallOutcome<Balance>>> balanceReads = new ArrayList<>();

@@ -45,7 +45,9 @@ final class RefusalTest {
             RequestId unusedId = createRequestId(scenario, 0, "unused");
             CallOutcome<?> original = scenario.depositOneCent(fanId, executedId);
             scenario.cluster.runFor(retentionMs - 500);
-            assertEquals(original.requireResult(), scenario.depositOneCent(fanId, executedId).requireResult());
+            assertEquals(
+                    original.requireResult(),
+                    scenario.depositOneCent(fanId, executedId).requireResult());
 
             scenario.cluster.runFor(1_000);
             // This write logs the expiry floor, which lets the replicas drop the result.
@@ -71,7 +73,8 @@ final class RefusalTest {
             CallOutcome<?> refusal = scenario.depositOneCent(fanId, requestId);
             assertEquals(
                     Outcome.NOT_APPLIED,
-                    assertError(ErrorCode.UNAVAILABLE, "check their clocks", refusal).getOutcome());
+                    assertError(ErrorCode.UNAVAILABLE, "check their clocks", refusal)
+                            .getOutcome());
             assertError(
                     ErrorCode.INVALID_REQUEST_ID,
                     "ahead of the shard's time",
@@ -89,16 +92,21 @@ final class RefusalTest {
             long eventId = scenario.createEvent(0);
             SeatRequest seats = SeatRequest.ofQuantity(eventId, scenario.createWallets(0, 1)[0], 1);
             List<HoldRequest> holds = new ArrayList<>();
-            while (scenario.cluster.getShards().getFirst().findLeader().findStatus().writeRefusal() == null) {
-                Stream.generate(() -> scenario.submitCall(Functions.HOLD_SEATS, seats))
-                        .limit(200)
-                        .toList()
-                        .stream()
+            while (scenario.cluster
+                            .getShards()
+                            .getFirst()
+                            .findLeader()
+                            .findStatus()
+                            .writeRefusal()
+                    == null) {
+                Stream.generate(() -> scenario.submitCall(Functions.HOLD_SEATS, seats)).limit(200).toList().stream()
                         .map(Supplier::get)
                         .filter(outcome -> outcome.error() == null)
-                        .forEach(outcome -> holds.add(new HoldRequest(eventId, requireOk(outcome).holdId(), seats.fanId())));
+                        .forEach(outcome -> holds.add(
+                                new HoldRequest(eventId, requireOk(outcome).holdId(), seats.fanId())));
             }
-            CallOutcome<HeldSeats> refusal = scenario.submitCall(Functions.HOLD_SEATS, seats).get();
+            CallOutcome<HeldSeats> refusal =
+                    scenario.submitCall(Functions.HOLD_SEATS, seats).get();
             assertError(ErrorCode.OVERLOADED, "out of memory", refusal);
             assertEquals(BALANCE_CENTS, scenario.readBalance(seats.fanId()));
 
@@ -192,7 +200,8 @@ final class RefusalTest {
             CallOutcome<?> outcome = scenario.depositOneCent(fanId, requestId);
             assertEquals(
                     Outcome.UNKNOWN,
-                    assertError(ErrorCode.REQUEST_EXPIRED, "expiry floor", outcome).getOutcome());
+                    assertError(ErrorCode.REQUEST_EXPIRED, "expiry floor", outcome)
+                            .getOutcome());
         }
     }
 

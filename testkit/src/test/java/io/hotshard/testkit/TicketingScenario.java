@@ -46,7 +46,9 @@ final class TicketingScenario implements AutoCloseable {
                 4 * MIB,
                 200);
         cluster = new SimulatedCluster(
-                seed, new TicketingApplication(), new ClusterOptions(nodeCount, shardCount, 3, 4, 0.2, 0.25, shardOptions));
+                seed,
+                new TicketingApplication(),
+                new ClusterOptions(nodeCount, shardCount, 3, 4, 0.2, 0.25, shardOptions));
         requests = cluster.getRequests();
         cluster.waitUntilHealthy(10_000);
     }
