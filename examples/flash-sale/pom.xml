@@ -71,8 +71,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <!-- The engine keeps rows in native memory, and logs every injected fault. -->
-          <argLine>--enable-native-access=ALL-UNNAMED -Dorg.slf4j.simpleLogger.log.io.hotshard=off</argLine>
+          <!-- Allow native memory, keep the stack traces of frequent exceptions, and do not log injected faults. -->
+          <argLine>--enable-native-access=ALL-UNNAMED -XX:-OmitStackTraceInFastThrow -Dorg.slf4j.simpleLogger.log.io.hotshard=off</argLine>
         </configuration>
       </plugin>
     </plugins>
