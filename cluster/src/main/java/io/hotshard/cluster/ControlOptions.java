@@ -1,0 +1,37 @@
+package io.hotshard.cluster;
+
+/**
+ * The timing and the thresholds of the control plane.
+ *
+ * @param pollIntervalMs how often a node polls its children in the control tree
+ * @param repairDelayMs how long a node is silent before its replicas are rebuilt elsewhere
+ * @param balanceDelayMs how long the set of live nodes is constant before balancing starts
+ * @param hotCallsPerSecond the rate from which a partition is hot
+ * @param isolationDelayMs how long a partition is hot before it is isolated; the reverse waits three times as long
+ * @param rowMemoryBytes this node's memory for the rows of all its replicas
+ */
+public record ControlOptions(
+        long pollIntervalMs,
+        long repairDelayMs,
+        long balanceDelayMs,
+        long hotCallsPerSecond,
+        long isolationDelayMs,
+        long rowMemoryBytes) {
+    public static ControlOptions createDefault(long rowMemoryBytes) {
+        return new ControlOptions(1_000, 20_000, 5_000, 10_000, 45_000, rowMemoryBytes);
+    }
+
+    /** Returns how long a child in the control tree may be silent before its parent polls its children directly. */
+    public long getChildTimeoutMs() {
+        return 3 * pollIntervalMs;
+    }
+
+    /** Returns the least time between two reports, or two plans, that events trigger ahead of the next poll. */
+    public long getMinEventIntervalMs() {
+        return pollIntervalMs / 5;
+    }
+
+    public long getCoolingDelayMs() {
+        return 3 * isolationDelayMs;
+    }
+}

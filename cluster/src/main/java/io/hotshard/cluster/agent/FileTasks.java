@@ -1,0 +1,39 @@
+package io.hotshard.cluster.agent;
+
+import java.util.function.Consumer;
+import io.hotshard.storage.disk.Disk;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the agent's file work in order. A failure, such as a full disk, only delays that work. */
+final class FileTasks {
+    @FunctionalInterface
+    interface Work {
+        void run() throws IOException;
+    }
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(FileTasks.class);
+
+    private final Disk disk;
+
+    FileTasks(Disk disk) {
+        this.disk = disk;
+    }
+
+    /** Runs work, and then tells onFinished, on the agent's thread, whether it succeeded. */
+    void submitWork(String description, Work work, Consumer<Boolean> onFinished) {
+        disk.submit(
+                Disk.Queue.BACKGROUND,
+                _ -> {
+                    try {
+                        work.run();
+                        return true;
+                    } catch (IOException e) {
+                        LOGGER.warn("Cannot {}: {}", description, e.toString());
+                        return false;
+                    }
+                },
+                onFinished);
+    }
+}

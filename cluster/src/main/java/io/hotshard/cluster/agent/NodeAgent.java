@@ -1,0 +1,284 @@
+package io.hotshard.cluster.agent;
+
+import io.hotshard.engine.ClientConnection;
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.tree.ControlMessage;
+import io.hotshard.cluster.ControlOptions;
+import io.hotshard.cluster.controller.Controller;
+import io.hotshard.protocol.Directory;
+import io.hotshard.cluster.directory.DirectoryShard;
+import java.util.HashMap;
+import io.hotshard.api.HotshardException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.hotshard.cluster.directory.ReplicaSet;
+import io.hotshard.cluster.directory.SettingRecord;
+import io.hotshard.cluster.ShardEnvironment;
+import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.ShardReplica;
+import io.hotshard.cluster.ShardStatus;
+import java.util.SortedMap;
+import io.hotshard.cluster.directory.StateDelta;
+import io.hotshard.cluster.tree.Subtree;
+import io.hotshard.cluster.tree.Summary;
+import java.util.concurrent.TimeUnit;
+import java.util.TreeMap;
+import io.hotshard.cluster.tree.Uplink;
+
+import io.hotshard.cluster.tree.ControlMessage.CommandReply;
+import io.hotshard.cluster.tree.ControlMessage.CommandRequest;
+import io.hotshard.cluster.tree.ControlMessage.Poll;
+import io.hotshard.cluster.tree.ControlMessage.Report;
+import io.hotshard.cluster.tree.ControlMessage.Update;
+import io.hotshard.cluster.tree.ControlMessage.UpdateRequest;
+
+/**
+ * One node's part of the control plane: the unit that a server or a simulator drives. It caches the cluster state,
+ * makes the node's replicas match it, reports through the control tree, and runs the {@link Controller} while the node
+ * leads the directory shard. After its construction, one thread makes all calls and no call blocks.
+ */
+public final class NodeAgent {
+    /** Receives the version that reflects a command, or else an error. */
+    @FunctionalInterface
+    public interface CommandCallback {
+        void completeCommand(long version, @Nullable HotshardException error);
+    }
+
+    private final int nodeId;
+    private final ClusterState foundingState;
+    private final ControlOptions options;
+    private final ShardEnvironment environment;
+    private final NodeHost host;
+    private final NodeFiles files;
+    private final FileTasks fileTasks;
+    private final ReplicaSupervisor replicas;
+    private final ReportBuilder reports;
+    private final Subtree subtree;
+    private final Uplink uplink;
+    private final CommandSender commands;
+    private final DirectoryConnection directoryConnection = new DirectoryConnection();
+    private final Map<String, Long> announcedSettingVersions = new HashMap<>();
+    private final SortedMap<String, Long> pendingSettingVersions = new TreeMap<>();
+    private ClusterState state;
+    private @Nullable Controller controller;
+    private boolean started;
+    private boolean writingCache;
+    private long cachedVersion;
+    private long nextSampleMs;
+    private long nextBusyMeasurementMs;
+
+    /** Reads the node's files from environment.disk. Blocks, and can run on any thread. */
+    public NodeAgent(
+            int nodeId, ClusterState foundingState, ControlOptions options, ShardEnvironment environment, NodeHost host)
+            throws IOException {
+        this.nodeId = nodeId;
+        this.foundingState = foundingState;
+        this.options = options;
+        this.environment = environment;
+        this.host = host;
+        long incarnation = environment.random().nextLong();
+        files = new NodeFiles(environment.disk().getFileSystem(), host);
+        fileTasks = new FileTasks(environment.disk());
+        replicas = new ReplicaSupervisor(nodeId, incarnation, host, files, fileTasks);
+        reports = new ReportBuilder(nodeId, incarnation, options);
+        subtree = new Subtree(nodeId, environment.network(), options);
+        uplink = new Uplink(nodeId, incarnation, subtree, environment.network(), options);
+        commands = new CommandSender(environment.network(), options, incarnation >> 1);
+        state = files.readState(foundingState);
+        cachedVersion = state.getVersion();
+        subtree.putReport(reports.buildReport(replicas.getStoredShardIds(), 0));
+    }
+
+    public ClusterState getState() {
+        return state;
+    }
+
+    /** Handles a CONTROL frame. A malformed frame throws MalformedDataException and changes nothing. */
+    public void receiveFrame(int senderNodeId, byte[] frame) {
+        switch (ControlMessage.decodeFrame(frame)) {
+            case Poll poll -> {
+                uplink.handlePoll(senderNodeId, poll, createLocalSummary(), getTimeMs());
+                sendUpdateIfBehind(senderNodeId, poll.version());
+            }
+            case Report report -> {
+                if (!report.toRoot()) {
+                    subtree.handleReport(senderNodeId, report, state, getTimeMs());
+                } else if (controller != null) {
+                    controller.handleReport(senderNodeId, report, getTimeMs());
+                }
+                sendUpdateIfBehind(senderNodeId, report.version());
+            }
+            case Update update -> advanceState(update.delta());
+            case UpdateRequest request -> sendUpdateIfBehind(senderNodeId, request.version());
+            case CommandRequest request -> {
+                if (controller != null) {
+                    controller.handleCommand(senderNodeId, request);
+                }
+            }
+            case CommandReply reply -> commands.handleReply(reply);
+        }
+    }
+
+    /** Sends command to the controller. callback runs on the agent's thread, within about ten poll intervals. */
+    public void submitCommand(Command command, CommandCallback callback) {
+        commands.addCommand(command, callback);
+    }
+
+    /** Call it first, and after every group of inputs. Returns the monotonic time by which to call it again. */
+    public long poll() {
+        long nowMs = getTimeMs();
+        if (!started) {
+            started = true;
+            announceState();
+        }
+        if (nowMs >= nextSampleMs) {
+            runPeriodicWork(nowMs);
+        }
+        subtree.putReport(reports.buildReport(replicas.getStoredShardIds(), nowMs));
+        commands.sendDueCommands(state, nowMs);
+        long deadlineMs = Math.min(nextSampleMs, subtree.pollChildren(state, nowMs));
+        deadlineMs = Math.min(deadlineMs, uplink.pollUplink(state, createLocalSummary(), nowMs));
+        return TimeUnit.MILLISECONDS.toNanos(Math.min(deadlineMs, pollController(nowMs)));
+    }
+
+    private long pollController(long nowMs) {
+        if (!reports.isLeading(DirectoryShard.SHARD_ID)) {
+            controller = null;
+            return Long.MAX_VALUE;
+        }
+        if (controller == null) {
+            controller = new Controller(
+                    directoryConnection, foundingState, options, environment.network(), environment.random(), nowMs);
+        }
+        return controller.poll(nowMs);
+    }
+
+    private void runPeriodicWork(long nowMs) {
+        replicas.reconcileReplicas();
+        writeCache();
+        if (nowMs >= nextBusyMeasurementMs) {
+            nextBusyMeasurementMs = nowMs + options.getChildTimeoutMs();
+            reports.addBusyPercent(host.measureBusyPercent());
+        }
+        boolean operationInProgress = false;
+        for (int shardId : replicas.getOpenShardIds()) {
+            ShardRecord shard = state.findShard(shardId);
+            Directory directory = state.getDirectory();
+            operationInProgress |= shard != null && (shard.hasOperation() || isMoveDestination(shardId));
+            host.submitToReplica(shardId, replica -> {
+                directReplica(replica, shard, directory);
+                ShardStatus status = replica.getStatus();
+                host.executeTask(() -> reports.addStatus(status, getTimeMs()));
+            });
+        }
+        nextSampleMs = nowMs + options.pollIntervalMs() / (operationInProgress ? 10 : 2);
+    }
+
+    /** Runs on the replica's thread. Only a leader acts, and repeating an order has no further effect. */
+    private static void directReplica(ShardReplica replica, @Nullable ShardRecord shard, Directory directory) {
+        if (shard == null) {
+            return;
+        }
+        if (!shard.isDirectory()) {
+            replica.updateDirectory(directory);
+        }
+        if (shard.replicas().phase() == ReplicaSet.Phase.CHANGING) {
+            replica.changeMembership(shard.replicas().version(), shard.getVoterNodeIds());
+        }
+        if (shard.outgoingMove() != null) {
+            replica.startMove(shard.outgoingMove());
+        }
+    }
+
+    private boolean isMoveDestination(int shardId) {
+        return state.getShards().stream()
+                .anyMatch(shard -> shard.outgoingMove() != null && shard.outgoingMove().shardId() == shardId);
+    }
+
+    private void advanceState(StateDelta delta) {
+        if (!state.isAdvancedBy(delta)) {
+            return;
+        }
+        long previousVersion = state.getVersion();
+        state = state.applyDelta(delta);
+        announceState();
+        subtree.spreadState(state, previousVersion, getTimeMs());
+        if (controller != null) {
+            controller.spreadState(previousVersion, getTimeMs());
+        }
+        nextSampleMs = 0;
+    }
+
+    private void announceState() {
+        host.applyState(state);
+        replicas.applyState(state);
+        for (SettingRecord setting : state.getSettings()) {
+            if (!Objects.equals(announcedSettingVersions.put(setting.name(), setting.version()), setting.version())) {
+                pendingSettingVersions.put(setting.name(), setting.version());
+                host.applySetting(
+                        setting, () -> host.executeTask(() -> pendingSettingVersions.remove(setting.name(), setting.version())));
+            }
+        }
+    }
+
+    private void writeCache() {
+        ClusterState latest = state;
+        if (!writingCache && latest.getVersion() > cachedVersion) {
+            writingCache = true;
+            fileTasks.submitWork("cache the cluster state", () -> files.writeState(latest), succeeded -> {
+                writingCache = false;
+                cachedVersion = succeeded ? latest.getVersion() : cachedVersion;
+            });
+        }
+    }
+
+    private void sendUpdateIfBehind(int peerNodeId, long peerVersion) {
+        if (peerVersion < state.getVersion()) {
+            environment.network().sendFrame(peerNodeId, new Update(state.createDelta(peerVersion)).encodeFrame());
+        }
+    }
+
+    private Summary createLocalSummary() {
+        return new Summary(List.of(nodeId), state.getVersion(), List.copyOf(pendingSettingVersions.keySet()));
+    }
+
+    private long getTimeMs() {
+        return TimeUnit.NANOSECONDS.toMillis(environment.clock().getMonotonicNs());
+    }
+
+    /** Connects the controller to this node's state, and as a client to the local directory replica. */
+    private final class DirectoryConnection implements Controller.Host, ClientConnection {
+        @Override
+        public ClusterState getState() {
+            return state;
+        }
+
+        @Override
+        public void applyDelta(StateDelta delta) {
+            advanceState(delta);
+        }
+
+        @Override
+        public void sendDirectoryFrame(byte[] frame) {
+            host.submitToReplica(DirectoryShard.SHARD_ID, replica -> replica.receiveClientFrame(this, frame));
+        }
+
+        @Override
+        public void sendFrame(byte[] frame) {
+            host.executeTask(() -> {
+                if (controller != null) {
+                    controller.handleReplies(frame);
+                }
+            });
+        }
+
+        @Override
+        public boolean isWritable() {
+            return true;
+        }
+    }
+}

@@ -1,0 +1,46 @@
+package io.hotshard.cluster.agent;
+
+import io.hotshard.api.Catalog;
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.protocol.Directory;
+import io.hotshard.cluster.directory.DirectoryShard;
+import java.io.IOException;
+import java.util.List;
+import io.hotshard.protocol.RangeMap;
+import io.hotshard.cluster.ShardEnvironment;
+import io.hotshard.cluster.ShardOptions;
+import io.hotshard.protocol.ShardRange;
+import io.hotshard.cluster.ShardReplica;
+
+/** Opens the replicas of one node: those of data shards with the application, and the directory's with its own. */
+public record ReplicaFactory(int nodeId, ClusterState foundingState, Catalog catalog, ShardOptions options) {
+    private static final int MAX_DIRECTORY_BUFFER_BYTES = 1024 * 1024;
+
+    /** Blocks, and can run on any thread. state is the node's current one. */
+    public ShardReplica openReplica(int shardId, ClusterState state, ShardEnvironment environment) throws IOException {
+        if (shardId == DirectoryShard.SHARD_ID) {
+            RangeMap allHashes = RangeMap.UNASSIGNED.withRange(new ShardRange(Long.MIN_VALUE, Long.MAX_VALUE, shardId));
+            Directory routes = new Directory(ClusterState.FOUNDING_VERSION, List.of(), List.of(), allHashes);
+            return ShardReplica.open(
+                    nodeId, shardId, routes, new Catalog(new DirectoryShard()), createDirectoryOptions(), environment);
+        }
+        ShardReplica replica =
+                ShardReplica.open(nodeId, shardId, foundingState.getDirectory(), catalog, options, environment);
+        replica.updateDirectory(state.getDirectory());
+        return replica;
+    }
+
+    /** The directory is small, and it must accept writes when data shards have filled the memory or the disk. */
+    private ShardOptions createDirectoryOptions() {
+        return new ShardOptions(
+                options.clusterCreationTimeMs(),
+                options.resultRetentionMs(),
+                Long.MAX_VALUE,
+                Math.min(options.resultMemoryBytes(), MAX_DIRECTORY_BUFFER_BYTES),
+                options.maxQueuedBytes(),
+                Math.min(options.minUsableDiskBytes(), MAX_DIRECTORY_BUFFER_BYTES),
+                Math.min(options.logSegmentBytes(), MAX_DIRECTORY_BUFFER_BYTES),
+                Math.min(options.minCheckpointIntervalBytes(), MAX_DIRECTORY_BUFFER_BYTES),
+                options.electionTimeoutMs());
+    }
+}

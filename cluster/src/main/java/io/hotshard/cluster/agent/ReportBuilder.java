@@ -1,0 +1,120 @@
+package io.hotshard.cluster.agent;
+
+import io.hotshard.cluster.ControlOptions;
+import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.cluster.tree.LeaderReport;
+import java.util.List;
+import io.hotshard.cluster.tree.NodeReport;
+import java.util.Optional;
+import io.hotshard.protocol.ShardRange;
+import io.hotshard.cluster.ShardStatus;
+import java.util.SortedMap;
+import java.util.stream.Stream;
+import java.util.TreeMap;
+
+import io.hotshard.cluster.tree.LeaderReport.Load;
+import io.hotshard.engine.EngineStatistics.HotPartition;
+import io.hotshard.replication.ReplicaStatus.FollowerStatus;
+
+/** Condenses the replicas' statuses into the node's report. Small changes of load leave the report as it is. */
+final class ReportBuilder {
+    private static final double MIN_RELATIVE_CHANGE = 0.125;
+    private static final long MIN_BYTES_CHANGE = 1024 * 1024;
+    private static final long MIN_CALLS_PER_SECOND_CHANGE = 500;
+    private static final long MIN_BUSY_PERCENT_CHANGE = 10;
+
+    /** A leader's report as of timeMs, and the start of the interval over which its call rate is being measured. */
+    private record Sample(LeaderReport report, long timeMs, long rateStartMs, long rateStartReplyCount) {}
+
+    private final ControlOptions options;
+    private final SortedMap<Integer, Sample> samplesByShardId = new TreeMap<>();
+    private NodeReport report;
+    private int busyPercent;
+
+    ReportBuilder(int nodeId, long incarnation, ControlOptions options) {
+        this.options = options;
+        report = new NodeReport(nodeId, incarnation, 0, options.rowMemoryBytes(), 0, List.of(), List.of());
+    }
+
+    void addBusyPercent(int measuredPercent) {
+        busyPercent = (int) suppressNoise(busyPercent, measuredPercent, MIN_BUSY_PERCENT_CHANGE);
+    }
+
+    void addStatus(ShardStatus status, long nowMs) {
+        Sample previous = samplesByShardId.remove(status.shardId());
+        if (status.ranges() == null) {
+            return;
+        }
+        List<ShardRange> ranges = status.shardId() == DirectoryShard.SHARD_ID ? List.of() : status.ranges().owned();
+        long replyCount = status.engine().latencyBucketCounts().stream().mapToLong(Long::longValue).sum();
+        Sample sample;
+        if (previous == null || previous.report().term() != status.replica().term()) {
+            Load load = new Load(status.rowMemoryBytes(), 0, null, 0);
+            sample = new Sample(createLeaderReport(status, ranges, load), nowMs, nowMs, replyCount);
+        } else {
+            long elapsedMs = nowMs - previous.rateStartMs();
+            boolean intervalEnded = elapsedMs >= options.pollIntervalMs();
+            Load previousLoad = previous.report().load();
+            long callsPerSecond = intervalEnded
+                    ? (replyCount - previous.rateStartReplyCount()) * 1000 / elapsedMs
+                    : previousLoad.callsPerSecond();
+            sample = new Sample(
+                    createLeaderReport(status, ranges, updateLoad(previousLoad, status, callsPerSecond)),
+                    nowMs,
+                    intervalEnded ? nowMs : previous.rateStartMs(),
+                    intervalEnded ? replyCount : previous.rateStartReplyCount());
+        }
+        samplesByShardId.put(status.shardId(), sample);
+    }
+
+    boolean isLeading(int shardId) {
+        return samplesByShardId.containsKey(shardId);
+    }
+
+    NodeReport buildReport(List<Integer> shardIds, long nowMs) {
+        // A replica that has closed gives no further status.
+        samplesByShardId.values().removeIf(sample -> nowMs - sample.timeMs() > options.getChildTimeoutMs());
+        List<LeaderReport> leaders = samplesByShardId.values().stream().map(Sample::report).toList();
+        if (busyPercent != report.busyPercent() || !shardIds.equals(report.shardIds()) || !leaders.equals(report.leaders())) {
+            report = new NodeReport(
+                    report.nodeId(), report.incarnation(), report.sequence() + 1, report.rowMemoryBytes(), busyPercent, shardIds, leaders);
+        }
+        return report;
+    }
+
+    private Load updateLoad(Load previous, ShardStatus status, long callsPerSecond) {
+        // A partition stays hot down to half the threshold.
+        long thresholdPerSecond = options.hotCallsPerSecond() / (previous.hotPartition() == null ? 1 : 2);
+        Optional<HotPartition> hot = status.engine().hotPartitions().stream()
+                .findFirst()
+                .filter(partition -> partition.callsPerSecond() >= thresholdPerSecond);
+        return new Load(
+                suppressNoise(previous.rowBytes(), status.rowMemoryBytes(), MIN_BYTES_CHANGE),
+                suppressNoise(previous.callsPerSecond(), callsPerSecond, MIN_CALLS_PER_SECOND_CHANGE),
+                hot.map(HotPartition::partition).orElse(null),
+                suppressNoise(
+                        previous.hotCallsPerSecond(),
+                        hot.map(HotPartition::callsPerSecond).orElse(0L),
+                        MIN_CALLS_PER_SECOND_CHANGE));
+    }
+
+    private static LeaderReport createLeaderReport(ShardStatus status, List<ShardRange> ranges, Load load) {
+        List<FollowerStatus> followers = status.replica().followers();
+        return new LeaderReport(
+                status.shardId(),
+                status.nodeId(),
+                status.replica().term(),
+                status.replica().MEMBERSHIP_VERSION,
+                Stream.concat(
+                                Stream.of(status.nodeId()),
+                                followers.stream().filter(FollowerStatus::reachable).map(FollowerStatus::nodeId))
+                        .toList(),
+                followers.stream().allMatch(follower -> follower.reachable() && follower.verified() && follower.caughtUp()),
+                ranges,
+                load);
+    }
+
+    private static long suppressNoise(long previous, long current, long minChange) {
+        return Math.abs(current - previous) > Math.max(minChange, MIN_RELATIVE_CHANGE * previous) ? current : previous;
+    }
+}

@@ -1,0 +1,65 @@
+package io.hotshard.cluster.controller;
+
+import io.hotshard.cluster.directory.ClusterState;
+import java.util.stream.Collectors;
+import io.hotshard.cluster.tree.LeaderReport;
+import java.util.List;
+import io.hotshard.cluster.directory.NodeRecord;
+import java.util.Objects;
+import java.util.Set;
+import io.hotshard.protocol.ShardRange;
+import io.hotshard.cluster.directory.ShardRecord;
+
+/**
+ * Balances replicas, leaders and ranges, one step per plan. Each kind of step has a threshold that a new cluster is
+ * within, and a step lowers the imbalance that caused it, so a balanced cluster stays as it is.
+ */
+final class BalancePolicy implements Policy {
+    private static final int NODES_PER_ADDITIONAL_OPERATION = 50;
+
+    private final double shardsPerNode;
+
+    /** A cluster that grows keeps the ratio of shards to nodes with which it was founded. */
+    BalancePolicy(ClusterState foundingState) {
+        shardsPerNode = (double) foundingState.getDataShards().size()
+                / foundingState.getNodes().stream().filter(NodeRecord::acceptsGeneralShards).count();
+    }
+
+    @Override
+    public void planChanges(ClusterView view, Plan plan) {
+        ClusterState state = plan.getState();
+        if (!canBalance(view, state)) {
+            return;
+        }
+        NodeSelector selector = new NodeSelector(view, state);
+        List<ShardRecord> movableShards = findMovableShards(view, state);
+        ReplicaBalancer replicas = new ReplicaBalancer(view, state, selector, movableShards);
+        RangeBalancer ranges = new RangeBalancer(view, state, selector, movableShards);
+        ranges.foundShard(shardsPerNode)
+                .or(replicas::spreadOverZones)
+                .or(replicas::moveReplica)
+                .or(replicas::moveLeader)
+                .or(ranges::moveRange)
+                .ifPresent(plan::putShard);
+    }
+
+    private static boolean canBalance(ClusterView view, ClusterState state) {
+        return view.getLiveSetAgeMs() >= view.getOptions().balanceDelayMs()
+                && state.getShards().stream().filter(ShardRecord::hasOperation).count()
+                        <= state.getNodes().size() / NODES_PER_ADDITIONAL_OPERATION;
+    }
+
+    private static List<ShardRecord> findMovableShards(ClusterView view, ClusterState state) {
+        Set<Integer> destinationShardIds = state.getDataShards().stream()
+                .map(ShardRecord::outgoingMove)
+                .filter(Objects::nonNull)
+                .map(ShardRange::shardId)
+                .collect(Collectors.toSet());
+        return state.getDataShards().stream()
+                .filter(shard -> shard.isGeneral() && !shard.hasOperation())
+                .filter(shard -> !destinationShardIds.contains(shard.shardId()))
+                .filter(shard -> !view.wasRecentlyHot(shard.shardId()))
+                .filter(shard -> view.findLeader(shard.shardId()) instanceof LeaderReport leader && leader.healthy())
+                .toList();
+    }
+}

@@ -1,0 +1,123 @@
+package io.hotshard.cluster.controller;
+
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.ControlOptions;
+import java.util.HashMap;
+import io.hotshard.cluster.tree.LeaderReport;
+import java.util.List;
+import java.util.Map;
+import io.hotshard.cluster.tree.NodeReport;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedMap;
+import io.hotshard.cluster.tree.Summary;
+import java.util.TreeMap;
+
+import io.hotshard.cluster.tree.LeaderReport.Load;
+
+/** What the controller has observed of the running cluster. Reports are a few seconds old at most. */
+public final class ClusterView {
+    /** A live node is out of sight while the tree routes around its ancestors: this many child timeouts at most. */
+    private static final int MAX_REROUTING_TIMEOUTS = 3;
+
+    private final ControlOptions options;
+    private final SortedMap<Integer, NodeReport> reportsByNodeId = new TreeMap<>();
+    private final Map<Integer, LeaderReport> leadersByShardId = new HashMap<>();
+    private final Map<Integer, Long> lastLiveTimesMs = new HashMap<>();
+    private final Map<Integer, Long> lastHotTimesMs = new HashMap<>();
+    private Summary summary = new Summary(List.of(), 0, List.of());
+    private boolean rerouting;
+    private long liveSetChangeTimeMs;
+    private long nowMs;
+
+    ClusterView(ControlOptions options) {
+        this.options = options;
+    }
+
+    /** Replaces the observations. reports are those of the live nodes. */
+    void updateView(ClusterState state, Summary newSummary, List<NodeReport> reports, long timeMs) {
+        nowMs = timeMs;
+        summary = newSummary;
+        Set<Integer> previousLiveNodeIds = Set.copyOf(reportsByNodeId.keySet());
+        reportsByNodeId.clear();
+        leadersByShardId.clear();
+        for (NodeReport report : reports) {
+            reportsByNodeId.put(report.nodeId(), report);
+            lastLiveTimesMs.put(report.nodeId(), nowMs);
+            report.leaders().forEach(this::addLeader);
+        }
+        if (!previousLiveNodeIds.equals(reportsByNodeId.keySet())) {
+            liveSetChangeTimeMs = nowMs;
+        }
+        state.getNodes().forEach(node -> lastLiveTimesMs.putIfAbsent(node.nodeId(), nowMs));
+        rerouting = state.getNodes().stream()
+                .anyMatch(node -> !node.isRemoved()
+                        && !isLive(node.nodeId())
+                        && getSilenceMs(node.nodeId()) < MAX_REROUTING_TIMEOUTS * options.getChildTimeoutMs());
+    }
+
+    public ControlOptions getOptions() {
+        return options;
+    }
+
+    /** Returns monotonic time. */
+    public long getTimeMs() {
+        return nowMs;
+    }
+
+    public boolean isLive(int nodeId) {
+        return reportsByNodeId.containsKey(nodeId);
+    }
+
+    /** Returns null unless the node is live. */
+    public @Nullable NodeReport findReport(int nodeId) {
+        return reportsByNodeId.get(nodeId);
+    }
+
+    public NodeReport getReport(int nodeId) {
+        return Objects.requireNonNull(findReport(nodeId));
+    }
+
+    public @Nullable LeaderReport findLeader(int shardId) {
+        return leadersByShardId.get(shardId);
+    }
+
+    public Load getLoad(int shardId) {
+        LeaderReport leader = findLeader(shardId);
+        return leader == null ? Load.NONE : leader.load();
+    }
+
+    /** Returns 0 for a live node. A new controller counts from its start. */
+    public long getSilenceMs(int nodeId) {
+        return nowMs - lastLiveTimesMs.getOrDefault(nodeId, nowMs);
+    }
+
+    /** Returns how long no node has appeared or disappeared. */
+    long getLiveSetAgeMs() {
+        return nowMs - liveSetChangeTimeMs;
+    }
+
+    boolean wasRecentlyHot(int shardId) {
+        Long lastHotTimeMs = lastHotTimesMs.get(shardId);
+        return lastHotTimeMs != null && nowMs - lastHotTimeMs < options.isolationDelayMs();
+    }
+
+    /** Returns whether all nodes that report have version or a later one. */
+    boolean isVersionKnown(long version) {
+        return summary.minVersion() >= version;
+    }
+
+    /** Returns whether all live nodes have applied the value that setting name has at version. */
+    boolean isSettingApplied(String name, long version) {
+        return !rerouting && isVersionKnown(version) && !summary.pendingSettings().contains(name);
+    }
+
+    private void addLeader(LeaderReport leader) {
+        leadersByShardId.merge(
+                leader.shardId(), leader, (first, second) -> first.term() > second.term() ? first : second);
+        if (leader.load().hotPartition() != null) {
+            lastHotTimesMs.put(leader.shardId(), nowMs);
+        }
+    }
+}

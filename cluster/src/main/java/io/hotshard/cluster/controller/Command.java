@@ -1,0 +1,39 @@
+package io.hotshard.cluster.controller;
+
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.Codec;
+import java.util.List;
+import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.tree.UnionCodec;
+
+/** An operator's request to the controller. Repeating one has no further effect. */
+public sealed interface Command {
+    Codec<Command> CODEC = new UnionCodec<>(
+            List.of(AddNode.class, RemoveNode.class, Isolate.class, EndIsolation.class, PutSetting.class));
+
+    /** Adds node, whose ID must be the next unused one. */
+    record AddNode(NodeRecord node) implements Command {}
+
+    /** Moves the replicas of a node, live or not, to other nodes, and then removes it. */
+    record RemoveNode(int nodeId) implements Command {}
+
+    /** Gives a partition such as event:42 its own shard. */
+    record Isolate(String partition) implements Command {}
+
+    /** Returns an isolated partition to a general shard. */
+    record EndIsolation(String partition) implements Command {}
+
+    /** Distributes a value to all nodes; see {@link SettingRecord}. */
+    record PutSetting(String name, byte[] value) implements Command {}
+
+    default byte[] encodeBytes() {
+        ByteWriter writer = new ByteWriter();
+        CODEC.encode(this, writer);
+        return writer.toByteArray();
+    }
+
+    static Command decodeBytes(byte[] bytes) {
+        return CODEC.decode(new ByteReader(bytes));
+    }
+}

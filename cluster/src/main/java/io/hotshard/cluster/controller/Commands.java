@@ -1,0 +1,87 @@
+package io.hotshard.cluster.controller;
+
+import io.hotshard.cluster.directory.Isolation;
+import java.util.List;
+import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.directory.ShardRecord;
+
+/** Turns operators' commands into changes of the cluster state. */
+final class Commands {
+    /** Keeps the directory's content within the size of one result. */
+    private static final int MAX_NODE_COUNT = 4096;
+
+    private static final int MAX_ISOLATION_COUNT = 256;
+
+    private Commands() {}
+
+    /** Adds the changes of command to plan, or throws IllegalArgumentException and adds none. */
+    static void applyCommand(Command command, ClusterView view, Plan plan) {
+        switch (command) {
+            case Command.AddNode(NodeRecord node) -> addNode(plan, node);
+            case Command.RemoveNode(int nodeId) -> removeNode(plan, nodeId);
+            case Command.Isolate(String partition) -> isolatePartition(view, plan, partition);
+            case Command.EndIsolation(String partition) -> endIsolation(plan, partition);
+            case Command.PutSetting(String name, byte[] value) -> plan.putSetting(name, value);
+        }
+    }
+
+    private static void addNode(Plan plan, NodeRecord node) {
+        List<NodeRecord> nodes = plan.getState().getNodes();
+        NodeRecord existing = plan.getState().findNode(node.nodeId());
+        if (existing != null && existing.withState(node.state()).equals(node)) {
+            return;
+        }
+        if (node.nodeId() != nodes.size() || !node.isActive() || nodes.size() == MAX_NODE_COUNT) {
+            throw new IllegalArgumentException("nodeId=" + node.nodeId() + " must be active, below " + MAX_NODE_COUNT
+                    + " and the next unused ID, " + nodes.size());
+        }
+        for (NodeRecord other : nodes) {
+            if (!other.isRemoved() && other.address().equals(node.address())) {
+                throw new IllegalArgumentException(
+                        "address " + node.address() + " belongs to nodeId=" + other.nodeId() + "; remove that node first");
+            }
+        }
+        plan.putNode(node);
+    }
+
+    private static void removeNode(Plan plan, int nodeId) {
+        NodeRecord node = plan.getState().findNode(nodeId);
+        if (node == null) {
+            throw new IllegalArgumentException("nodeId=" + nodeId + " is not a node of the cluster");
+        }
+        if (!node.isActive()) {
+            return;
+        }
+        NodeRecord leavingNode = node.withState(NodeRecord.State.LEAVING);
+        Plan trial = new Plan(plan.getState());
+        trial.putNode(leavingNode);
+        int machineCount = RepairPolicy.countMachines(trial.getState());
+        int replicaCount = NodeSelector.getReplicationFactor(plan.getState());
+        if (machineCount < replicaCount) {
+            throw new IllegalArgumentException("without nodeId=" + nodeId + ", machineCount=" + machineCount
+                    + " would be below replicaCount=" + replicaCount + "; add a node first");
+        }
+        plan.putNode(leavingNode);
+    }
+
+    private static void isolatePartition(ClusterView view, Plan plan, String partition) {
+        Isolation isolation = new Isolation(partition, false);
+        ShardRecord shard = plan.getState().findIsolatingShard(isolation.getHash());
+        if (shard != null) {
+            plan.putShard(shard.withIsolation(isolation));
+        } else if (plan.getState().getDataShards().stream().filter(other -> other.isolation() != null).count()
+                >= MAX_ISOLATION_COUNT) {
+            throw new IllegalArgumentException(MAX_ISOLATION_COUNT + " partitions are isolated; end an isolation first");
+        } else if (!IsolationPolicy.startIsolation(view, plan, isolation, _ -> true)) {
+            throw new IllegalArgumentException("isolating " + partition + " needs live nodes with free memory on "
+                    + NodeSelector.getReplicationFactor(plan.getState()) + " machines");
+        }
+    }
+
+    private static void endIsolation(Plan plan, String partition) {
+        ShardRecord shard = plan.getState().findIsolatingShard(Isolation.hashPartition(partition));
+        if (shard != null) {
+            plan.putShard(shard.withIsolation(null));
+        }
+    }
+}

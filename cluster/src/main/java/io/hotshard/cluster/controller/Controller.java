@@ -1,0 +1,191 @@
+package io.hotshard.cluster.controller;
+
+import java.util.ArrayDeque;
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.ControlOptions;
+import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.api.Empty;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import io.hotshard.cluster.tree.NodeReport;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.hotshard.protocol.PeerNetwork;
+import java.util.random.RandomGenerator;
+import io.hotshard.api.RequestId;
+import io.hotshard.cluster.directory.StateDelta;
+import io.hotshard.cluster.tree.Subtree;
+import io.hotshard.cluster.tree.Summary;
+
+import io.hotshard.cluster.directory.DirectoryShard.Change;
+import io.hotshard.cluster.directory.DirectoryShard.Snapshot;
+import io.hotshard.cluster.tree.ControlMessage.CommandReply;
+import io.hotshard.cluster.tree.ControlMessage.CommandRequest;
+import io.hotshard.cluster.tree.ControlMessage.Report;
+
+/**
+ * Decides the next versions of the cluster state, on the leader of the directory shard. It acts only by storing a
+ * version, conditional on the previous one, and the nodes carry out what is stored. So a deposed controller changes
+ * nothing, and its successor resumes every operation.
+ */
+public final class Controller {
+    /** The node on which the controller runs. */
+    public interface Host {
+        ClusterState getState();
+
+        /** Advances the node's state by a delta that the directory shard has stored. */
+        void applyDelta(StateDelta delta);
+
+        /** Sends a CALLS frame to the local directory replica. Replies arrive at {@link Controller#handleReplies}. */
+        void sendDirectoryFrame(byte[] frame);
+    }
+
+    private record PendingCommand(int nodeId, long requestNumber, Command command) {}
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(Controller.class);
+    private static final int MAX_PENDING_COMMANDS = 64;
+    private static final long NOT_LOADED = -1;
+
+    private final Host host;
+    private final PeerNetwork network;
+    private final RandomGenerator random;
+    private final ControlOptions options;
+    private final Subtree tree;
+    private final ClusterView view;
+    private final DirectoryClient directory;
+    private final List<Policy> policies;
+    private final ArrayDeque<PendingCommand> pendingCommands = new ArrayDeque<>();
+    private final long firstPlanTimeMs;
+    private long storedVersion = NOT_LOADED;
+    /** The directory shard's time minus monotonic time, so that request IDs do not depend on the local wall clock. */
+    private long shardTimeOffsetMs;
+
+    private long lastStepMs;
+    private boolean inputChanged = true;
+
+    public Controller(
+            Host host,
+            ClusterState foundingState,
+            ControlOptions options,
+            PeerNetwork network,
+            RandomGenerator random,
+            long nowMs) {
+        this.host = host;
+        this.network = network;
+        this.random = random;
+        this.options = options;
+        tree = new Subtree(Subtree.ROOT, network, options);
+        view = new ClusterView(options);
+        directory = new DirectoryClient(host::sendDirectoryFrame, random.nextInt(1 << 30), () -> storedVersion = NOT_LOADED);
+        policies = List.of(new ProgressPolicy(), new RepairPolicy(), new IsolationPolicy(), new BalancePolicy(foundingState));
+        // By then the first reports have arrived.
+        firstPlanTimeMs = nowMs + options.pollIntervalMs();
+    }
+
+    public void handleReport(int nodeId, Report report, long nowMs) {
+        tree.handleReport(nodeId, report, host.getState(), nowMs);
+        inputChanged = true;
+    }
+
+    /** The sender repeats a request until it has a reply, so one that cannot be handled now is dropped. */
+    public void handleCommand(int nodeId, CommandRequest request) {
+        if (pendingCommands.size() < MAX_PENDING_COMMANDS) {
+            pendingCommands.add(new PendingCommand(nodeId, request.requestNumber(), Command.decodeBytes(request.command())));
+            inputChanged = true;
+        }
+    }
+
+    public void handleReplies(byte[] frame) {
+        directory.handleReplies(frame);
+        inputChanged = true;
+    }
+
+    public void spreadState(long previousVersion, long nowMs) {
+        tree.spreadState(host.getState(), previousVersion, nowMs);
+    }
+
+    /** Returns when to call it again. */
+    public long poll(long nowMs) {
+        directory.checkTimeout(nowMs);
+        if (directory.isIdle() && nowMs >= getNextStepMs()) {
+            lastStepMs = nowMs;
+            inputChanged = false;
+            runStep(nowMs);
+        }
+        long nextPollMs = tree.pollChildren(host.getState(), nowMs);
+        return directory.isIdle() ? Math.min(nextPollMs, getNextStepMs()) : nextPollMs;
+    }
+
+    private long getNextStepMs() {
+        return lastStepMs + (inputChanged ? options.getMinEventIntervalMs() : options.pollIntervalMs());
+    }
+
+    private void runStep(long nowMs) {
+        ClusterState state = host.getState();
+        if (storedVersion == NOT_LOADED) {
+            directory.startCall(DirectoryShard.READ_SNAPSHOT, new Empty(), createRequestId(nowMs), nowMs, snapshot -> loadSnapshot(snapshot, nowMs));
+        } else if (state.getVersion() > storedVersion) {
+            // A forced recovery can lose versions that the nodes have. If a successor stored them, this is rejected.
+            storeDelta(state.createDelta(ClusterState.FOUNDING_VERSION), List.of(), nowMs);
+        } else if (nowMs >= firstPlanTimeMs) {
+            planNextVersion(state, nowMs);
+        }
+    }
+
+    private void loadSnapshot(Snapshot snapshot, long requestTimeMs) {
+        storedVersion = snapshot.changes().version();
+        shardTimeOffsetMs = snapshot.timeMs() - requestTimeMs;
+        host.applyDelta(snapshot.changes());
+    }
+
+    private void planNextVersion(ClusterState state, long nowMs) {
+        Summary summary = tree.createSummary(List.of(), nowMs);
+        List<NodeReport> reports = summary.liveNodeIds().stream()
+                .map(tree::findReport)
+                .filter(Objects::nonNull)
+                .toList();
+        view.updateView(state, summary, reports, nowMs);
+        Plan plan = new Plan(state);
+        List<PendingCommand> acceptedCommands = applyNextCommand(plan);
+        policies.forEach(policy -> policy.planChanges(view, plan));
+        // Even a command that changes nothing is stored, which proves that the state it was checked against is current.
+        StateDelta delta = plan.createDelta();
+        if (!delta.isEmpty() || !acceptedCommands.isEmpty()) {
+            storeDelta(delta, acceptedCommands, nowMs);
+        }
+    }
+
+    /** One command per version keeps a change within the size limit of a call. */
+    private List<PendingCommand> applyNextCommand(Plan plan) {
+        PendingCommand pending = pendingCommands.poll();
+        if (pending == null) {
+            return List.of();
+        }
+        inputChanged = true;
+        try {
+            Commands.applyCommand(pending.command(), view, plan);
+            return List.of(pending);
+        } catch (IllegalArgumentException e) {
+            sendReply(pending, e.getMessage());
+            return List.of();
+        }
+    }
+
+    private void storeDelta(StateDelta delta, List<PendingCommand> commands, long nowMs) {
+        directory.startCall(DirectoryShard.STORE_CHANGE, new Change(storedVersion, delta), createRequestId(nowMs), nowMs, _ -> {
+            LOGGER.info("Stored directory version={}: {} {}", delta.version(), delta.nodes(), delta.shards());
+            storedVersion = delta.version();
+            host.applyDelta(delta);
+            commands.forEach(command -> sendReply(command, null));
+        });
+    }
+
+    private void sendReply(PendingCommand command, @Nullable String refusal) {
+        network.sendFrame(command.nodeId(), new CommandReply(command.requestNumber(), storedVersion, refusal).encodeFrame());
+    }
+
+    private RequestId createRequestId(long nowMs) {
+        return RequestId.create(nowMs + shardTimeOffsetMs, random);
+    }
+}

@@ -1,0 +1,127 @@
+package io.hotshard.cluster.controller;
+
+import java.util.ArrayList;
+import io.hotshard.cluster.directory.ClusterState;
+import java.util.Comparator;
+import java.util.List;
+import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.tree.NodeReport;
+import java.util.Optional;
+import java.util.function.Predicate;
+import io.hotshard.cluster.directory.ReplicaSet;
+import io.hotshard.cluster.directory.ShardRecord;
+
+/** Knows what each node carries once the planned changes are done, and selects nodes for replicas. */
+final class NodeSelector {
+    private static final double MAX_MEMORY_FRACTION = 0.9;
+
+    private final ClusterView view;
+    private final ClusterState state;
+    private final int[] replicaCounts;
+    private final int[] leaderCounts;
+    private final int[] changeCounts;
+    private final long[] rowBytes;
+    private final long[] callsPerSecond;
+
+    NodeSelector(ClusterView view, ClusterState state) {
+        this.view = view;
+        this.state = state;
+        int nodeCount = state.getNodes().size();
+        replicaCounts = new int[nodeCount];
+        leaderCounts = new int[nodeCount];
+        changeCounts = new int[nodeCount];
+        rowBytes = new long[nodeCount];
+        callsPerSecond = new long[nodeCount];
+        state.getDataShards().stream()
+                .filter(shard -> shard.isGeneral() || shard.isolation() != null)
+                .forEach(this::addShard);
+    }
+
+    int getReplicaCount(int nodeId) {
+        return replicaCounts[nodeId];
+    }
+
+    int getLeaderCount(int nodeId) {
+        return leaderCounts[nodeId];
+    }
+
+    /** Returns the rate of calls to the shards that the node leads or follows. */
+    long getCallsPerSecond(int nodeId) {
+        return callsPerSecond[nodeId];
+    }
+
+    /** Returns the best node to join keptNodeIds as a replica of shard. */
+    Optional<Integer> selectNode(ShardRecord shard, List<Integer> keptNodeIds, Predicate<NodeRecord> filter) {
+        List<NodeRecord> keptNodes = keptNodeIds.stream().map(state::getNode).toList();
+        Comparator<NodeRecord> byZoneUse = Comparator.comparingLong(node ->
+                keptNodes.stream().filter(kept -> kept.zone().equals(node.zone())).count());
+        return state.getNodes().stream()
+                .filter(node -> canHost(node, shard) && filter.test(node))
+                .filter(node -> keptNodes.stream().noneMatch(kept -> kept.machine().equals(node.machine())))
+                .min(byZoneUse.thenComparing(shard.dedicated() ? orderByActivity() : orderByReplicaCount()))
+                .map(NodeRecord::nodeId);
+    }
+
+    /** Returns nodes for all replicas of an empty shard, the least loaded first, or an empty list. */
+    List<Integer> selectAllNodes(ShardRecord shard, Predicate<NodeRecord> filter) {
+        List<Integer> nodeIds = new ArrayList<>();
+        while (nodeIds.size() < getReplicationFactor(state)) {
+            Optional<Integer> nodeId = selectNode(shard, nodeIds, filter);
+            if (nodeId.isEmpty()) {
+                return List.of();
+            }
+            nodeIds.add(nodeId.get());
+        }
+        return nodeIds;
+    }
+
+    ReplicaSet createFounders(List<Integer> nodeIds) {
+        return ReplicaSet.createFounding(
+                nodeIds,
+                nodeIds.stream().map(view::getReport).map(NodeReport::incarnation).toList());
+    }
+
+    boolean hasMemory(int nodeId, long additionalBytes) {
+        NodeReport report = view.findReport(nodeId);
+        return report != null && rowBytes[nodeId] + additionalBytes <= MAX_MEMORY_FRACTION * report.rowMemoryBytes();
+    }
+
+    static int getReplicationFactor(ClusterState state) {
+        return state.getShard(0).getVoterNodeIds().size();
+    }
+
+    private boolean canHost(NodeRecord node, ShardRecord shard) {
+        int nodeId = node.nodeId();
+        if (!node.isActive() || !view.isLive(nodeId) || (node.reserved() && !shard.dedicated())) {
+            return false;
+        }
+        // A node that has yet to delete a former replica could delete it after it has become a voter again.
+        return shard.replicas().getNodeIds().contains(nodeId)
+                || (!view.getReport(nodeId).shardIds().contains(shard.shardId())
+                        && (shard.isDirectory() || hasMemory(nodeId, view.getLoad(shard.shardId()).rowBytes())));
+    }
+
+    private Comparator<NodeRecord> orderByReplicaCount() {
+        return Comparator.<NodeRecord>comparingInt(node -> replicaCounts[node.nodeId()])
+                .thenComparingInt(node -> changeCounts[node.nodeId()])
+                .thenComparingLong(node -> rowBytes[node.nodeId()]);
+    }
+
+    private Comparator<NodeRecord> orderByActivity() {
+        return Comparator.<NodeRecord, Boolean>comparing(node -> !node.reserved())
+                .thenComparingLong(node -> callsPerSecond[node.nodeId()])
+                .thenComparingInt(node -> leaderCounts[node.nodeId()])
+                .thenComparingInt(node -> view.getReport(node.nodeId()).busyPercent())
+                .thenComparing(orderByReplicaCount());
+    }
+
+    private void addShard(ShardRecord shard) {
+        leaderCounts[shard.getVoterNodeIds().getFirst()]++;
+        for (int nodeId : shard.getVoterNodeIds()) {
+            replicaCounts[nodeId]++;
+            changeCounts[nodeId] += shard.replicas().isStable() ? 0 : 1;
+            rowBytes[nodeId] += view.getLoad(shard.shardId()).rowBytes();
+            callsPerSecond[nodeId] += view.getLoad(shard.shardId()).callsPerSecond();
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package io.hotshard.cluster.controller;
+
+import java.util.Arrays;
+import io.hotshard.cluster.directory.ClusterState;
+import java.util.List;
+import io.hotshard.cluster.directory.NodeRecord;
+import java.util.regex.Pattern;
+import io.hotshard.protocol.RangeMap;
+import io.hotshard.cluster.directory.SettingRecord;
+import io.hotshard.protocol.ShardRange;
+import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.directory.StateDelta;
+
+/** The next version of the cluster state, while it is being decided. */
+public final class Plan {
+    private static final Pattern SETTING_NAME = Pattern.compile("[\\w.-]{1,64}");
+
+    private final long baseVersion;
+    private ClusterState state;
+
+    public Plan(ClusterState state) {
+        this.baseVersion = state.getVersion();
+        this.state = state;
+    }
+
+    /** Returns the state with the changes so far. */
+    public ClusterState getState() {
+        return state;
+    }
+
+    /** Sets a setting, unless it has this value already. Throws IllegalArgumentException past a limit. */
+    public void putSetting(String name, byte[] value) {
+        if (!SETTING_NAME.matcher(name).matches() || value.length > SettingRecord.MAX_VALUE_BYTES) {
+            throw new IllegalArgumentException("a setting's name must match " + SETTING_NAME + ", and its value of "
+                    + value.length + " bytes must not exceed " + SettingRecord.MAX_VALUE_BYTES);
+        }
+        SettingRecord current = state.findSetting(name);
+        if (current == null && !canAddSetting(name)) {
+            throw new IllegalArgumentException("setting " + name + " would exceed " + SettingRecord.MAX_COUNT
+                    + " settings, or has the hash of another name");
+        }
+        if (current == null || !Arrays.equals(current.value(), value)) {
+            putSetting(new SettingRecord(name, current == null ? 1 : current.version() + 1, value, false));
+        }
+    }
+
+    void putSetting(SettingRecord setting) {
+        applyRecords(List.of(), List.of(), List.of(setting));
+    }
+
+    void putNode(NodeRecord node) {
+        applyRecords(List.of(node), List.of(), List.of());
+    }
+
+    void putShard(ShardRecord shard) {
+        if (!shard.equals(state.findShard(shard.shardId()))) {
+            applyRecords(List.of(), List.of(shard), List.of());
+        }
+    }
+
+    /** Records that range belongs to range.shardId, and to no other shard. */
+    void assignRange(ShardRange range) {
+        RangeMap ranges = state.getDirectory().getRangeMap().withRange(range);
+        List<ShardRecord> changedShards = state.getDataShards().stream()
+                .filter(shard -> shard.shardId() == range.shardId() || HashRanges.overlapsAny(range, shard.ranges()))
+                .map(shard -> shard.withRanges(ranges.getRangesOfShard(shard.shardId())))
+                .toList();
+        applyRecords(List.of(), changedShards, List.of());
+    }
+
+    int getNextShardId() {
+        return state.getDataShards().size();
+    }
+
+    StateDelta createDelta() {
+        return state.createDelta(baseVersion);
+    }
+
+    private boolean canAddSetting(String name) {
+        return state.getSettings().size() < SettingRecord.MAX_COUNT
+                && state.getSettings().stream().noneMatch(other -> other.name().hashCode() == name.hashCode());
+    }
+
+    private void applyRecords(List<NodeRecord> nodes, List<ShardRecord> shards, List<SettingRecord> settings) {
+        state = state.applyDelta(new StateDelta(baseVersion, baseVersion + 1, nodes, shards, settings));
+    }
+}

@@ -1,0 +1,80 @@
+package io.hotshard.cluster.controller;
+
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.tree.LeaderReport;
+import java.util.List;
+import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.directory.ReplicaSet;
+import io.hotshard.cluster.directory.SettingRecord;
+import io.hotshard.protocol.ShardRange;
+import io.hotshard.cluster.directory.ShardRecord;
+
+/** Records what the shards and nodes have completed. */
+final class ProgressPolicy implements Policy {
+    private final Stopwatches<Integer> foundingTimes = new Stopwatches<>();
+
+    @Override
+    public void planChanges(ClusterView view, Plan plan) {
+        for (ShardRecord shard : plan.getState().getShards()) {
+            finishMembershipChange(view, plan, shard);
+        }
+        for (ShardRecord shard : plan.getState().getDataShards()) {
+            adoptReportedRanges(view, plan, shard.shardId());
+        }
+        for (ShardRecord shard : plan.getState().getDataShards()) {
+            finishMove(plan, shard);
+        }
+        for (NodeRecord node : plan.getState().getNodes()) {
+            if (node.state() == NodeRecord.State.LEAVING && plan.getState().getShardsOnNode(node.nodeId()).isEmpty()) {
+                plan.putNode(node.withState(NodeRecord.State.REMOVED));
+            }
+        }
+        for (SettingRecord setting : plan.getState().getSettings()) {
+            if (!setting.applied()
+                    && view.isSettingApplied(setting.name(), plan.getState().getSettingVersion(setting.name()))) {
+                plan.putSetting(new SettingRecord(setting.name(), setting.version(), setting.value(), true));
+            }
+        }
+    }
+
+    private void finishMembershipChange(ClusterView view, Plan plan, ShardRecord shard) {
+        ReplicaSet replicas = shard.replicas();
+        LeaderReport leader = view.findLeader(shard.shardId());
+        long foundingMs = foundingTimes.observeCondition(
+                shard.shardId(), replicas.phase() == ReplicaSet.Phase.FOUNDING, view.getTimeMs());
+        if (!replicas.isStable() && leader != null && leader.membershipVersion() >= replicas.version()) {
+            plan.putShard(shard.withReplicas(replicas.finishChange()));
+        } else if (foundingMs >= view.getOptions().repairDelayMs()) {
+            // The first election needs all founders. The shard holds nothing, so another one is founded in its stead.
+            plan.putShard(ShardRecord.createSpare(shard.shardId(), ReplicaSet.createStable(List.of())));
+        }
+    }
+
+    /**
+     * Shards are the authority on their ranges, so the directory follows their reports whoever started the move. An
+     * outdated report can name a former owner, which redirects until a later report corrects the directory.
+     */
+    private static void adoptReportedRanges(ClusterView view, Plan plan, int shardId) {
+        LeaderReport leader = view.findLeader(shardId);
+        for (ShardRange range : leader == null ? List.<ShardRange>of() : leader.ownedRanges()) {
+            if (!plan.getState().getDirectory().getRangeMap().isAssigned(range)
+                    && !isClaimedByAnotherShard(view, plan.getState(), range)) {
+                plan.assignRange(range);
+            }
+        }
+    }
+
+    private static boolean isClaimedByAnotherShard(ClusterView view, ClusterState state, ShardRange range) {
+        return state.getDataShards().stream()
+                .filter(shard -> shard.shardId() != range.shardId())
+                .map(shard -> view.findLeader(shard.shardId()))
+                .anyMatch(leader -> leader != null && HashRanges.overlapsAny(range, leader.ownedRanges()));
+    }
+
+    private static void finishMove(Plan plan, ShardRecord shard) {
+        ShardRange move = shard.outgoingMove();
+        if (move != null && !plan.getState().getDirectory().getRangeMap().isAssigned(move.withShardId(shard.shardId()))) {
+            plan.putShard(shard.withOutgoingMove(null));
+        }
+    }
+}

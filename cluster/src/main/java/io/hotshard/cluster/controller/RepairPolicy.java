@@ -1,0 +1,124 @@
+package io.hotshard.cluster.controller;
+
+import java.util.ArrayList;
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.cluster.tree.LeaderReport;
+import java.util.List;
+import io.hotshard.cluster.directory.NodeRecord;
+import java.util.Optional;
+import io.hotshard.cluster.Placement;
+import io.hotshard.cluster.directory.ShardRecord;
+
+/** Replaces the replicas of lost and leaving nodes, and gives the directory shard its full number of replicas. */
+final class RepairPolicy implements Policy {
+    /** Silence of more than this share of the nodes suggests a partition, which rebuilding would only make worse. */
+    private static final double MAX_SILENT_FRACTION = 0.25;
+    /** A replica on a live node may be loading, so it gets this many repair delays to answer its leader. */
+    private static final int STUCK_REPLICA_DELAY_FACTOR = 15;
+
+    private static final int MIN_CONCURRENT_REPAIRS = 3;
+    private static final int NODES_PER_ADDITIONAL_REPAIR = 100;
+
+    private record ReplicaId(int shardId, int nodeId) {}
+
+    private final Stopwatches<ReplicaId> unreachableTimes = new Stopwatches<>();
+
+    @Override
+    public void planChanges(ClusterView view, Plan plan) {
+        boolean outage = isOutage(view, plan.getState());
+        for (ShardRecord shard : plan.getState().getShards()) {
+            List<Integer> lostNodeIds = findLostVoters(view, shard);
+            if (!outage && !lostNodeIds.isEmpty()) {
+                replaceVoter(view, plan, shard, lostNodeIds.getFirst());
+            }
+        }
+        for (ShardRecord shard : plan.getState().getShards()) {
+            if (shard.replicas().isStable()) {
+                shard.getVoterNodeIds().stream()
+                        .filter(nodeId -> !plan.getState().getNode(nodeId).isActive())
+                        .findFirst()
+                        .ifPresent(nodeId -> replaceVoter(view, plan, shard, nodeId));
+            }
+        }
+        growDirectory(view, plan);
+    }
+
+    /** Nodes whose replicas have all been rebuilt do not count, however many there are. */
+    private static boolean isOutage(ClusterView view, ClusterState state) {
+        List<Integer> hostNodeIds = state.getShards().stream()
+                .flatMap(shard -> shard.getVoterNodeIds().stream())
+                .distinct()
+                .toList();
+        long silentCount = hostNodeIds.stream().filter(nodeId -> !view.isLive(nodeId)).count();
+        return silentCount > Math.max(1, MAX_SILENT_FRACTION * hostNodeIds.size());
+    }
+
+    /** A replica is lost only if its leader agrees, so a fault of the control tree alone moves nothing. */
+    private List<Integer> findLostVoters(ClusterView view, ShardRecord shard) {
+        LeaderReport leader = view.findLeader(shard.shardId());
+        long delayMs = view.getOptions().repairDelayMs();
+        List<Integer> lostNodeIds = new ArrayList<>();
+        for (int nodeId : shard.getVoterNodeIds()) {
+            boolean unreachable = leader != null && !leader.reachableNodeIds().contains(nodeId);
+            long unreachableMs =
+                    unreachableTimes.observeCondition(new ReplicaId(shard.shardId(), nodeId), unreachable, view.getTimeMs());
+            if ((unreachable && view.getSilenceMs(nodeId) >= delayMs)
+                    || unreachableMs >= STUCK_REPLICA_DELAY_FACTOR * delayMs) {
+                lostNodeIds.add(nodeId);
+            }
+        }
+        return lostNodeIds;
+    }
+
+    private static void replaceVoter(ClusterView view, Plan plan, ShardRecord shard, int oldNodeId) {
+        LeaderReport leader = view.findLeader(shard.shardId());
+        if (leader == null || !canStartChange(view, plan.getState(), shard)) {
+            return;
+        }
+        List<Integer> voterNodeIds = new ArrayList<>(shard.getVoterNodeIds());
+        voterNodeIds.remove((Integer) oldNodeId);
+        if (shard.getVoterNodeIds().getFirst() == oldNodeId && voterNodeIds.remove((Integer) leader.nodeId())) {
+            voterNodeIds.addFirst(leader.nodeId());
+        }
+        Optional<Integer> newNodeId = new NodeSelector(view, plan.getState())
+                .selectNode(shard, voterNodeIds, node -> node.nodeId() != oldNodeId);
+        newNodeId.ifPresent(voterNodeIds::add);
+        boolean directoryShrinks = shard.isDirectory()
+                && !plan.getState().getNode(oldNodeId).isActive()
+                && voterNodeIds.size() >= Placement.countDirectoryReplicas(countMachines(plan.getState()));
+        if (newNodeId.isPresent() || directoryShrinks) {
+            plan.putShard(shard.withVoters(voterNodeIds));
+        }
+    }
+
+    /** Redirecting a change in progress adds no load, and neither does a change of the small directory shard. */
+    private static boolean canStartChange(ClusterView view, ClusterState state, ShardRecord shard) {
+        if (!shard.replicas().isStable() || shard.isDirectory()) {
+            return true;
+        }
+        long changeCount = state.getDataShards().stream()
+                .filter(other -> !other.replicas().leavingNodeIds().isEmpty() && view.findLeader(other.shardId()) != null)
+                .count();
+        return changeCount < MIN_CONCURRENT_REPAIRS + state.getNodes().size() / NODES_PER_ADDITIONAL_REPAIR;
+    }
+
+    private static void growDirectory(ClusterView view, Plan plan) {
+        ShardRecord shard = plan.getState().getShard(DirectoryShard.SHARD_ID);
+        List<Integer> voterNodeIds = new ArrayList<>(shard.getVoterNodeIds());
+        if (shard.replicas().isStable()
+                && voterNodeIds.size() < Placement.countDirectoryReplicas(countMachines(plan.getState()))) {
+            new NodeSelector(view, plan.getState()).selectNode(shard, voterNodeIds, _ -> true).ifPresent(voterNodeIds::add);
+            plan.putShard(shard.withVoters(voterNodeIds));
+        }
+    }
+
+    /** Returns the number of machines that can host any shard. */
+    static int countMachines(ClusterState state) {
+        return (int) state.getNodes().stream()
+                .filter(NodeRecord::acceptsGeneralShards)
+                .map(NodeRecord::machine)
+                .distinct()
+                .count();
+    }
+}

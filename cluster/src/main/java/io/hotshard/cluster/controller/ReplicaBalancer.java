@@ -1,0 +1,122 @@
+package io.hotshard.cluster.controller;
+
+import java.util.ArrayDeque;
+import io.hotshard.cluster.directory.ClusterState;
+import java.util.stream.Collectors;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import io.hotshard.cluster.directory.NodeRecord;
+import java.util.Optional;
+import java.util.Set;
+import io.hotshard.cluster.directory.ShardRecord;
+import java.util.stream.Stream;
+
+/** Finds one change of a shard's voters that balances the nodes. Each method returns the changed record. */
+final class ReplicaBalancer {
+    /** A step between two nodes must not just exchange their counts. */
+    private static final int MIN_COUNT_DIFFERENCE = 2;
+
+    private final ClusterState state;
+    private final NodeSelector selector;
+    private final List<ShardRecord> movableShards;
+    private final List<Integer> nodeIds;
+
+    ReplicaBalancer(ClusterView view, ClusterState state, NodeSelector selector, List<ShardRecord> movableShards) {
+        this.state = state;
+        this.selector = selector;
+        this.movableShards = movableShards;
+        this.nodeIds = state.getNodes().stream()
+                .filter(node -> node.acceptsGeneralShards() && view.isLive(node.nodeId()))
+                .map(NodeRecord::nodeId)
+                .toList();
+    }
+
+    /** Moves a replica to a zone that its shard does not use, as after the return of a zone. */
+    Optional<ShardRecord> spreadOverZones() {
+        long zoneCount = countZones(nodeIds);
+        return movableShards.stream()
+                .filter(shard -> countZones(shard.getVoterNodeIds())
+                        < Math.min(zoneCount, shard.getVoterNodeIds().size()))
+                .flatMap(shard -> shard.getVoterNodeIds().reversed().stream()
+                        .flatMap(nodeId -> replaceVoter(shard, nodeId, selector.getReplicaCount(nodeId), 1).stream()))
+                .findFirst();
+    }
+
+    /** Relieves a node that has more replicas than one shard per node would give it. */
+    Optional<ShardRecord> moveReplica() {
+        int lowestCount = nodeIds.stream().mapToInt(selector::getReplicaCount).min().orElse(0);
+        int minSourceCount = Math.max(lowestCount + MIN_COUNT_DIFFERENCE, NodeSelector.getReplicationFactor(state) + 1);
+        return nodeIds.stream()
+                .filter(nodeId -> selector.getReplicaCount(nodeId) >= minSourceCount)
+                .sorted(Comparator.comparingInt(selector::getReplicaCount).reversed())
+                .flatMap(nodeId -> relieveNode(nodeId).stream())
+                .findFirst();
+    }
+
+    /** Shifts a preferred leader toward a node that leads fewer shards, along a chain of shards if necessary. */
+    Optional<ShardRecord> moveLeader() {
+        int lowestCount = nodeIds.stream().mapToInt(selector::getLeaderCount).min().orElse(0);
+        return nodeIds.stream()
+                .filter(nodeId -> selector.getLeaderCount(nodeId) >= lowestCount + MIN_COUNT_DIFFERENCE)
+                .flatMap(nodeId -> findLastStepOfChain(nodeId).stream())
+                .findFirst();
+    }
+
+    private Optional<ShardRecord> relieveNode(int nodeId) {
+        int maxReplicaCount = selector.getReplicaCount(nodeId) - MIN_COUNT_DIFFERENCE;
+        return movableShards.stream()
+                .filter(shard -> shard.getVoterNodeIds().contains(nodeId))
+                .sorted(Comparator.comparing(shard -> shard.getVoterNodeIds().getFirst() == nodeId))
+                .flatMap(shard -> replaceVoter(shard, nodeId, maxReplicaCount, 0).stream())
+                .findFirst();
+    }
+
+    private Optional<ShardRecord> replaceVoter(ShardRecord shard, int oldNodeId, int maxReplicaCount, int minZoneGain) {
+        List<Integer> keptNodeIds =
+                shard.getVoterNodeIds().stream().filter(nodeId -> nodeId != oldNodeId).toList();
+        return selector.selectNode(
+                        shard,
+                        keptNodeIds,
+                        node -> node.nodeId() != oldNodeId && selector.getReplicaCount(node.nodeId()) <= maxReplicaCount)
+                .map(newNodeId -> shard.getVoterNodeIds().stream()
+                        .map(nodeId -> nodeId == oldNodeId ? newNodeId : nodeId)
+                        .toList())
+                .filter(voterNodeIds -> countZones(voterNodeIds) >= countZones(shard.getVoterNodeIds()) + minZoneGain)
+                .map(shard::withVoters);
+    }
+
+    /** Searches breadth-first from leaders to their followers. The last step leaves a shorter chain for the next plan. */
+    private Optional<ShardRecord> findLastStepOfChain(int sourceNodeId) {
+        Map<Integer, List<ShardRecord>> shardsByLeader = movableShards.stream()
+                .collect(Collectors.groupingBy(shard -> shard.getVoterNodeIds().getFirst()));
+        Set<Integer> unvisitedNodeIds = new HashSet<>(nodeIds);
+        unvisitedNodeIds.remove(sourceNodeId);
+        ArrayDeque<Integer> frontier = new ArrayDeque<>(List.of(sourceNodeId));
+        while (!frontier.isEmpty()) {
+            for (ShardRecord shard : shardsByLeader.getOrDefault(frontier.remove(), List.of())) {
+                for (Integer nodeId : shard.getVoterNodeIds()) {
+                    if (!unvisitedNodeIds.remove(nodeId)) {
+                        continue;
+                    }
+                    if (selector.getLeaderCount(nodeId) <= selector.getLeaderCount(sourceNodeId) - MIN_COUNT_DIFFERENCE) {
+                        return Optional.of(preferLeader(shard, nodeId));
+                    }
+                    frontier.add(nodeId);
+                }
+            }
+        }
+        return Optional.empty();
+    }
+
+    private static ShardRecord preferLeader(ShardRecord shard, int nodeId) {
+        return shard.withVoters(Stream.concat(Stream.of(nodeId), shard.getVoterNodeIds().stream())
+                .distinct()
+                .toList());
+    }
+
+    private long countZones(List<Integer> memberNodeIds) {
+        return memberNodeIds.stream().map(state::getNode).map(NodeRecord::zone).distinct().count();
+    }
+}

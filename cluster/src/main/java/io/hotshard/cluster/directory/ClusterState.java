@@ -1,0 +1,161 @@
+package io.hotshard.cluster.directory;
+
+import java.util.Comparator;
+import io.hotshard.protocol.Directory;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import io.hotshard.protocol.RangeMap;
+import io.hotshard.protocol.ShardRange;
+
+/**
+ * One version of the directory's content. Every node derives the founding version from its configuration, so only the
+ * records that have changed since are stored and sent. Immutable.
+ */
+public final class ClusterState {
+    public static final long FOUNDING_VERSION = 1;
+    public static final ClusterState EMPTY = new ClusterState(
+            0,
+            new VersionedMap<>(NodeRecord::nodeId),
+            new VersionedMap<>(ShardRecord::shardId),
+            new VersionedMap<>(SettingRecord::name));
+
+    private final long version;
+    private final VersionedMap<Integer, NodeRecord> nodes;
+    private final VersionedMap<Integer, ShardRecord> shards;
+    private final VersionedMap<String, SettingRecord> settings;
+    /** Computed on first use. Racing threads compute equal values. */
+    private @Nullable Directory directory;
+
+    private ClusterState(
+            long version,
+            VersionedMap<Integer, NodeRecord> nodes,
+            VersionedMap<Integer, ShardRecord> shards,
+            VersionedMap<String, SettingRecord> settings) {
+        this.version = version;
+        this.nodes = nodes;
+        this.shards = shards;
+        this.settings = settings;
+    }
+
+    public long getVersion() {
+        return version;
+    }
+
+    /** Returns the nodes, removed ones included, indexed by ID. */
+    public List<NodeRecord> getNodes() {
+        return nodes.getValues();
+    }
+
+    public NodeRecord getNode(int nodeId) {
+        return getNodes().get(nodeId);
+    }
+
+    public @Nullable NodeRecord findNode(int nodeId) {
+        return nodes.findValue(nodeId);
+    }
+
+    /** Returns the data shards followed by the directory shard. */
+    public List<ShardRecord> getShards() {
+        return shards.getValues();
+    }
+
+    /** Returns the shards of the application, indexed by ID. */
+    public List<ShardRecord> getDataShards() {
+        return getShards().subList(0, getShards().size() - 1);
+    }
+
+    public ShardRecord getShard(int shardId) {
+        return Objects.requireNonNull(findShard(shardId), () -> "shardId=" + shardId + " is unknown");
+    }
+
+    public @Nullable ShardRecord findShard(int shardId) {
+        return shards.findValue(shardId);
+    }
+
+    public List<ShardRecord> getShardsOnNode(int nodeId) {
+        return getShards().stream()
+                .filter(shard -> shard.replicas().getNodeIds().contains(nodeId))
+                .toList();
+    }
+
+    /** Returns a version from which on the record of shardId is as it is now. */
+    public long getShardVersion(int shardId) {
+        return shards.getChangeVersion(shardId);
+    }
+
+    public ShardRecord getOwner(long partitionHash) {
+        return getShard(getDirectory().findShardId(partitionHash));
+    }
+
+    /** Returns the shard that is dedicated to a partition, whether or not the partition has arrived there. */
+    public @Nullable ShardRecord findIsolatingShard(long partitionHash) {
+        return getShards().stream()
+                .filter(shard -> shard.isolation() != null && shard.isolation().getHash() == partitionHash)
+                .findFirst()
+                .orElse(null);
+    }
+
+    /** Returns whether a partition is on its dedicated shard if it has one, on a general shard if not, and stays. */
+    public boolean isPartitionPlaced(long partitionHash) {
+        ShardRecord owner = getOwner(partitionHash);
+        ShardRecord isolatingShard = findIsolatingShard(partitionHash);
+        return (isolatingShard == null ? owner.isGeneral() : owner.equals(isolatingShard))
+                && (owner.outgoingMove() == null || !owner.outgoingMove().containsHash(partitionHash));
+    }
+
+    public List<SettingRecord> getSettings() {
+        return settings.getValues();
+    }
+
+    public @Nullable SettingRecord findSetting(String name) {
+        return settings.findValue(name);
+    }
+
+    /** Returns what clients and shards need for routing. */
+    public Directory getDirectory() {
+        Directory result = directory;
+        if (result == null) {
+            result = createDirectory();
+            directory = result;
+        }
+        return result;
+    }
+
+    public StateDelta createDelta(long baseVersion) {
+        return new StateDelta(
+                baseVersion,
+                version,
+                nodes.getValuesChangedAfter(baseVersion),
+                shards.getValuesChangedAfter(baseVersion),
+                settings.getValuesChangedAfter(baseVersion));
+    }
+
+    public boolean isAdvancedBy(StateDelta delta) {
+        return delta.baseVersion() <= version && version < delta.version();
+    }
+
+    public ClusterState applyDelta(StateDelta delta) {
+        if (delta.baseVersion() > version || delta.version() < version) {
+            throw new IllegalStateException("a delta from baseVersion=" + delta.baseVersion() + " to version="
+                    + delta.version() + " does not apply to version=" + version);
+        }
+        return new ClusterState(
+                delta.version(),
+                nodes.withValues(delta.nodes(), delta.version()),
+                shards.withValues(delta.shards(), delta.version()),
+                settings.withValues(delta.settings(), delta.version()));
+    }
+
+    private Directory createDirectory() {
+        List<ShardRange> ranges = getDataShards().stream()
+                .flatMap(shard -> shard.ranges().stream())
+                .sorted(Comparator.comparingLong(ShardRange::firstHash))
+                .toList();
+        return new Directory(
+                version,
+                getNodes().stream().map(NodeRecord::address).toList(),
+                getDataShards().stream().map(shard -> shard.replicas().getNodeIds()).toList(),
+                new RangeMap(ranges));
+    }
+}

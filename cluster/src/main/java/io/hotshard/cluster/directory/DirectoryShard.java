@@ -1,0 +1,106 @@
+package io.hotshard.cluster.directory;
+
+import io.hotshard.api.Application;
+import io.hotshard.api.Empty;
+import java.util.function.Function;
+import io.hotshard.api.Key;
+import io.hotshard.api.Limits;
+import java.util.List;
+import io.hotshard.api.PartitionId;
+import io.hotshard.api.PartitionKind;
+import io.hotshard.api.Result;
+import io.hotshard.api.Table;
+import io.hotshard.api.TransactionContext;
+import io.hotshard.api.TransactionFunction;
+
+/** The application of the directory shard: one partition with a row for each record changed since the founding. */
+public final class DirectoryShard implements Application {
+    /** Above the ID of any data shard. */
+    public static final int SHARD_ID = 1_000_000;
+
+    /** The stored changes, and the shard's time, from which the controller derives request IDs. */
+    public record Snapshot(StateDelta changes, long timeMs) {}
+
+    /** Stores delta if the stored version is expectedVersion. */
+    public record Change(long expectedVersion, StateDelta delta) {}
+
+    /** Why a change was not stored. */
+    public enum Rejection {
+        VERSION_CONFLICT
+    }
+
+    record VersionRow(@PartitionId long partitionId, long version, List<SettingName> settingNames) {}
+
+    record NodeRow(@PartitionId long partitionId, @Key int nodeId, NodeRecord node) {}
+
+    record ShardRow(@PartitionId long partitionId, @Key int shardId, ShardRecord shard) {}
+
+    record SettingRow(@PartitionId long partitionId, @Key int nameHash, SettingRecord setting) {}
+
+    private static final long PARTITION_ID = 0;
+    private static final PartitionKind KIND = PartitionKind.define("directory");
+    private static final Table<VersionRow> VERSION = Table.define(1, "version", KIND, VersionRow.class);
+    private static final Table<NodeRow> NODES = Table.define(2, "nodes", KIND, NodeRow.class);
+    private static final Table<ShardRow> SHARDS = Table.define(3, "shards", KIND, ShardRow.class);
+    private static final Table<SettingRow> SETTINGS = Table.define(4, "settings", KIND, SettingRow.class);
+
+    public static final TransactionFunction<Empty, Snapshot> READ_SNAPSHOT = TransactionFunction.define(
+                    "readSnapshot", Empty.class, Snapshot.class)
+            .homeIn(KIND, _ -> PARTITION_ID)
+            .reads((context, _) -> readSnapshot(context));
+    public static final TransactionFunction<Change, Empty> STORE_CHANGE = TransactionFunction.define(
+                    "storeChange", Change.class, Empty.class)
+            .homeIn(KIND, _ -> PARTITION_ID)
+            .rejectWith(Rejection.class)
+            .writes(DirectoryShard::storeChange);
+
+    @Override
+    public List<Table<?>> getTables() {
+        return List.of(VERSION, NODES, SHARDS, SETTINGS);
+    }
+
+    @Override
+    public List<TransactionFunction<?, ?>> getFunctions() {
+        return List.of(READ_SNAPSHOT, STORE_CHANGE);
+    }
+
+    private static Result<Snapshot> readSnapshot(TransactionContext context) {
+        StateDelta changes = new StateDelta(
+                ClusterState.FOUNDING_VERSION,
+                readVersion(context),
+                readRecords(context, NODES, NodeRow::node),
+                readRecords(context, SHARDS, ShardRow::shard),
+                readRecords(context, SETTINGS, SettingRow::setting));
+        return Result.ok(new Snapshot(changes, context.getTimeMs()));
+    }
+
+    private static Result<Empty> storeChange(TransactionContext context, Change change) {
+        if (readVersion(context) != change.expectedVersion()) {
+            return Result.reject(Rejection.VERSION_CONFLICT);
+        }
+        StateDelta delta = change.delta();
+        context.put(VERSION, new VersionRow(PARTITION_ID, delta.version()));
+        for (NodeRecord node : delta.nodes()) {
+            context.put(NODES, new NodeRow(PARTITION_ID, node.nodeId(), node));
+        }
+        for (ShardRecord shard : delta.shards()) {
+            context.put(SHARDS, new ShardRow(PARTITION_ID, shard.shardId(), shard));
+        }
+        for (SettingRecord setting : delta.settings()) {
+            context.put(SETTINGS, new SettingRow(PARTITION_ID, setting.name().hashCode(), setting));
+        }
+        return Result.ok();
+    }
+
+    private static long readVersion(TransactionContext context) {
+        VersionRow row = context.get(VERSION, PARTITION_ID);
+        return row == null ? ClusterState.FOUNDING_VERSION : row.version();
+    }
+
+    private static <R extends Record, V> List<V> readRecords(
+            TransactionContext context, Table<R> table, Function<R, V> selector) {
+        return context.scan(table, PARTITION_ID, Long.MIN_VALUE, Limits.MAX_SCANNED_ROWS / 4).stream()
+                .map(selector)
+                .toList();
+    }
+}

@@ -1,0 +1,28 @@
+package io.hotshard.cluster.directory;
+
+import java.util.regex.Matcher;
+import io.hotshard.api.PartitionKind;
+import java.util.regex.Pattern;
+
+/**
+ * The decision to give a partition its own shard.
+ *
+ * @param partition such as event:42
+ * @param automatic whether the controller decided it, and so ends it when the partition has cooled
+ */
+public record Isolation(String partition, boolean automatic) {
+    private static final Pattern PARTITION = Pattern.compile("(\\w{1,100}):(-?[0-9]{1,19})");
+
+    /** Returns the hash of a partition such as event:42, or throws IllegalArgumentException. */
+    public static long hashPartition(String partition) {
+        Matcher matcher = PARTITION.matcher(partition);
+        if (!matcher.matches()) {
+            throw new IllegalArgumentException("partition '" + partition + "' is not KIND:ID, such as event:42");
+        }
+        return PartitionKind.define(matcher.group(1)).hashPartition(Long.parseLong(matcher.group(2)));
+    }
+
+    public long getHash() {
+        return hashPartition(partition);
+    }
+}

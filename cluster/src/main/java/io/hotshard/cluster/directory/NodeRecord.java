@@ -1,0 +1,37 @@
+package io.hotshard.cluster.directory;
+
+/**
+ * A node's entry in the directory. It stays after the node's removal, so that no ID is used twice.
+ *
+ * @param address host:port for peers and clients
+ * @param machine equal for the nodes that share hardware
+ * @param zone equal for the nodes that can fail together; the machine if the operator named no zone
+ * @param reserved whether the node hosts only isolated partitions
+ */
+public record NodeRecord(
+        int nodeId, String address, String httpUrl, String machine, String zone, boolean reserved, State state) {
+    /** A node passes through these in order. */
+    public enum State {
+        ACTIVE,
+        /** Its replicas are being moved to other nodes. */
+        LEAVING,
+        REMOVED
+    }
+
+    public boolean isActive() {
+        return state == State.ACTIVE;
+    }
+
+    public boolean isRemoved() {
+        return state == State.REMOVED;
+    }
+
+    /** Returns whether the node can receive replicas of any shard. */
+    public boolean acceptsGeneralShards() {
+        return isActive() && !reserved;
+    }
+
+    public NodeRecord withState(State newState) {
+        return new NodeRecord(nodeId, address, httpUrl, machine, zone, reserved, newState);
+    }
+}

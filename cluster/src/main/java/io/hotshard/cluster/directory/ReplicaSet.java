@@ -1,0 +1,57 @@
+package io.hotshard.cluster.directory;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Where a shard's replicas should be.
+ *
+ * @param version grows with each change; the shard logs it with its membership, and ignores lower ones
+ * @param voterNodeIds the intended voters, with the preferred leader first; empty if the founding was abandoned
+ * @param leavingNodeIds the nodes that may still vote, and so keep their replicas until the phase is STABLE
+ * @param founderIncarnations the only processes that may found the shard, so a node that lost its files never does
+ */
+public record ReplicaSet(
+        long version,
+        Phase phase,
+        List<Integer> voterNodeIds,
+        List<Integer> leavingNodeIds,
+        List<Long> founderIncarnations) {
+    /** Whether the shard has reached the intended voters. */
+    public enum Phase {
+        /** No leader has been seen yet, so the shard holds nothing. */
+        FOUNDING,
+        CHANGING,
+        STABLE
+    }
+
+    public static ReplicaSet createStable(List<Integer> voterNodeIds) {
+        return new ReplicaSet(0, Phase.STABLE, voterNodeIds, List.of(), List.of());
+    }
+
+    public static ReplicaSet createFounding(List<Integer> voterNodeIds, List<Long> founderIncarnations) {
+        return new ReplicaSet(0, Phase.FOUNDING, voterNodeIds, List.of(), founderIncarnations);
+    }
+
+    public boolean isStable() {
+        return phase == Phase.STABLE;
+    }
+
+    /** Returns all nodes that host a replica. */
+    public List<Integer> getNodeIds() {
+        return leavingNodeIds.isEmpty()
+                ? voterNodeIds
+                : Stream.concat(voterNodeIds.stream(), leavingNodeIds.stream()).toList();
+    }
+
+    public ReplicaSet startChange(List<Integer> newVoterNodeIds) {
+        List<Integer> newLeavingNodeIds = getNodeIds().stream()
+                .filter(nodeId -> !newVoterNodeIds.contains(nodeId))
+                .toList();
+        return new ReplicaSet(version + 1, Phase.CHANGING, List.copyOf(newVoterNodeIds), newLeavingNodeIds, List.of());
+    }
+
+    public ReplicaSet finishChange() {
+        return new ReplicaSet(version, Phase.STABLE, voterNodeIds, List.of(), List.of());
+    }
+}

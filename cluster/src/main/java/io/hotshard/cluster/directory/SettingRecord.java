@@ -1,0 +1,12 @@
+package io.hotshard.cluster.directory;
+
+/**
+ * A small value that the directory distributes to all nodes.
+ *
+ * @param version 1 for the first value of this name, and one more for each later value
+ * @param applied whether all live nodes have applied this version
+ */
+public record SettingRecord(String name, long version, byte[] value, boolean applied) {
+    public static final int MAX_VALUE_BYTES = 32 * 1024;
+    public static final int MAX_COUNT = 6;
+}

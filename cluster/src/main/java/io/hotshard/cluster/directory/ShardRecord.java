@@ -1,0 +1,65 @@
+package io.hotshard.cluster.directory;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.hotshard.protocol.ShardRange;
+
+/**
+ * A shard's entry in the directory, with the operations in progress on it.
+ *
+ * @param ranges what the shard last reported owning; the shard itself is the authority
+ * @param outgoingMove the range that the shard must give away, with its destination
+ * @param dedicated whether the shard serves only an isolated partition; without one, it is a spare
+ */
+public record ShardRecord(
+        int shardId,
+        ReplicaSet replicas,
+        List<ShardRange> ranges,
+        @Nullable ShardRange outgoingMove,
+        boolean dedicated,
+        @Nullable Isolation isolation) {
+    public static ShardRecord createGeneral(int shardId, ReplicaSet replicas, List<ShardRange> ranges) {
+        return new ShardRecord(shardId, replicas, ranges, null, false, null);
+    }
+
+    public static ShardRecord createSpare(int shardId, ReplicaSet replicas) {
+        return new ShardRecord(shardId, replicas, List.of(), null, true, null);
+    }
+
+    public boolean isDirectory() {
+        return shardId == DirectoryShard.SHARD_ID;
+    }
+
+    /** Returns whether the shard takes a share of all hashes. */
+    public boolean isGeneral() {
+        return !dedicated && !isDirectory();
+    }
+
+    public boolean hasOperation() {
+        return !replicas.isStable() || outgoingMove != null;
+    }
+
+    public List<Integer> getVoterNodeIds() {
+        return replicas.voterNodeIds();
+    }
+
+    public ShardRecord withReplicas(ReplicaSet newReplicas) {
+        return new ShardRecord(shardId, newReplicas, ranges, outgoingMove, dedicated, isolation);
+    }
+
+    public ShardRecord withVoters(List<Integer> voterNodeIds) {
+        return voterNodeIds.equals(getVoterNodeIds()) ? this : withReplicas(replicas.startChange(voterNodeIds));
+    }
+
+    public ShardRecord withRanges(List<ShardRange> newRanges) {
+        return new ShardRecord(shardId, replicas, newRanges, outgoingMove, dedicated, isolation);
+    }
+
+    public ShardRecord withOutgoingMove(@Nullable ShardRange move) {
+        return new ShardRecord(shardId, replicas, ranges, move, dedicated, isolation);
+    }
+
+    public ShardRecord withIsolation(@Nullable Isolation newIsolation) {
+        return new ShardRecord(shardId, replicas, ranges, outgoingMove, dedicated, newIsolation);
+    }
+}

@@ -1,0 +1,46 @@
+package io.hotshard.cluster.tree;
+
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.Codec;
+import io.hotshard.protocol.FrameType;
+import io.hotshard.protocol.Frames;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.hotshard.cluster.directory.StateDelta;
+
+/** The body of a CONTROL frame. Any message may be lost, duplicated or delayed. */
+public sealed interface ControlMessage {
+    Codec<ControlMessage> CODEC = new UnionCodec<>(List.of(
+            Poll.class, Report.class, Update.class, UpdateRequest.class, CommandRequest.class, CommandReply.class));
+
+    /** Parent to child. The parent has the child's reports through sequence of the child's process incarnation. */
+    record Poll(boolean fromRoot, long version, long incarnation, long sequence) implements ControlMessage {}
+
+    /** Child to parent, with the reports of the child's subtree that the parent has not acknowledged. */
+    record Report(
+            boolean toRoot, long version, long incarnation, long sequence, Summary summary, List<NodeReport> reports)
+            implements ControlMessage {}
+
+    /** To a node that has an older version of the cluster state. */
+    record Update(StateDelta delta) implements ControlMessage {}
+
+    /** From a node that no parent polls. */
+    record UpdateRequest(long version) implements ControlMessage {}
+
+    /** To all directory replicas; the controller answers. */
+    record CommandRequest(long requestNumber, byte[] command) implements ControlMessage {}
+
+    /** Unless refusal is set, the cluster state reflects the command from version on. */
+    record CommandReply(long requestNumber, long version, @Nullable String refusal) implements ControlMessage {}
+
+    default byte[] encodeFrame() {
+        ByteWriter writer = new ByteWriter();
+        Frames.writeHeader(writer, FrameType.CONTROL, Frames.NO_SHARD);
+        CODEC.encode(this, writer);
+        return writer.toByteArray();
+    }
+
+    static ControlMessage decodeFrame(byte[] frame) {
+        return CODEC.decode(Frames.readBody(frame));
+    }
+}

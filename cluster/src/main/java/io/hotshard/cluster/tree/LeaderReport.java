@@ -1,0 +1,27 @@
+package io.hotshard.cluster.tree;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import io.hotshard.protocol.ShardRange;
+
+/**
+ * What a shard's leader tells the controller.
+ *
+ * @param membershipVersion the version of the shard's last completed membership change
+ * @param reachableNodeIds the replicas that answer the leader, itself included
+ * @param healthy whether all replicas are verified and caught up
+ */
+public record LeaderReport(
+        int shardId,
+        int nodeId,
+        long term,
+        long membershipVersion,
+        List<Integer> reachableNodeIds,
+        boolean healthy,
+        List<ShardRange> ownedRanges,
+        Load load) {
+    /** Approximate figures. hotPartition is the busiest partition if it is hot, and hotCallsPerSecond its rate. */
+    public record Load(long rowBytes, long callsPerSecond, @Nullable String hotPartition, long hotCallsPerSecond) {
+        public static final Load NONE = new Load(0, 0, null, 0);
+    }
+}

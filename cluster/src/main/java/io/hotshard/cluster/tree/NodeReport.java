@@ -1,0 +1,20 @@
+package io.hotshard.cluster.tree;
+
+import java.util.List;
+
+/**
+ * What a node tells the controller.
+ *
+ * @param incarnation a random number that identifies the node's process
+ * @param sequence grows with each change, so that no report equals an earlier one
+ * @param busyPercent the approximate utilization of the node's processors
+ * @param shardIds the shards of which the node has a replica
+ */
+public record NodeReport(
+        int nodeId,
+        long incarnation,
+        long sequence,
+        long rowMemoryBytes,
+        int busyPercent,
+        List<Integer> shardIds,
+        List<LeaderReport> leaders) {}
