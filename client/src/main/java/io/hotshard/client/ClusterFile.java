@@ -12,7 +12,9 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +91,26 @@ public record ClusterFile(
                 .filter(node -> node.id() == nodeId)
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("the cluster file has no node with id=" + nodeId));
+    }
+
+    /** Returns this file with node in the position of its id, replacing any node with that id. */
+    public ClusterFile withNode(Node node) {
+        Stream<Node> others = nodes.stream().filter(other -> other.id() != node.id());
+        return new ClusterFile(
+                token,
+                adminToken,
+                caCertificate,
+                Stream.concat(others, Stream.of(node))
+                        .sorted(Comparator.comparingInt(Node::id))
+                        .toList());
+    }
+
+    public ClusterFile withoutNode(int nodeId) {
+        return new ClusterFile(
+                token,
+                adminToken,
+                caCertificate,
+                nodes.stream().filter(node -> node.id() != nodeId).toList());
     }
 
     @Override

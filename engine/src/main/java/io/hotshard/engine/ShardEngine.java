@@ -98,6 +98,9 @@ public final class ShardEngine implements StateMachine {
     }
 
     public void updateDirectory(Directory newDirectory) {
+        if (newDirectory == directory) {
+            return;
+        }
         directory = newDirectory;
         if (leader != null) {
             leader.updateDirectory(newDirectory);

@@ -19,5 +19,7 @@ public enum FrameType {
     /** Between the replicas of one shard. */
     REPLICATION,
     /** Between the leaders of two shards. */
-    LOANS
+    LOANS,
+    /** Between the agents of two nodes. */
+    CONTROL
 }

@@ -2,6 +2,8 @@ package io.hotshard.server;
 
 import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.cluster.ShardReplica;
+import io.hotshard.cluster.controller.Command;
+import io.hotshard.protocol.json.RecordJson;
 import io.hotshard.server.admin.AdminPaths;
 import io.hotshard.server.admin.NodeStatus;
 import io.hotshard.server.http.Access;
@@ -11,6 +13,7 @@ import io.hotshard.server.http.HttpRouter;
 import io.hotshard.server.node.Node;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -46,7 +49,8 @@ final class OperatorRoutes {
                 AdminPaths.STATUS,
                 Access.ADMIN,
                 _ -> node.collectStatus().thenApplyAsync(ApiResponse::createJson));
-        router.addRoute(HttpMethod.GET, AdminPaths.DIRECTORY, Access.ADMIN, _ -> getDirectory());
+        router.addRoute(HttpMethod.GET, AdminPaths.CLUSTER_STATE, Access.ADMIN, _ -> getClusterState());
+        router.addRoute(HttpMethod.POST, AdminPaths.COMMANDS, Access.ADMIN, this::submitCommand);
         router.addRoute(HttpMethod.POST, AdminPaths.STALL_EXECUTOR, Access.ADMIN, this::stallExecutor);
         router.addRoute(HttpMethod.POST, AdminPaths.FORCE_VERIFICATION, Access.ADMIN, this::forceVerification);
     }
@@ -60,11 +64,20 @@ final class OperatorRoutes {
                 Map.of("status", node.isDraining() ? "DRAINING" : "REPLICA_CLOSED"));
     }
 
-    private CompletionStage<ApiResponse> getDirectory() {
-        return CompletableFuture.completedFuture(new ApiResponse(
+    private CompletionStage<ApiResponse> getClusterState() {
+        return CompletableFuture.supplyAsync(() -> new ApiResponse(
                 HttpResponseStatus.OK,
                 "application/octet-stream",
-                node.getDirectory().encodeFrame()));
+                node.getClusterState().createDelta(0).encodeBytes()));
+    }
+
+    private CompletionStage<ApiResponse> submitCommand(ApiRequest request) {
+        Class<?> type = Arrays.stream(Command.class.getPermittedSubclasses())
+                .filter(candidate -> candidate.getSimpleName().equals(request.pathSuffix()))
+                .findFirst()
+                .orElseThrow(() -> new InvalidArgumentException("the path names no known command"));
+        Command command = (Command) RecordJson.parseRecord(type.asSubclass(Record.class), request.body());
+        return node.submitCommand(command).thenApply(version -> ApiResponse.createJson(Map.of("version", version)));
     }
 
     private CompletionStage<ApiResponse> stallExecutor(ApiRequest request) {

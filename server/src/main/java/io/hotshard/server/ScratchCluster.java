@@ -60,7 +60,7 @@ final class ScratchCluster implements AutoCloseable {
         for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
             String name = "warm-up." + nodeId;
             NodeConfig config =
-                    new NodeConfig(NodeConfig.VERSION, nodeId, name, null, null, settings, credentials, cluster);
+                    new NodeConfig(NodeConfig.VERSION, nodeId, name, null, null, settings, credentials, cluster, null);
             Path marker = Files.createFile(directory.resolve("first-start"));
             dataDirectories.add(DataDirectory.openDirectory(directory.resolve(name), config, marker));
             nodes.add(Node.startNode(name, config, catalog, dataDirectories.getLast(), tls));

@@ -46,7 +46,8 @@ public final class Server implements AutoCloseable {
             ClusterFile cluster,
             ApplicationHost applications,
             DataDirectory data,
-            @Nullable NodeTls tls) {
+            @Nullable NodeTls tls)
+            throws IOException {
         this.data = data;
         this.console = new ConsoleRoutes(cluster, config.nodeId());
         this.applications = applications;
@@ -68,8 +69,7 @@ public final class Server implements AutoCloseable {
         NodeTls tls = config.cluster().usesTls() ? NodeTls.loadCertificates(directory) : null;
         DataDirectory data = DataDirectory.openDirectory(
                 directory.path().resolve(config.dataDirectory()), config, directory.getFirstStartMarker());
-        ClusterFile cluster =
-                config.cluster().createClusterFile(config.credentials(), tls == null ? null : tls.getCaCertificate());
+        ClusterFile cluster = config.createClusterFile(tls == null ? null : tls.getCaCertificate());
         Server server = null;
         try {
             ApplicationHost applications = new ApplicationHost(

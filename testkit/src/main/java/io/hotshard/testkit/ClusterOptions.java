@@ -1,11 +1,14 @@
 package io.hotshard.testkit;
 
+import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardOptions;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The shape and settings of a simulated cluster.
  *
+ * @param controlPlane null for a fixed placement without agents
  * @param maxLatencyMs the longest one-way delay of a frame without faults
  * @param maxDiskDelayMs the longest delay before a disk task, and before its callback, without faults
  */
@@ -16,11 +19,20 @@ public record ClusterOptions(
         int clientCount,
         double maxLatencyMs,
         double maxDiskDelayMs,
-        ShardOptions shardOptions) {
+        ShardOptions shardOptions,
+        @Nullable ControlPlane controlPlane) {
+    /** The first foundingNodeCount nodes found the cluster. The others run, and wait to be added. */
+    public record ControlPlane(int foundingNodeCount, ControlOptions options) {}
+
     private static final int KIB = 1024;
     private static final long DAY_MS = 24 * 3_600_000L;
 
-    /** Returns one node with shardCount shards, whose limits a functional test does not reach. */
+    /** Describes a cluster with a fixed placement. */
+public ClusterOptions(int nodeCount, int shardCount, int replicaCount, int clientCount, double maxLatencyMs, double maxDiskDelayMs, ShardOptions shardOptions) {
+this(nodeCount, shardCount, replicaCount, clientCount, maxLatencyMs, maxDiskDelayMs, shardOptions, null);
+}
+
+/** Returns one node with shardCount shards, whose limits a functional test does not reach. */
     public static ClusterOptions createUnreplicated(int shardCount) {
         long mib = (long) KIB * KIB;
         ShardOptions shardOptions = new ShardOptions(
@@ -47,7 +59,18 @@ public record ClusterOptions(
                 replicaCount,
                 random.nextInt(2, 5),
                 0.1 * (1 << random.nextInt(7)),
-                0.25 * (1 << random.nextInt(7)),
-                shardOptions);
+                0.25 * (1 << random.nextInt(7)), shardOptions);
+    }
+
+    public ClusterOptions withControlPlane(ControlOptions options, int spareNodeCount) {
+        return new ClusterOptions(
+                nodeCount + spareNodeCount,
+                shardCount,
+                replicaCount,
+                clientCount,
+                maxLatencyMs,
+                maxDiskDelayMs,
+                shardOptions,
+                new ControlPlane(nodeCount, options));
     }
 }

@@ -1,6 +1,8 @@
 package io.hotshard.testkit;
 
 import io.hotshard.cluster.ShardReplica;
+import io.hotshard.cluster.ShardStatus;
+import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.engine.RangeStatus;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.testkit.SimulatedNetwork.FrameFaults;
@@ -171,8 +173,11 @@ final class FaultInjector {
     }
 
     private void moveRandomRange(ShardReplica replica) {
-        RangeStatus ranges = replica.getStatus().ranges();
-        if (ranges == null || ranges.owned().isEmpty()) {
+        ShardStatus status = replica.getStatus();
+        RangeStatus ranges = status.ranges();
+        if (status.shardId() == DirectoryShard.SHARD_ID
+                || ranges == null
+                || ranges.owned().isEmpty()) {
             return;
         }
         ShardRange owned = pickElement(ranges.owned());
@@ -180,7 +185,7 @@ final class FaultInjector {
         replica.startMove(new ShardRange(
                 random.nextBoolean() ? owned.firstHash() : middleHash,
                 random.nextBoolean() ? owned.lastHash() : middleHash,
-                random.nextInt(cluster.getShards().size())));
+                pickElement(cluster.getFoundedShardIds())));
     }
 
     private void slowDownClock(SimulatedNode node) {

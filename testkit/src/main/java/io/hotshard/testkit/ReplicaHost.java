@@ -3,6 +3,7 @@ package io.hotshard.testkit;
 import io.hotshard.cluster.ShardEnvironment;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.ShardStatus;
+import io.hotshard.cluster.agent.ReplicaFactory;
 import io.hotshard.storage.disk.MemoryFileSystem;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -26,6 +27,8 @@ final class ReplicaHost {
     private double diskSlowdown = 1;
     private boolean everCorrupted;
     private int openCount;
+    /** Whether the node's agent wants the replica open. Without an agent, always true. */
+    private boolean enabled;
 
     ReplicaHost(SimulatedCluster cluster, SimulatedNode node, int shardId, SplittableRandom random) {
         this.cluster = cluster;
@@ -35,8 +38,13 @@ final class ReplicaHost {
         this.random = random;
         files = new MemoryFileSystem(random.nextLong());
         pollTimer = new PollTimer(events, random, node::execute, this::pollReplica);
+        enabled = cluster.getOptions().controlPlane() == null;
+    }
+
+    void formatAsFounder() {
         try {
-            ShardReplica.format(files, cluster.getDirectory().getReplicaNodeIds(shardId));
+            ShardReplica.format(
+                    files, cluster.getFoundingState().getShard(shardId).getVoterNodeIds());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -83,20 +91,23 @@ final class ReplicaHost {
         files.flipRandomBit();
     }
 
+    void setEnabled(boolean value) {
+        enabled = value;
+    }
+
     void openReplica() {
-        if (replica != null) {
+        if (replica != null || !enabled) {
             return;
         }
         disk = new SimulatedDisk(events, this);
         ShardEnvironment environment = new ShardEnvironment(node, disk, node, random.split());
         try {
-            replica = ShardReplica.open(
-                    node.getNodeId(),
-                    shardId,
-                    cluster.getDirectory(),
-                    cluster.getCatalog(),
-                    cluster.getOptions().shardOptions(),
-                    environment);
+            replica = new ReplicaFactory(
+                            node.getNodeId(),
+                            cluster.getFoundingState(),
+                            cluster.getCatalog(),
+                            cluster.getOptions().shardOptions())
+                    .openReplica(shardId, node.getState(), environment);
             openCount++;
             pollTimer.requestPoll();
         } catch (IOException e) {

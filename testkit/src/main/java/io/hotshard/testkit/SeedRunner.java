@@ -20,9 +20,18 @@ public final class SeedRunner {
     /** Returns the results of seedCount seeds from firstSeed on, in order. */
     public static List<SeedResult> runSeeds(
             long firstSeed, int seedCount, int threadCount, Function<RandomGenerator, Workload> workloadFactory) {
+        return runSeeds(firstSeed, seedCount, threadCount, workloadFactory, false);
+    }
+
+    public static List<SeedResult> runSeeds(
+            long firstSeed,
+            int seedCount,
+            int threadCount,
+            Function<RandomGenerator, Workload> workloadFactory,
+            boolean controlPlane) {
         try (ForkJoinPool pool = new ForkJoinPool(threadCount)) {
             return LongStream.range(firstSeed, firstSeed + seedCount)
-                    .mapToObj(seed -> pool.submit(() -> runSeed(seed, workloadFactory)))
+                    .mapToObj(seed -> pool.submit(() -> runSeed(seed, workloadFactory, controlPlane)))
                     .toList()
                     .stream()
                     .map(task -> task.join())
@@ -30,9 +39,10 @@ public final class SeedRunner {
         }
     }
 
-    private static SeedResult runSeed(long seed, Function<RandomGenerator, Workload> workloadFactory) {
+    private static SeedResult runSeed(
+            long seed, Function<RandomGenerator, Workload> workloadFactory, boolean controlPlane) {
         try {
-            return new SeedResult(seed, Simulation.runSeed(seed, workloadFactory), null);
+            return new SeedResult(seed, Simulation.runSeed(seed, workloadFactory, controlPlane), null);
         } catch (RuntimeException | AssertionError failure) {
             return new SeedResult(seed, null, failure);
         }

@@ -3,9 +3,15 @@ package io.hotshard.testkit;
 import io.hotshard.api.Application;
 import io.hotshard.api.Catalog;
 import io.hotshard.cluster.Placement;
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.directory.ReplicaSet;
+import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.protocol.Directory;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -18,11 +24,13 @@ public final class SimulatedCluster implements AutoCloseable {
     private final ClusterOptions options;
     private final Catalog catalog;
     private final EventQueue events;
-    private final Directory directory;
+    private final ClusterState foundingState;
     private final SimulatedNetwork network;
     private final List<SimulatedNode> nodes = new ArrayList<>();
-    private final List<SimulatedShard> shards = new ArrayList<>();
+    private final Map<Integer, SimulatedShard> shardsById = new HashMap<>();
     private final Requests requests;
+    private ClusterState latestState = ClusterState.EMPTY;
+    private List<SimulatedShard> shards = List.of();
 
     /** Creates a cluster and starts its nodes. */
     public SimulatedCluster(long seed, Application application, ClusterOptions options) {
@@ -34,21 +42,21 @@ public final class SimulatedCluster implements AutoCloseable {
         this.options = options;
         this.catalog = catalog;
         events = new EventQueue(random.split());
-        List<String> addresses = IntStream.range(0, options.nodeCount())
-                .mapToObj(nodeId -> "node" + nodeId + ":1")
-                .toList();
-        directory = Placement.createDirectory(addresses, options.shardCount(), options.replicaCount());
+        int foundingNodeCount = options.controlPlane() == null
+                ? options.nodeCount()
+                : options.controlPlane().foundingNodeCount();
+        foundingState = Placement.createFoundingState(
+                IntStream.range(0, foundingNodeCount)
+                        .mapToObj(nodeId -> createNodeRecord(nodeId, false))
+                        .toList(),
+                options.shardCount(),
+                options.replicaCount());
         network = new SimulatedNetwork(events, random.split(), nodes, options);
         for (int nodeId = 0; nodeId < options.nodeCount(); nodeId++) {
             nodes.add(new SimulatedNode(this, nodeId, random.split()));
         }
-        for (int shardId = 0; shardId < options.shardCount(); shardId++) {
-            List<ReplicaHost> hosts = new ArrayList<>();
-            for (int nodeId : directory.getReplicaNodeIds(shardId)) {
-                hosts.add(nodes.get(nodeId).addReplica(shardId));
-            }
-            shards.add(new SimulatedShard(hosts));
-        }
+        observeState(foundingState);
+        shards.forEach(shard -> shard.getHosts().forEach(ReplicaHost::formatAsFounder));
         List<SimulatedClient> clients = IntStream.range(options.nodeCount(), network.getEndpointCount())
                 .mapToObj(endpoint -> new SimulatedClient(this, endpoint, random.split()))
                 .toList();
@@ -137,7 +145,51 @@ public final class SimulatedCluster implements AutoCloseable {
     }
 
     Directory getDirectory() {
-        return directory;
+        return foundingState.getDirectory();
+    }
+
+    ClusterState getFoundingState() {
+        return foundingState;
+    }
+
+    /** Returns the newest state that any node has had. */
+    ClusterState getLatestState() {
+        return latestState;
+    }
+
+    /** Makes the outside view of the shards follow state, if it is the newest. */
+    void observeState(ClusterState state) {
+        if (state.getVersion() > latestState.getVersion()) {
+            latestState = state;
+            shards = (options.controlPlane() == null ? state.getDataShards() : state.getShards())
+                    .stream()
+                            .filter(record -> !record.getVoterNodeIds().isEmpty())
+                            .map(this::updateShard)
+                            .toList();
+        }
+    }
+
+    /** Returns the shards that can own ranges. */
+    List<Integer> getFoundedShardIds() {
+        return latestState.getDataShards().stream()
+                .filter(shard -> shard.replicas().phase() != ReplicaSet.Phase.FOUNDING
+                        && !shard.getVoterNodeIds().isEmpty())
+                .map(ShardRecord::shardId)
+                .toList();
+    }
+
+    static NodeRecord createNodeRecord(int nodeId, boolean reserved) {
+        String host = "node" + nodeId;
+        return new NodeRecord(
+                nodeId, host + ":1", "http://" + host + ":2", host, host, reserved, NodeRecord.State.ACTIVE);
+    }
+
+    private SimulatedShard updateShard(ShardRecord record) {
+        SimulatedShard shard = shardsById.computeIfAbsent(record.shardId(), _ -> new SimulatedShard());
+        shard.setHosts(record.replicas().getNodeIds().stream()
+                .map(nodeId -> nodes.get(nodeId).getHost(record.shardId()))
+                .toList());
+        return shard;
     }
 
     SimulatedNetwork getNetwork() {

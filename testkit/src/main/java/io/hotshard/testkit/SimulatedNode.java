@@ -2,6 +2,7 @@ package io.hotshard.testkit;
 
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.engine.ClientConnection;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Clock;
@@ -12,6 +13,7 @@ import io.hotshard.protocol.ReplyFrame;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -25,6 +27,9 @@ final class SimulatedNode implements Clock, PeerNetwork {
     private final SplittableRandom random;
     private final SortedMap<Integer, ReplicaHost> hostsByShardId = new TreeMap<>();
     private final List<Runnable> deferredActions = new ArrayList<>();
+    private final @Nullable SimulatedAgent agent;
+    private final TrafficMeter traffic = new TrafficMeter();
+    private boolean destroyed;
     private boolean running;
     private boolean paused;
     private int startCount;
@@ -39,12 +44,25 @@ final class SimulatedNode implements Clock, PeerNetwork {
         this.events = cluster.getEvents();
         this.nodeId = nodeId;
         this.random = random;
+        ClusterOptions.ControlPlane controlPlane = cluster.getOptions().controlPlane();
+        agent = controlPlane == null ? null : new SimulatedAgent(cluster, this, controlPlane.options(), random.split());
     }
 
-    ReplicaHost addReplica(int shardId) {
-        ReplicaHost host = new ReplicaHost(cluster, this, shardId, random.split());
-        hostsByShardId.put(shardId, host);
-        return host;
+    /** Returns the host of a shard's replica, whose files are empty at first. */
+    ReplicaHost getHost(int shardId) {
+        return hostsByShardId.computeIfAbsent(shardId, _ -> new ReplicaHost(cluster, this, shardId, random.split()));
+    }
+
+    SimulatedAgent getAgent() {
+        return Objects.requireNonNull(agent, "the cluster has no control plane");
+    }
+
+    ClusterState getState() {
+        return agent == null ? cluster.getFoundingState() : agent.getState();
+    }
+
+    TrafficMeter getTraffic() {
+        return traffic;
     }
 
     int getNodeId() {
@@ -93,11 +111,12 @@ final class SimulatedNode implements Clock, PeerNetwork {
 
     @Override
     public void sendFrame(int receiverNodeId, byte[] frame) {
+        traffic.countFrame(nodeId, receiverNodeId, frame);
         cluster.getNetwork().sendPeerFrame(this, cluster.getNodes().get(receiverNodeId), frame);
     }
 
     void startProcess() {
-        if (running) {
+        if (running || destroyed) {
             return;
         }
         events.trace("{} starts", this);
@@ -105,7 +124,17 @@ final class SimulatedNode implements Clock, PeerNetwork {
         startCount++;
         // The origin of the monotonic clock is arbitrary, and may be recent.
         setMonotonicNs(events.drawDurationNs(1, 1e9));
-        getHosts().forEach(host -> schedule(events.drawDurationNs(0.1, 20), host::openReplica));
+        if (agent != null) {
+            agent.startAgent();
+        } else {
+            getHosts().forEach(host -> schedule(events.drawDurationNs(0.1, 20), host::openReplica));
+        }
+    }
+
+    /** Cuts the power for good. */
+    void destroyMachine() {
+        crashProcess(true);
+        destroyed = true;
     }
 
     /** Kills the process. A power loss also drops unsynced writes, and closes no connection. */
@@ -118,6 +147,9 @@ final class SimulatedNode implements Clock, PeerNetwork {
         paused = false;
         armedCrash = null;
         deferredActions.clear();
+        if (agent != null) {
+            agent.stopAgent(powerLoss);
+        }
         for (ReplicaHost host : getHosts()) {
             host.closeReplica();
             if (powerLoss) {
@@ -171,11 +203,15 @@ final class SimulatedNode implements Clock, PeerNetwork {
     }
 
     void receivePeerFrame(int senderNodeId, byte[] frame) {
+        traffic.countFrame(nodeId, senderNodeId, frame);
         ReplicaHost host = hostsByShardId.get(Frames.getShardId(frame));
-        if (host == null) {
+        if (host != null) {
+            execute(() -> host.deliverInput(replica -> replica.receivePeerFrame(senderNodeId, frame)));
+        } else if (Frames.getType(frame) == FrameType.CONTROL) {
+            getAgent().deliverInput(nodeAgent -> nodeAgent.receiveFrame(senderNodeId, frame));
+        } else if (agent == null) {
             throw new AssertionError(this + " got a frame for shardId=" + Frames.getShardId(frame));
         }
-        execute(() -> host.deliverInput(replica -> replica.receivePeerFrame(senderNodeId, frame)));
     }
 
     void handlePeerDisconnect(int peerNodeId) {
@@ -188,11 +224,17 @@ final class SimulatedNode implements Clock, PeerNetwork {
             FrameType type = Frames.getType(frame);
             ReplicaHost host = hostsByShardId.get(Frames.getShardId(frame));
             if (type == FrameType.HELLO || type == FrameType.DIRECTORY_REQUEST) {
-                connection.sendFrame(cluster.getDirectory().encodeFrame());
+                connection.sendFrame(getState().getDirectory().encodeFrame());
             } else if (host != null && host.findReplica() != null) {
                 host.deliverInput(replica -> replica.receiveClientFrame(connection, frame));
             } else {
-                CallError error = new CallError(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, "the replica is not open");
+                CallError error = new CallError(
+                        ErrorCode.UNAVAILABLE,
+                        Outcome.NOT_APPLIED,
+                        "the replica is not open",
+                        0,
+                        Frames.NO_NODE,
+                        getState().getVersion());
                 connection.sendFrame(ReplyFrame.refuseFrame(frame, error));
             }
         });

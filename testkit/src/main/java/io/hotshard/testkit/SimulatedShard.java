@@ -1,5 +1,6 @@
 package io.hotshard.testkit;
 
+import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.engine.EngineStatistics;
 import io.hotshard.engine.RangeStatus;
@@ -13,13 +14,14 @@ import org.jspecify.annotations.Nullable;
 
 /** An outside view of all replicas of one shard. */
 final class SimulatedShard {
-    private final List<ReplicaHost> hosts;
+
     private final Map<Long, Integer> leaderNodeIdsByTerm = new HashMap<>();
+    private List<ReplicaHost> hosts = List.of();
     private @Nullable ReplicaHost damagedHost;
     private int openCountAtDamage;
 
-    SimulatedShard(List<ReplicaHost> hosts) {
-        this.hosts = hosts;
+    void setHosts(List<ReplicaHost> newHosts) {
+        hosts = newHosts;
     }
 
     List<ReplicaHost> getHosts() {
@@ -65,6 +67,20 @@ final class SimulatedShard {
     void recordDiskDamage(ReplicaHost host) {
         damagedHost = host;
         openCountAtDamage = host.getOpenCount();
+    }
+
+    /**
+     * Does what an operator must do if a member was destroyed and others restarted: by design, such a shard waits. Only
+     * one disk is ever lost, so the others hold every acknowledged write.
+     */
+    void recoverIfMemberIsDestroyed() {
+        if (findLeader() == null
+                && hosts.stream().anyMatch(host -> !host.getNode().isRunning())) {
+            hosts.stream()
+                    .filter(host -> host.findStatus() instanceof ShardStatus status
+                            && status.replica().role() != Role.REJOINING)
+                    .forEach(host -> host.deliverInput(ShardReplica::forceVerification));
+        }
     }
 
     void checkSingleLeaderPerTerm() {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One run of a workload on a cluster whose shape, settings and faults are drawn from a seed. In the safety phase
@@ -24,14 +25,16 @@ public final class Simulation {
      * What a successful run did.
      *
      * @param digest a hash of all event times and frames, which is equal for all runs of one seed
+     * @param directoryVersion grows with each step of the controller
      */
-    public record Summary(long digest, long eventCount, int resultCount, int faultCount) {}
+    public record Summary(long digest, long eventCount, int resultCount, int faultCount, long directoryVersion) {}
 
     private final SplittableRandom random;
     private final Workload workload;
     private final SimulatedCluster cluster;
     private final EventQueue events;
     private final Requests requests;
+    private final @Nullable SimulatedOperator operator;
     private boolean trafficEnabled = true;
 
     private Simulation(SplittableRandom random, Workload workload, SimulatedCluster cluster) {
@@ -40,13 +43,24 @@ public final class Simulation {
         this.cluster = cluster;
         this.events = cluster.getEvents();
         this.requests = cluster.getRequests();
+        this.operator =
+                cluster.getOptions().controlPlane() == null ? null : new SimulatedOperator(cluster, random.split());
     }
 
-    /** Runs one seed. A violated invariant throws AssertionError, and any exception of a replica propagates. */
+    /** Runs one seed on a fixed placement. A violated invariant throws AssertionError, and any exception of a replica propagates. */
     public static Summary runSeed(long seed, Function<RandomGenerator, Workload> workloadFactory) {
+        return runSeed(seed, workloadFactory, false);
+    }
+
+    /** With controlPlane, the nodes run their agents, and an operator changes the cluster during the faults. */
+    public static Summary runSeed(
+            long seed, Function<RandomGenerator, Workload> workloadFactory, boolean controlPlane) {
         SplittableRandom random = new SplittableRandom(seed);
         Workload workload = workloadFactory.apply(random.split());
         ClusterOptions options = ClusterOptions.drawOptions(random, workload.allowsExpiredRequests());
+        if (controlPlane) {
+            options = SimulatedOperator.addControlPlane(options, random);
+        }
         Catalog catalog = new Catalog(workload.getApplication(), 0, workload.getMonitor());
         try (SimulatedCluster cluster = new SimulatedCluster(random.nextLong(), catalog, options)) {
             return new Simulation(random, workload, cluster).runPhases();
@@ -66,13 +80,23 @@ public final class Simulation {
         workload.loadData(requests);
         FaultInjector injector = new FaultInjector(cluster, random.split(), faults);
         injector.scheduleNextFault();
+        if (operator != null) {
+            operator.scheduleNextAction();
+        }
         scheduleTraffic(1 << random.nextInt(5));
         runWithChecks(random.nextInt(2000, 8000));
         events.trace("the faults end");
         injector.stopFaults();
+        if (operator != null) {
+            operator.stopActions();
+        }
         runLivenessPhase();
         return new Summary(
-                events.getDigest(), events.getEventCount(), requests.getResultCount(), injector.getFaultCount());
+                events.getDigest(),
+                events.getEventCount(),
+                requests.getResultCount(),
+                injector.getFaultCount(),
+                cluster.getLatestState().getVersion());
     }
 
     /** Submits bursts of requests, at a mean rate of about 80 per second whatever their size. */
@@ -105,6 +129,9 @@ public final class Simulation {
         trafficEnabled = false;
         // By then every delayed frame has arrived, and every replica is open.
         runWithChecks(SETTLE_TIME_MS);
+        if (operator != null) {
+            operator.waitUntilSettled();
+        }
         cluster.waitUntilHealthy(RECOVERY_TIMEOUT_MS);
         events.runUntil(
                 () -> requests.getPendingCallCount() == 0,
@@ -120,5 +147,8 @@ public final class Simulation {
         workload.checkInvariants(requests);
         cluster.waitUntilIdle(RECOVERY_TIMEOUT_MS);
         cluster.getShards().forEach(SimulatedShard::checkEqualRows);
+        if (operator != null) {
+            operator.checkPlacement();
+        }
     }
 }

@@ -16,16 +16,34 @@ import org.junit.jupiter.api.Test;
 class SimulationTest {
     private static final long FIRST_SEED = Long.getLong("simulation.firstSeed", 0);
     private static final int SEED_COUNT = Integer.getInteger("simulation.seedCount", 250);
+    private static final int CONTROL_SEED_COUNT = Integer.getInteger("simulation.seedCount", 30);
     private static final int THREAD_COUNT = Integer.getInteger("simulation.threadCount", 2);
 
     @Test
     void keepsListAppendHistoriesStrictlySerializable() {
-        runSeeds("list-append", ListAppendWorkload::new);
+        runSeeds("list-append", ListAppendWorkload::new, false);
     }
 
     @Test
     void keepsTicketingInvariants() {
-        runSeeds("ticketing", TicketingWorkload::new);
+        runSeeds("ticketing", TicketingWorkload::new, false);
+    }
+
+    @Test
+    void keepsListAppendHistoriesWhileThePlacementChanges() {
+        runSeeds("list-append-control", ListAppendWorkload::new, true);
+    }
+
+    @Test
+    void keepsTicketingInvariantsWhileThePlacementChanges() {
+        runSeeds("ticketing-control", TicketingWorkload::new, true);
+    }
+
+    @Test
+    void replaysASeedWithTheControlPlaneIdentically() {
+        assertEquals(
+                SeedRunner.runSeeds(0, 4, THREAD_COUNT, ListAppendWorkload::new, true),
+                SeedRunner.runSeeds(0, 4, THREAD_COUNT, ListAppendWorkload::new, true));
     }
 
     @Test
@@ -39,8 +57,14 @@ class SimulationTest {
         }
     }
 
-    private static void runSeeds(String workloadName, Function<RandomGenerator, Workload> workloadFactory) {
-        List<SeedResult> results = SeedRunner.runSeeds(FIRST_SEED, SEED_COUNT, THREAD_COUNT, workloadFactory);
+    private static void runSeeds(
+            String workloadName, Function<RandomGenerator, Workload> workloadFactory, boolean controlPlane) {
+        List<SeedResult> results = SeedRunner.runSeeds(
+                FIRST_SEED,
+                controlPlane ? CONTROL_SEED_COUNT : SEED_COUNT,
+                THREAD_COUNT,
+                workloadFactory,
+                controlPlane);
         List<SeedResult> failures =
                 results.stream().filter(result -> result.failure() != null).toList();
         if (!failures.isEmpty()) {
@@ -60,10 +84,13 @@ class SimulationTest {
                 .map(Objects::requireNonNull)
                 .toList();
         System.out.printf(
-                "%s: %d seeds passed, with %d results and %d faults%n",
+                "%s: %d seeds passed, with %d results, %d faults and %d directory changes%n",
                 workloadName,
                 summaries.size(),
                 summaries.stream().mapToLong(Summary::resultCount).sum(),
-                summaries.stream().mapToLong(Summary::faultCount).sum());
+                summaries.stream().mapToLong(Summary::faultCount).sum(),
+                summaries.stream()
+                        .mapToLong(summary -> summary.directoryVersion() - 1)
+                        .sum());
     }
 }

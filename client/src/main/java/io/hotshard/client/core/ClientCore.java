@@ -197,8 +197,8 @@ public final class ClientCore {
     }
 
     private void handleReply(NodeConnection node, int shardId, ReplyFrame reply, long nowNs) {
-        CallError error = reply.getError();
-        if (error != null && isDirectoryStale(error)) {
+CallError error = reply.getError();
+if (error != null && (isDirectoryStale(error) || namesUnknownReplica(error, shardId))) {
             node.requestDirectory();
         }
         if (reply.getCallId() < 0) {
@@ -248,6 +248,14 @@ public final class ClientCore {
         } else {
             releaseCall(call).reportError(error);
         }
+    }
+
+    /** A follower names a leader that the directory does not list once a shard has gained a replica. */
+    private boolean namesUnknownReplica(CallError error, int shardId) {
+        ShardRoute route = routes.findRoute(shardId);
+        return error.leaderNodeId() != Frames.NO_NODE
+                && route != null
+                && !route.getTracker().hasReplica(error.leaderNodeId());
     }
 
     private boolean isDirectoryStale(CallError error) {

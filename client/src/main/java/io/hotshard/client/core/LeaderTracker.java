@@ -64,6 +64,10 @@ final class LeaderTracker {
         return replicas.stream().map(replica -> replica.node).toList();
     }
 
+    boolean hasReplica(int nodeId) {
+        return findReplica(nodeId) != null;
+    }
+
     void restartWait(long nowNs) {
         waitStartTimeNs = nowNs;
     }

@@ -1,21 +1,20 @@
 package io.hotshard.cluster.agent;
 
-import io.hotshard.cluster.directory.ClusterState;
-import io.hotshard.cluster.controller.Command;
-import io.hotshard.cluster.ControlOptions;
-import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.InvalidArgumentException;
-import java.util.List;
-import java.util.Objects;
 import io.hotshard.api.Outcome;
-import io.hotshard.protocol.PeerNetwork;
-import java.util.SortedMap;
-import java.util.TreeMap;
-
+import io.hotshard.cluster.ControlOptions;
+import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.tree.ControlMessage.CommandReply;
 import io.hotshard.cluster.tree.ControlMessage.CommandRequest;
+import io.hotshard.protocol.PeerNetwork;
+import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 
 /** Sends commands to the directory's replicas until the controller answers. */
 final class CommandSender {
@@ -59,7 +58,8 @@ final class CommandSender {
     }
 
     void sendDueCommands(ClusterState state, long nowMs) {
-        List<Integer> nodeIds = state.getShard(DirectoryShard.SHARD_ID).replicas().getNodeIds();
+        List<Integer> nodeIds =
+                state.getShard(DirectoryShard.SHARD_ID).replicas().getNodeIds();
         for (long requestNumber : List.copyOf(commandsByRequestNumber.keySet())) {
             PendingCommand command = Objects.requireNonNull(commandsByRequestNumber.get(requestNumber));
             if (nowMs < command.nextAttemptMs) {
@@ -71,7 +71,8 @@ final class CommandSender {
             } else {
                 commandsByRequestNumber.remove(requestNumber);
                 String message = "the directory shard on nodes " + nodeIds + " has no leader that answers";
-                command.callback.completeCommand(0, new HotshardException(ErrorCode.UNAVAILABLE, Outcome.UNKNOWN, message));
+                command.callback.completeCommand(
+                        0, new HotshardException(ErrorCode.UNAVAILABLE, Outcome.UNKNOWN, message));
             }
         }
     }

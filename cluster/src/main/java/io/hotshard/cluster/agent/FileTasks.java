@@ -1,8 +1,8 @@
 package io.hotshard.cluster.agent;
 
-import java.util.function.Consumer;
 import io.hotshard.storage.disk.Disk;
 import java.io.IOException;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,40 +1,39 @@
 package io.hotshard.cluster.agent;
 
-import io.hotshard.engine.ClientConnection;
-import io.hotshard.cluster.directory.ClusterState;
-import io.hotshard.cluster.controller.Command;
-import io.hotshard.cluster.tree.ControlMessage;
-import io.hotshard.cluster.ControlOptions;
-import io.hotshard.cluster.controller.Controller;
-import io.hotshard.protocol.Directory;
-import io.hotshard.cluster.directory.DirectoryShard;
-import java.util.HashMap;
 import io.hotshard.api.HotshardException;
-import java.io.IOException;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.hotshard.cluster.directory.ReplicaSet;
-import io.hotshard.cluster.directory.SettingRecord;
+import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardEnvironment;
-import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.ShardStatus;
-import java.util.SortedMap;
+import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.controller.Controller;
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.cluster.directory.ReplicaSet;
+import io.hotshard.cluster.directory.SettingRecord;
+import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.directory.StateDelta;
-import io.hotshard.cluster.tree.Subtree;
-import io.hotshard.cluster.tree.Summary;
-import java.util.concurrent.TimeUnit;
-import java.util.TreeMap;
-import io.hotshard.cluster.tree.Uplink;
-
+import io.hotshard.cluster.tree.ControlMessage;
 import io.hotshard.cluster.tree.ControlMessage.CommandReply;
 import io.hotshard.cluster.tree.ControlMessage.CommandRequest;
 import io.hotshard.cluster.tree.ControlMessage.Poll;
 import io.hotshard.cluster.tree.ControlMessage.Report;
 import io.hotshard.cluster.tree.ControlMessage.Update;
 import io.hotshard.cluster.tree.ControlMessage.UpdateRequest;
+import io.hotshard.cluster.tree.Subtree;
+import io.hotshard.cluster.tree.Summary;
+import io.hotshard.cluster.tree.Uplink;
+import io.hotshard.engine.ClientConnection;
+import io.hotshard.protocol.Directory;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One node's part of the control plane: the unit that a server or a simulator drives. It caches the cluster state,
@@ -66,6 +65,7 @@ public final class NodeAgent {
     private ClusterState state;
     private @Nullable Controller controller;
     private boolean started;
+
     private boolean writingCache;
     private long cachedVersion;
     private long nextSampleMs;
@@ -88,7 +88,7 @@ public final class NodeAgent {
         subtree = new Subtree(nodeId, environment.network(), options);
         uplink = new Uplink(nodeId, incarnation, subtree, environment.network(), options);
         commands = new CommandSender(environment.network(), options, incarnation >> 1);
-        state = files.readState(foundingState);
+        state = Objects.requireNonNullElse(files.readState(foundingState), foundingState);
         cachedVersion = state.getVersion();
         subtree.putReport(reports.buildReport(replicas.getStoredShardIds(), 0));
     }
@@ -133,6 +133,7 @@ public final class NodeAgent {
         long nowMs = getTimeMs();
         if (!started) {
             started = true;
+            replicas.resumeDeletions();
             announceState();
         }
         if (nowMs >= nextSampleMs) {
@@ -196,7 +197,8 @@ public final class NodeAgent {
 
     private boolean isMoveDestination(int shardId) {
         return state.getShards().stream()
-                .anyMatch(shard -> shard.outgoingMove() != null && shard.outgoingMove().shardId() == shardId);
+                .anyMatch(shard ->
+                        shard.outgoingMove() != null && shard.outgoingMove().shardId() == shardId);
     }
 
     private void advanceState(StateDelta delta) {
@@ -220,7 +222,8 @@ public final class NodeAgent {
             if (!Objects.equals(announcedSettingVersions.put(setting.name(), setting.version()), setting.version())) {
                 pendingSettingVersions.put(setting.name(), setting.version());
                 host.applySetting(
-                        setting, () -> host.executeTask(() -> pendingSettingVersions.remove(setting.name(), setting.version())));
+                        setting,
+                        () -> host.executeTask(() -> pendingSettingVersions.remove(setting.name(), setting.version())));
             }
         }
     }

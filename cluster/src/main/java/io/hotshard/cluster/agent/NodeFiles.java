@@ -1,23 +1,21 @@
 package io.hotshard.cluster.agent;
 
-import io.hotshard.storage.files.BlockChecksum;
-import java.nio.ByteBuffer;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.StateDelta;
 import io.hotshard.storage.disk.FileSystem;
+import io.hotshard.storage.files.BlockChecksum;
 import java.io.IOException;
-import java.util.List;
+import java.nio.ByteBuffer;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.hotshard.api.codec.MalformedDataException;
-import java.util.regex.Matcher;
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
-import io.hotshard.cluster.ShardReplica;
-import java.util.SortedMap;
-import io.hotshard.cluster.directory.StateDelta;
-import java.util.TreeMap;
 
 /**
  * The agent's files: a cache of the cluster state, and an empty marker file for each replica that the node has or had.
@@ -30,6 +28,11 @@ final class NodeFiles {
         String getFileName() {
             return (tombstone ? "tombstone-" : "replica-") + shardId + "-" + version;
         }
+    }
+
+    @FunctionalInterface
+    interface Formatter {
+        void formatFiles(FileSystem files) throws IOException;
     }
 
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeFiles.class);
@@ -45,10 +48,11 @@ final class NodeFiles {
         this.host = host;
     }
 
-    /** Returns the cached state, or foundingState if the cache is absent or damaged. */
+    /** Returns the cached state, or null if the cache is absent or damaged. */
+    @Nullable
     ClusterState readState(ClusterState foundingState) throws IOException {
         if (!files.listFiles().contains(STATE_FILE_NAME)) {
-            return foundingState;
+            return null;
         }
         try (FileSystem.OpenFile file = files.openFile(STATE_FILE_NAME)) {
             ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
@@ -62,7 +66,7 @@ final class NodeFiles {
             return foundingState.applyDelta(StateDelta.decodeBytes(delta));
         } catch (MalformedDataException e) {
             LOGGER.warn("Ignoring the damaged file {} in {}: {}", STATE_FILE_NAME, files, e.getMessage());
-            return foundingState;
+            return null;
         }
     }
 
@@ -89,21 +93,19 @@ final class NodeFiles {
                         Integer.parseInt(matcher.group(2)),
                         Long.parseLong(matcher.group(3)),
                         matcher.group(1).equals("tombstone"));
-                markers.merge(marker.shardId(), marker, (first, second) -> first.version() > second.version() ? first : second);
+                markers.merge(
+                        marker.shardId(),
+                        marker,
+                        (first, second) -> first.version() > second.version() ? first : second);
             }
         }
         return markers;
     }
 
-    /** Prepares the files of a replica, which is a founding one if foundingVoterNodeIds is not empty. */
-    void createReplica(Marker marker, @Nullable Marker tombstone, List<Integer> foundingVoterNodeIds) throws IOException {
-        if (tombstone != null || !foundingVoterNodeIds.isEmpty()) {
-            deleteReplicaFiles(marker.shardId());
-        }
-        if (!foundingVoterNodeIds.isEmpty()) {
-            ShardReplica.format(host.getReplicaFiles(marker.shardId()), foundingVoterNodeIds);
-        }
-        replaceMarker(tombstone, marker);
+    /** Replaces the files of a replica with those that formatter writes. */
+    void formatReplica(int shardId, Formatter formatter) throws IOException {
+        deleteReplicaFiles(shardId);
+        formatter.formatFiles(host.getReplicaFiles(shardId));
     }
 
     void replaceMarker(@Nullable Marker previous, Marker marker) throws IOException {

@@ -1,11 +1,11 @@
 package io.hotshard.cluster.agent;
 
+import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.directory.ClusterState;
-import java.util.function.Consumer;
+import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.storage.disk.FileSystem;
 import java.io.IOException;
-import io.hotshard.cluster.directory.SettingRecord;
-import io.hotshard.cluster.ShardReplica;
+import java.util.function.Consumer;
 
 /** What a {@link NodeAgent} needs of the server or the simulator. The agent's thread calls, and no method blocks. */
 public interface NodeHost {

@@ -1,16 +1,16 @@
 package io.hotshard.cluster.agent;
 
 import io.hotshard.api.Catalog;
-import io.hotshard.cluster.directory.ClusterState;
-import io.hotshard.protocol.Directory;
-import io.hotshard.cluster.directory.DirectoryShard;
-import java.io.IOException;
-import java.util.List;
-import io.hotshard.protocol.RangeMap;
 import io.hotshard.cluster.ShardEnvironment;
 import io.hotshard.cluster.ShardOptions;
-import io.hotshard.protocol.ShardRange;
 import io.hotshard.cluster.ShardReplica;
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.RangeMap;
+import io.hotshard.protocol.ShardRange;
+import java.io.IOException;
+import java.util.List;
 
 /** Opens the replicas of one node: those of data shards with the application, and the directory's with its own. */
 public record ReplicaFactory(int nodeId, ClusterState foundingState, Catalog catalog, ShardOptions options) {

@@ -1,20 +1,20 @@
 package io.hotshard.cluster.agent;
 
+import io.hotshard.cluster.ShardReplica;
+import io.hotshard.cluster.agent.NodeFiles.Marker;
 import io.hotshard.cluster.directory.ClusterState;
-import java.util.stream.Collectors;
-import java.util.HashSet;
-import java.io.IOException;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
 import io.hotshard.cluster.directory.ShardRecord;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeSet;
-
-import io.hotshard.cluster.agent.NodeFiles.Marker;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Creates, opens and deletes this node's replicas until they match the cluster state. */
 final class ReplicaSupervisor {
@@ -31,19 +31,20 @@ final class ReplicaSupervisor {
     private ClusterState state = ClusterState.EMPTY;
     private SortedSet<Integer> assignedShardIds = new TreeSet<>();
 
-    /** Blocks, to read the markers and to finish interrupted deletions. */
-    ReplicaSupervisor(int nodeId, long incarnation, NodeHost host, NodeFiles files, FileTasks tasks) throws IOException {
+    /** Blocks, to read the markers. */
+    ReplicaSupervisor(int nodeId, long incarnation, NodeHost host, NodeFiles files, FileTasks tasks)
+            throws IOException {
         this.nodeId = nodeId;
         this.incarnation = incarnation;
         this.host = host;
         this.files = files;
         this.tasks = tasks;
         markersByShardId = files.readMarkers();
-        for (Marker marker : markersByShardId.values()) {
-            if (marker.tombstone()) {
-                files.deleteReplicaFiles(marker.shardId());
-            }
-        }
+    }
+
+    /** Finishes the deletions that a crash may have interrupted. */
+    void resumeDeletions() {
+        markersByShardId.values().stream().filter(Marker::tombstone).forEach(this::deleteFiles);
     }
 
     SortedSet<Integer> getOpenShardIds() {
@@ -90,20 +91,33 @@ final class ReplicaSupervisor {
     }
 
     private void createReplica(ShardRecord shard, @Nullable Marker tombstone) {
-        boolean founding = tombstone == null && shard.replicas().founderIncarnations().contains(incarnation);
-        List<Integer> foundingVoterNodeIds = founding ? shard.getVoterNodeIds() : List.of();
+
         Marker marker = new Marker(shard.shardId(), state.getVersion(), false);
         busyShardIds.add(shard.shardId());
         tasks.submitWork(
                 "create the replica of shardId=" + shard.shardId(),
-                () -> files.createReplica(marker, tombstone, foundingVoterNodeIds),
+                () -> {
+                    prepareFiles(shard, tombstone != null);
+                    files.replaceMarker(tombstone, marker);
+                },
                 succeeded -> finishStep(marker, succeeded));
+    }
+
+    /** Blocks. A voter that lost its disk gets no format, and rejoins as a damaged replica does. */
+    private void prepareFiles(ShardRecord shard, boolean wasDeleted) throws IOException {
+        if (wasDeleted || shard.replicas().joiningNodeIds().contains(nodeId)) {
+            files.formatReplica(shard.shardId(), ShardReplica::formatLearner);
+        } else if (shard.replicas().founderIncarnations().contains(incarnation)) {
+            files.formatReplica(
+                    shard.shardId(), replicaFiles -> ShardReplica.format(replicaFiles, shard.getVoterNodeIds()));
+        }
     }
 
     private void deleteReplica(Marker marker) {
         int shardId = marker.shardId();
         Marker tombstone = new Marker(shardId, state.getVersion(), true);
-        LOGGER.info("Deleting the replica of shardId={}, which directory version={} omits", shardId, state.getVersion());
+        LOGGER.info(
+                "Deleting the replica of shardId={}, which directory version={} omits", shardId, state.getVersion());
         busyShardIds.add(shardId);
         openShardIds.remove(shardId);
         host.closeReplica(shardId, () -> host.executeTask(() -> storeTombstone(marker, tombstone)));
@@ -111,13 +125,17 @@ final class ReplicaSupervisor {
 
     /** The tombstone precedes the deletion, so that the node never opens a partly deleted replica. */
     private void storeTombstone(Marker marker, Marker tombstone) {
-        String description = "delete the replica of shardId=" + marker.shardId();
-        tasks.submitWork(description, () -> files.replaceMarker(marker, tombstone), succeeded -> {
+        tasks.submitWork("store " + tombstone, () -> files.replaceMarker(marker, tombstone), succeeded -> {
             if (succeeded) {
-                tasks.submitWork(description, () -> files.deleteReplicaFiles(marker.shardId()), _ -> {});
+                deleteFiles(tombstone);
             }
             finishStep(tombstone, succeeded);
         });
+    }
+
+    private void deleteFiles(Marker tombstone) {
+        int shardId = tombstone.shardId();
+        tasks.submitWork("delete the files of shardId=" + shardId, () -> files.deleteReplicaFiles(shardId), _ -> {});
     }
 
     private void finishStep(Marker marker, boolean succeeded) {

@@ -1,20 +1,19 @@
 package io.hotshard.cluster.agent;
 
 import io.hotshard.cluster.ControlOptions;
+import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.tree.LeaderReport;
-import java.util.List;
-import io.hotshard.cluster.tree.NodeReport;
-import java.util.Optional;
-import io.hotshard.protocol.ShardRange;
-import io.hotshard.cluster.ShardStatus;
-import java.util.SortedMap;
-import java.util.stream.Stream;
-import java.util.TreeMap;
-
 import io.hotshard.cluster.tree.LeaderReport.Load;
+import io.hotshard.cluster.tree.NodeReport;
 import io.hotshard.engine.EngineStatistics.HotPartition;
+import io.hotshard.protocol.ShardRange;
 import io.hotshard.replication.ReplicaStatus.FollowerStatus;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Condenses the replicas' statuses into the node's report. Small changes of load leave the report as it is. */
 final class ReportBuilder {
@@ -45,8 +44,12 @@ final class ReportBuilder {
         if (status.ranges() == null) {
             return;
         }
-        List<ShardRange> ranges = status.shardId() == DirectoryShard.SHARD_ID ? List.of() : status.ranges().owned();
-        long replyCount = status.engine().latencyBucketCounts().stream().mapToLong(Long::longValue).sum();
+        List<ShardRange> ranges = status.shardId() == DirectoryShard.SHARD_ID
+                ? List.of()
+                : status.ranges().owned();
+        long replyCount = status.engine().latencyBucketCounts().stream()
+                .mapToLong(Long::longValue)
+                .sum();
         Sample sample;
         if (previous == null || previous.report().term() != status.replica().term()) {
             Load load = new Load(status.rowMemoryBytes(), 0, null, 0);
@@ -74,10 +77,19 @@ final class ReportBuilder {
     NodeReport buildReport(List<Integer> shardIds, long nowMs) {
         // A replica that has closed gives no further status.
         samplesByShardId.values().removeIf(sample -> nowMs - sample.timeMs() > options.getChildTimeoutMs());
-        List<LeaderReport> leaders = samplesByShardId.values().stream().map(Sample::report).toList();
-        if (busyPercent != report.busyPercent() || !shardIds.equals(report.shardIds()) || !leaders.equals(report.leaders())) {
+        List<LeaderReport> leaders =
+                samplesByShardId.values().stream().map(Sample::report).toList();
+        if (busyPercent != report.busyPercent()
+                || !shardIds.equals(report.shardIds())
+                || !leaders.equals(report.leaders())) {
             report = new NodeReport(
-                    report.nodeId(), report.incarnation(), report.sequence() + 1, report.rowMemoryBytes(), busyPercent, shardIds, leaders);
+                    report.nodeId(),
+                    report.incarnation(),
+                    report.sequence() + 1,
+                    report.rowMemoryBytes(),
+                    busyPercent,
+                    shardIds,
+                    leaders);
         }
         return report;
     }
@@ -104,12 +116,15 @@ final class ReportBuilder {
                 status.shardId(),
                 status.nodeId(),
                 status.replica().term(),
-                status.replica().MEMBERSHIP_VERSION,
+                status.replica().membership().committedVersion(),
                 Stream.concat(
                                 Stream.of(status.nodeId()),
-                                followers.stream().filter(FollowerStatus::reachable).map(FollowerStatus::nodeId))
+                                followers.stream()
+                                        .filter(FollowerStatus::reachable)
+                                        .map(FollowerStatus::nodeId))
                         .toList(),
-                followers.stream().allMatch(follower -> follower.reachable() && follower.verified() && follower.caughtUp()),
+                followers.stream()
+                        .allMatch(follower -> follower.reachable() && follower.verified() && follower.caughtUp()),
                 ranges,
                 load);
     }

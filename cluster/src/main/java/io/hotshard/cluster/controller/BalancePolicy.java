@@ -1,14 +1,14 @@
 package io.hotshard.cluster.controller;
 
 import io.hotshard.cluster.directory.ClusterState;
-import java.util.stream.Collectors;
-import io.hotshard.cluster.tree.LeaderReport;
-import java.util.List;
 import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.tree.LeaderReport;
+import io.hotshard.protocol.ShardRange;
+import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import io.hotshard.protocol.ShardRange;
-import io.hotshard.cluster.directory.ShardRecord;
+import java.util.stream.Collectors;
 
 /**
  * Balances replicas, leaders and ranges, one step per plan. Each kind of step has a threshold that a new cluster is
@@ -22,7 +22,9 @@ final class BalancePolicy implements Policy {
     /** A cluster that grows keeps the ratio of shards to nodes with which it was founded. */
     BalancePolicy(ClusterState foundingState) {
         shardsPerNode = (double) foundingState.getDataShards().size()
-                / foundingState.getNodes().stream().filter(NodeRecord::acceptsGeneralShards).count();
+                / foundingState.getNodes().stream()
+                        .filter(NodeRecord::acceptsGeneralShards)
+                        .count();
     }
 
     @Override

@@ -1,20 +1,19 @@
 package io.hotshard.cluster.controller;
 
-import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.ControlOptions;
-import java.util.HashMap;
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.tree.LeaderReport;
+import io.hotshard.cluster.tree.LeaderReport.Load;
+import io.hotshard.cluster.tree.NodeReport;
+import io.hotshard.cluster.tree.Summary;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.hotshard.cluster.tree.NodeReport;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
-import io.hotshard.cluster.tree.Summary;
 import java.util.TreeMap;
-
-import io.hotshard.cluster.tree.LeaderReport.Load;
+import org.jspecify.annotations.Nullable;
 
 /** What the controller has observed of the running cluster. Reports are a few seconds old at most. */
 public final class ClusterView {
@@ -110,7 +109,9 @@ public final class ClusterView {
 
     /** Returns whether all live nodes have applied the value that setting name has at version. */
     boolean isSettingApplied(String name, long version) {
-        return !rerouting && isVersionKnown(version) && !summary.pendingSettings().contains(name);
+        return !rerouting
+                && isVersionKnown(version)
+                && !summary.pendingSettings().contains(name);
     }
 
     private void addLeader(LeaderReport leader) {

@@ -3,9 +3,9 @@ package io.hotshard.cluster.controller;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.Codec;
-import java.util.List;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.tree.UnionCodec;
+import java.util.List;
 
 /** An operator's request to the controller. Repeating one has no further effect. */
 public sealed interface Command {
@@ -24,8 +24,12 @@ public sealed interface Command {
     /** Returns an isolated partition to a general shard. */
     record EndIsolation(String partition) implements Command {}
 
-    /** Distributes a value to all nodes; see {@link SettingRecord}. */
-    record PutSetting(String name, byte[] value) implements Command {}
+    /**
+     * Distributes a value to all nodes; see {@link SettingRecord}. Unless the setting has this value already, it must be at expectedVersion, where 0 means absent.
+     */
+    record PutSetting(String name, byte[] value, long expectedVersion) implements Command {
+        public static final long ANY_VERSION = -1;
+    }
 
     default byte[] encodeBytes() {
         ByteWriter writer = new ByteWriter();

@@ -1,14 +1,14 @@
 package io.hotshard.cluster.controller;
 
 import io.hotshard.cluster.directory.Isolation;
-import java.util.List;
 import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.cluster.directory.ShardRecord;
+import java.util.Arrays;
+import java.util.List;
 
 /** Turns operators' commands into changes of the cluster state. */
 final class Commands {
-    /** Keeps the directory's content within the size of one result. */
-    private static final int MAX_NODE_COUNT = 4096;
 
     private static final int MAX_ISOLATION_COUNT = 256;
 
@@ -21,7 +21,7 @@ final class Commands {
             case Command.RemoveNode(int nodeId) -> removeNode(plan, nodeId);
             case Command.Isolate(String partition) -> isolatePartition(view, plan, partition);
             case Command.EndIsolation(String partition) -> endIsolation(plan, partition);
-            case Command.PutSetting(String name, byte[] value) -> plan.putSetting(name, value);
+            case Command.PutSetting setting -> putSetting(plan, setting);
         }
     }
 
@@ -31,14 +31,14 @@ final class Commands {
         if (existing != null && existing.withState(node.state()).equals(node)) {
             return;
         }
-        if (node.nodeId() != nodes.size() || !node.isActive() || nodes.size() == MAX_NODE_COUNT) {
-            throw new IllegalArgumentException("nodeId=" + node.nodeId() + " must be active, below " + MAX_NODE_COUNT
-                    + " and the next unused ID, " + nodes.size());
+        if (node.nodeId() != nodes.size() || !node.isActive() || nodes.size() == NodeRecord.MAX_COUNT) {
+            throw new IllegalArgumentException("nodeId=" + node.nodeId() + " must be active, below "
+                    + NodeRecord.MAX_COUNT + " and the next unused ID, " + nodes.size());
         }
         for (NodeRecord other : nodes) {
             if (!other.isRemoved() && other.address().equals(node.address())) {
-                throw new IllegalArgumentException(
-                        "address " + node.address() + " belongs to nodeId=" + other.nodeId() + "; remove that node first");
+                throw new IllegalArgumentException("address " + node.address() + " belongs to nodeId=" + other.nodeId()
+                        + "; remove that node first");
             }
         }
         plan.putNode(node);
@@ -69,13 +69,29 @@ final class Commands {
         ShardRecord shard = plan.getState().findIsolatingShard(isolation.getHash());
         if (shard != null) {
             plan.putShard(shard.withIsolation(isolation));
-        } else if (plan.getState().getDataShards().stream().filter(other -> other.isolation() != null).count()
+        } else if (plan.getState().getDataShards().stream()
+                        .filter(other -> other.isolation() != null)
+                        .count()
                 >= MAX_ISOLATION_COUNT) {
-            throw new IllegalArgumentException(MAX_ISOLATION_COUNT + " partitions are isolated; end an isolation first");
+            throw new IllegalArgumentException(
+                    MAX_ISOLATION_COUNT + " partitions are isolated; end an isolation first");
         } else if (!IsolationPolicy.startIsolation(view, plan, isolation, _ -> true)) {
             throw new IllegalArgumentException("isolating " + partition + " needs live nodes with free memory on "
                     + NodeSelector.getReplicationFactor(plan.getState()) + " machines");
         }
+    }
+
+    private static void putSetting(Plan plan, Command.PutSetting command) {
+        SettingRecord current = plan.getState().findSetting(command.name());
+        long version = current == null ? 0 : current.version();
+        boolean repeated = current != null && Arrays.equals(current.value(), command.value());
+        if (!repeated
+                && command.expectedVersion() != Command.PutSetting.ANY_VERSION
+                && command.expectedVersion() != version) {
+            throw new IllegalArgumentException("setting " + command.name() + " has version=" + version
+                    + ", not expectedVersion=" + command.expectedVersion());
+        }
+        plan.putSetting(command.name(), command.value());
     }
 
     private static void endIsolation(Plan plan, String partition) {

@@ -1,28 +1,27 @@
 package io.hotshard.cluster.controller;
 
-import java.util.ArrayDeque;
-import io.hotshard.cluster.directory.ClusterState;
-import io.hotshard.cluster.ControlOptions;
-import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.api.Empty;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import io.hotshard.cluster.tree.NodeReport;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import io.hotshard.protocol.PeerNetwork;
-import java.util.random.RandomGenerator;
 import io.hotshard.api.RequestId;
-import io.hotshard.cluster.directory.StateDelta;
-import io.hotshard.cluster.tree.Subtree;
-import io.hotshard.cluster.tree.Summary;
-
+import io.hotshard.cluster.ControlOptions;
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.DirectoryShard.Change;
 import io.hotshard.cluster.directory.DirectoryShard.Snapshot;
+import io.hotshard.cluster.directory.StateDelta;
 import io.hotshard.cluster.tree.ControlMessage.CommandReply;
 import io.hotshard.cluster.tree.ControlMessage.CommandRequest;
 import io.hotshard.cluster.tree.ControlMessage.Report;
+import io.hotshard.cluster.tree.NodeReport;
+import io.hotshard.cluster.tree.Subtree;
+import io.hotshard.cluster.tree.Summary;
+import io.hotshard.protocol.PeerNetwork;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides the next versions of the cluster state, on the leader of the directory shard. It acts only by storing a
@@ -77,10 +76,17 @@ public final class Controller {
         this.options = options;
         tree = new Subtree(Subtree.ROOT, network, options);
         view = new ClusterView(options);
-        directory = new DirectoryClient(host::sendDirectoryFrame, random.nextInt(1 << 30), () -> storedVersion = NOT_LOADED);
-        policies = List.of(new ProgressPolicy(), new RepairPolicy(), new IsolationPolicy(), new BalancePolicy(foundingState));
+        directory = new DirectoryClient(
+                host::sendDirectoryFrame, random.nextInt(1 << 30), () -> storedVersion = NOT_LOADED);
+        policies = createPolicies(foundingState);
         // By then the first reports have arrived.
         firstPlanTimeMs = nowMs + options.pollIntervalMs();
+    }
+
+    /** Returns the policies in the order in which they run. */
+    static List<Policy> createPolicies(ClusterState foundingState) {
+        return List.of(
+                new ProgressPolicy(), new RepairPolicy(), new IsolationPolicy(), new BalancePolicy(foundingState));
     }
 
     public void handleReport(int nodeId, Report report, long nowMs) {
@@ -91,7 +97,8 @@ public final class Controller {
     /** The sender repeats a request until it has a reply, so one that cannot be handled now is dropped. */
     public void handleCommand(int nodeId, CommandRequest request) {
         if (pendingCommands.size() < MAX_PENDING_COMMANDS) {
-            pendingCommands.add(new PendingCommand(nodeId, request.requestNumber(), Command.decodeBytes(request.command())));
+            pendingCommands.add(
+                    new PendingCommand(nodeId, request.requestNumber(), Command.decodeBytes(request.command())));
             inputChanged = true;
         }
     }
@@ -124,7 +131,12 @@ public final class Controller {
     private void runStep(long nowMs) {
         ClusterState state = host.getState();
         if (storedVersion == NOT_LOADED) {
-            directory.startCall(DirectoryShard.READ_SNAPSHOT, new Empty(), createRequestId(nowMs), nowMs, snapshot -> loadSnapshot(snapshot, nowMs));
+            directory.startCall(
+                    DirectoryShard.READ_SNAPSHOT,
+                    new Empty(),
+                    createRequestId(nowMs),
+                    nowMs,
+                    snapshot -> loadSnapshot(snapshot, nowMs));
         } else if (state.getVersion() > storedVersion) {
             // A forced recovery can lose versions that the nodes have. If a successor stored them, this is rejected.
             storeDelta(state.createDelta(ClusterState.FOUNDING_VERSION), List.of(), nowMs);
@@ -173,16 +185,18 @@ public final class Controller {
     }
 
     private void storeDelta(StateDelta delta, List<PendingCommand> commands, long nowMs) {
-        directory.startCall(DirectoryShard.STORE_CHANGE, new Change(storedVersion, delta), createRequestId(nowMs), nowMs, _ -> {
-            LOGGER.info("Stored directory version={}: {} {}", delta.version(), delta.nodes(), delta.shards());
-            storedVersion = delta.version();
-            host.applyDelta(delta);
-            commands.forEach(command -> sendReply(command, null));
-        });
+        directory.startCall(
+                DirectoryShard.STORE_CHANGE, new Change(storedVersion, delta), createRequestId(nowMs), nowMs, _ -> {
+                    LOGGER.info("Stored directory version={}: {} {}", delta.version(), delta.nodes(), delta.shards());
+                    storedVersion = delta.version();
+                    host.applyDelta(delta);
+                    commands.forEach(command -> sendReply(command, null));
+                });
     }
 
     private void sendReply(PendingCommand command, @Nullable String refusal) {
-        network.sendFrame(command.nodeId(), new CommandReply(command.requestNumber(), storedVersion, refusal).encodeFrame());
+        network.sendFrame(
+                command.nodeId(), new CommandReply(command.requestNumber(), storedVersion, refusal).encodeFrame());
     }
 
     private RequestId createRequestId(long nowMs) {

@@ -1,28 +1,27 @@
 package io.hotshard.cluster.controller;
 
-import io.hotshard.api.codec.ByteReader;
-import io.hotshard.api.codec.ByteWriter;
-import io.hotshard.protocol.CallFrame;
-import java.util.function.Consumer;
-import io.hotshard.cluster.directory.DirectoryShard;
-import org.jspecify.annotations.Nullable;
 import io.hotshard.api.Priority;
-import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.ReplyFrame;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Calls the local replica of the directory shard, one call at a time. */
 final class DirectoryClient {
-    /** The callback of a call that has no value. */
+    private static final int TIMEOUT_MS = 3_000;
+
     private final Runnable onFailure;
 
     private final Consumer<byte[]> frameSender;
     private @Nullable Consumer<ByteReader> pendingDecoder;
     private int callId;
     private long deadlineMs;
-
-    private static final int TIMEOUT_MS = 3_000;
 
     /** onFailure runs after an error, a rejection or a timeout. The outcome of a write is then unknown. */
     DirectoryClient(Consumer<byte[]> frameSender, int firstCallId, Runnable onFailure) {
@@ -42,7 +41,12 @@ final class DirectoryClient {
         ByteWriter frame = new ByteWriter();
         CallFrame.writeHeader(frame, DirectoryShard.SHARD_ID, Priority.NORMAL, TIMEOUT_MS);
         CallFrame.writeCall(
-                frame, ++callId, function.getId(), requestId.highBits(), requestId.lowBits(), encodedArguments.toByteArray());
+                frame,
+                ++callId,
+                function.getId(),
+                requestId.highBits(),
+                requestId.lowBits(), function.hashHomePartition(arguments),
+                encodedArguments.toByteArray());
         deadlineMs = nowMs + TIMEOUT_MS;
         pendingDecoder = body -> {
             Result<V> result = function.getResultCodec().decode(body);
@@ -61,7 +65,7 @@ final class DirectoryClient {
             Consumer<ByteReader> decoder = pendingDecoder;
             if (decoder != null && replies.getCallId() == callId) {
                 pendingDecoder = null;
-                if (replies.isError()) {
+                if (replies.getError() != null) {
                     onFailure.run();
                 } else {
                     decoder.accept(replies.getBody());

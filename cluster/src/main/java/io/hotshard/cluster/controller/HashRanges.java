@@ -1,8 +1,8 @@
 package io.hotshard.cluster.controller;
 
-import java.util.List;
-import io.hotshard.protocol.ShardRange;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.protocol.ShardRange;
+import java.util.List;
 
 /** Arithmetic on hash ranges. */
 final class HashRanges {

@@ -1,23 +1,22 @@
 package io.hotshard.cluster.controller;
 
 import io.hotshard.cluster.directory.ClusterState;
-import io.hotshard.protocol.Frames;
-import java.util.HashMap;
 import io.hotshard.cluster.directory.Isolation;
+import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.directory.ReplicaSet;
+import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.tree.LeaderReport;
+import io.hotshard.cluster.tree.LeaderReport.Load;
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.RangeMap;
+import io.hotshard.protocol.ShardRange;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import io.hotshard.cluster.directory.NodeRecord;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.function.Predicate;
-import io.hotshard.protocol.RangeMap;
-import io.hotshard.cluster.directory.ReplicaSet;
-import io.hotshard.protocol.ShardRange;
-import io.hotshard.cluster.directory.ShardRecord;
 import java.util.stream.Stream;
-
-import io.hotshard.cluster.tree.LeaderReport.Load;
+import org.jspecify.annotations.Nullable;
 
 /** Moves partitions to their dedicated shards and back, and isolates the ones that stay hot. */
 final class IsolationPolicy implements Policy {
@@ -48,7 +47,9 @@ final class IsolationPolicy implements Policy {
     static boolean startIsolation(ClusterView view, Plan plan, Isolation isolation, Predicate<NodeRecord> filter) {
         NodeSelector selector = new NodeSelector(view, plan.getState());
         ShardRecord spare = plan.getState().getDataShards().stream()
-                .filter(shard -> shard.dedicated() && shard.isolation() == null && shard.ranges().isEmpty())
+                .filter(shard -> shard.dedicated()
+                        && shard.isolation() == null
+                        && shard.ranges().isEmpty())
                 .filter(shard -> shard.replicas().isStable() && view.findLeader(shard.shardId()) != null)
                 .findFirst()
                 .orElse(null);
@@ -99,7 +100,8 @@ final class IsolationPolicy implements Policy {
         Isolation isolation = shard.isolation();
         boolean cooling = isolation != null
                 && isolation.automatic()
-                && view.getLoad(plan.getState().getOwner(isolation.getHash()).shardId()).callsPerSecond()
+                && view.getLoad(plan.getState().getOwner(isolation.getHash()).shardId())
+                                .callsPerSecond()
                         < view.getOptions().hotCallsPerSecond() / 2;
         if (coolingTimes.observeCondition(shard.shardId(), cooling, view.getTimeMs())
                 >= view.getOptions().getCoolingDelayMs()) {
@@ -145,7 +147,8 @@ final class IsolationPolicy implements Policy {
     /** Returns the general shard that owns the nearest lower hash, so that the returned range merges with its own. */
     private static int findGeneralNeighbor(ClusterState state, ShardRange range) {
         return state.getDirectory().getRangeMap().getRanges().stream()
-                .filter(other -> other.firstHash() < range.firstHash() && state.getShard(other.shardId()).isGeneral())
+                .filter(other -> other.firstHash() < range.firstHash()
+                        && state.getShard(other.shardId()).isGeneral())
                 .reduce((_, later) -> later)
                 .map(ShardRange::shardId)
                 .orElse(0);

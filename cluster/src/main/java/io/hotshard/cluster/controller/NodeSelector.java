@@ -1,15 +1,15 @@
 package io.hotshard.cluster.controller;
 
-import java.util.ArrayList;
 import io.hotshard.cluster.directory.ClusterState;
-import java.util.Comparator;
-import java.util.List;
 import io.hotshard.cluster.directory.NodeRecord;
-import io.hotshard.cluster.tree.NodeReport;
-import java.util.Optional;
-import java.util.function.Predicate;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.tree.NodeReport;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Knows what each node carries once the planned changes are done, and selects nodes for replicas. */
 final class NodeSelector {
@@ -53,11 +53,13 @@ final class NodeSelector {
     /** Returns the best node to join keptNodeIds as a replica of shard. */
     Optional<Integer> selectNode(ShardRecord shard, List<Integer> keptNodeIds, Predicate<NodeRecord> filter) {
         List<NodeRecord> keptNodes = keptNodeIds.stream().map(state::getNode).toList();
-        Comparator<NodeRecord> byZoneUse = Comparator.comparingLong(node ->
-                keptNodes.stream().filter(kept -> kept.zone().equals(node.zone())).count());
+        Comparator<NodeRecord> byZoneUse = Comparator.comparingLong(node -> keptNodes.stream()
+                .filter(kept -> kept.zone().equals(node.zone()))
+                .count());
         return state.getNodes().stream()
                 .filter(node -> canHost(node, shard) && filter.test(node))
-                .filter(node -> keptNodes.stream().noneMatch(kept -> kept.machine().equals(node.machine())))
+                .filter(node ->
+                        keptNodes.stream().noneMatch(kept -> kept.machine().equals(node.machine())))
                 .min(byZoneUse.thenComparing(shard.dedicated() ? orderByActivity() : orderByReplicaCount()))
                 .map(NodeRecord::nodeId);
     }
@@ -78,7 +80,10 @@ final class NodeSelector {
     ReplicaSet createFounders(List<Integer> nodeIds) {
         return ReplicaSet.createFounding(
                 nodeIds,
-                nodeIds.stream().map(view::getReport).map(NodeReport::incarnation).toList());
+                nodeIds.stream()
+                        .map(view::getReport)
+                        .map(NodeReport::incarnation)
+                        .toList());
     }
 
     boolean hasMemory(int nodeId, long additionalBytes) {
@@ -98,7 +103,9 @@ final class NodeSelector {
         // A node that has yet to delete a former replica could delete it after it has become a voter again.
         return shard.replicas().getNodeIds().contains(nodeId)
                 || (!view.getReport(nodeId).shardIds().contains(shard.shardId())
-                        && (shard.isDirectory() || hasMemory(nodeId, view.getLoad(shard.shardId()).rowBytes())));
+                        && (shard.isDirectory()
+                                || hasMemory(
+                                        nodeId, view.getLoad(shard.shardId()).rowBytes())));
     }
 
     private Comparator<NodeRecord> orderByReplicaCount() {

@@ -1,15 +1,15 @@
 package io.hotshard.cluster.controller;
 
-import java.util.Arrays;
 import io.hotshard.cluster.directory.ClusterState;
-import java.util.List;
 import io.hotshard.cluster.directory.NodeRecord;
-import java.util.regex.Pattern;
-import io.hotshard.protocol.RangeMap;
 import io.hotshard.cluster.directory.SettingRecord;
-import io.hotshard.protocol.ShardRange;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.directory.StateDelta;
+import io.hotshard.protocol.RangeMap;
+import io.hotshard.protocol.ShardRange;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
 
 /** The next version of the cluster state, while it is being decided. */
 public final class Plan {

@@ -1,13 +1,13 @@
 package io.hotshard.cluster.controller;
 
 import io.hotshard.cluster.directory.ClusterState;
-import io.hotshard.cluster.tree.LeaderReport;
-import java.util.List;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.SettingRecord;
-import io.hotshard.protocol.ShardRange;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.tree.LeaderReport;
+import io.hotshard.protocol.ShardRange;
+import java.util.List;
 
 /** Records what the shards and nodes have completed. */
 final class ProgressPolicy implements Policy {
@@ -25,7 +25,8 @@ final class ProgressPolicy implements Policy {
             finishMove(plan, shard);
         }
         for (NodeRecord node : plan.getState().getNodes()) {
-            if (node.state() == NodeRecord.State.LEAVING && plan.getState().getShardsOnNode(node.nodeId()).isEmpty()) {
+            if (node.state() == NodeRecord.State.LEAVING
+                    && plan.getState().getShardsOnNode(node.nodeId()).isEmpty()) {
                 plan.putNode(node.withState(NodeRecord.State.REMOVED));
             }
         }
@@ -73,7 +74,8 @@ final class ProgressPolicy implements Policy {
 
     private static void finishMove(Plan plan, ShardRecord shard) {
         ShardRange move = shard.outgoingMove();
-        if (move != null && !plan.getState().getDirectory().getRangeMap().isAssigned(move.withShardId(shard.shardId()))) {
+        if (move != null
+                && !plan.getState().getDirectory().getRangeMap().isAssigned(move.withShardId(shard.shardId()))) {
             plan.putShard(shard.withOutgoingMove(null));
         }
     }

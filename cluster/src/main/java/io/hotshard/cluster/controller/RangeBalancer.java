@@ -1,13 +1,13 @@
 package io.hotshard.cluster.controller;
 
 import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.ReplicaSet;
+import io.hotshard.cluster.directory.ShardRecord;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import io.hotshard.cluster.directory.ReplicaSet;
-import io.hotshard.cluster.directory.ShardRecord;
 
 /** Finds one new shard or one range move that balances the shards. Each method returns the changed record. */
 final class RangeBalancer {
@@ -28,7 +28,8 @@ final class RangeBalancer {
         this.state = state;
         this.selector = selector;
         this.movableShards = movableShards;
-        this.generalShardCount = state.getDataShards().stream().filter(ShardRecord::isGeneral).count();
+        this.generalShardCount =
+                state.getDataShards().stream().filter(ShardRecord::isGeneral).count();
     }
 
     /** Adds an empty shard after the cluster has grown, or if all shards are large and some node leads none. */
@@ -36,7 +37,8 @@ final class RangeBalancer {
         long nodeCount = state.getNodes().stream()
                 .filter(node -> node.acceptsGeneralShards() && view.isLive(node.nodeId()))
                 .count();
-        boolean allLarge = movableShards.size() == generalShardCount && movableShards.stream().allMatch(this::isLarge);
+        boolean allLarge = movableShards.size() == generalShardCount
+                && movableShards.stream().allMatch(this::isLarge);
         // The small term absorbs the rounding error of shardsPerNode.
         if (generalShardCount + 1 > shardsPerNode * nodeCount + 1e-6 && !(allLarge && generalShardCount < nodeCount)) {
             return Optional.empty();
@@ -70,21 +72,27 @@ final class RangeBalancer {
     /** Hashes spread load evenly. A shard that is large for its share gets no more, which would undo its relief. */
     private Optional<ShardRecord> equalizeShares() {
         Comparator<ShardRecord> byShare = Comparator.comparingDouble(HashRanges::computeShare);
-        return movableShards.stream().max(byShare).flatMap(source -> movableShards.stream()
-                .filter(shard -> HashRanges.computeShare(shard) * MAX_IMBALANCE_RATIO < HashRanges.computeShare(source))
-                .filter(shard -> shard.ranges().isEmpty() || getRowBytes(shard) * MAX_IMBALANCE_RATIO <= getRowBytes(source) || isSmall(shard))
-                .min(byShare)
-                .flatMap(destination -> createMove(
-                        source,
-                        destination,
-                        (1 - HashRanges.computeShare(destination) / HashRanges.computeShare(source)) / 2)));
+        return movableShards.stream()
+                .max(byShare)
+                .flatMap(source -> movableShards.stream()
+                        .filter(shard ->
+                                HashRanges.computeShare(shard) * MAX_IMBALANCE_RATIO < HashRanges.computeShare(source))
+                        .filter(shard -> shard.ranges().isEmpty()
+                                || getRowBytes(shard) * MAX_IMBALANCE_RATIO <= getRowBytes(source)
+                                || isSmall(shard))
+                        .min(byShare)
+                        .flatMap(destination -> createMove(
+                                source,
+                                destination,
+                                (1 - HashRanges.computeShare(destination) / HashRanges.computeShare(source)) / 2)));
     }
 
     /** Moves up to fraction of the source's hashes, from the end of its widest range. */
     private Optional<ShardRecord> createMove(ShardRecord source, ShardRecord destination, double fraction) {
         long movedBytes = (long) (fraction * getRowBytes(source));
         boolean fits = destination.getVoterNodeIds().stream()
-                .allMatch(nodeId -> source.getVoterNodeIds().contains(nodeId) || selector.hasMemory(nodeId, movedBytes));
+                .allMatch(
+                        nodeId -> source.getVoterNodeIds().contains(nodeId) || selector.hasMemory(nodeId, movedBytes));
         if (!fits || !view.isVersionKnown(state.getShardVersion(destination.shardId()))) {
             return Optional.empty();
         }
@@ -103,9 +111,13 @@ final class RangeBalancer {
     }
 
     private double computeMemoryFraction(ShardRecord shard) {
-        int leaderNodeId = Objects.requireNonNull(view.findLeader(shard.shardId())).nodeId();
-        int replicasPerNode = Math.max(NodeSelector.getReplicationFactor(state), selector.getReplicaCount(leaderNodeId));
-        return (double) getRowBytes(shard) * replicasPerNode / view.getReport(leaderNodeId).rowMemoryBytes();
+        int leaderNodeId =
+                Objects.requireNonNull(view.findLeader(shard.shardId())).nodeId();
+        int replicasPerNode =
+                Math.max(NodeSelector.getReplicationFactor(state), selector.getReplicaCount(leaderNodeId));
+        return (double) getRowBytes(shard)
+                * replicasPerNode
+                / view.getReport(leaderNodeId).rowMemoryBytes();
     }
 
     private long getRowBytes(ShardRecord shard) {

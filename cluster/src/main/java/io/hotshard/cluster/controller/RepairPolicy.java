@@ -1,14 +1,14 @@
 package io.hotshard.cluster.controller;
 
-import java.util.ArrayList;
+import io.hotshard.cluster.Placement;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.DirectoryShard;
-import io.hotshard.cluster.tree.LeaderReport;
-import java.util.List;
 import io.hotshard.cluster.directory.NodeRecord;
-import java.util.Optional;
-import io.hotshard.cluster.Placement;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.tree.LeaderReport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 
 /** Replaces the replicas of lost and leaving nodes, and gives the directory shard its full number of replicas. */
 final class RepairPolicy implements Policy {
@@ -50,7 +50,8 @@ final class RepairPolicy implements Policy {
                 .flatMap(shard -> shard.getVoterNodeIds().stream())
                 .distinct()
                 .toList();
-        long silentCount = hostNodeIds.stream().filter(nodeId -> !view.isLive(nodeId)).count();
+        long silentCount =
+                hostNodeIds.stream().filter(nodeId -> !view.isLive(nodeId)).count();
         return silentCount > Math.max(1, MAX_SILENT_FRACTION * hostNodeIds.size());
     }
 
@@ -61,8 +62,8 @@ final class RepairPolicy implements Policy {
         List<Integer> lostNodeIds = new ArrayList<>();
         for (int nodeId : shard.getVoterNodeIds()) {
             boolean unreachable = leader != null && !leader.reachableNodeIds().contains(nodeId);
-            long unreachableMs =
-                    unreachableTimes.observeCondition(new ReplicaId(shard.shardId(), nodeId), unreachable, view.getTimeMs());
+            long unreachableMs = unreachableTimes.observeCondition(
+                    new ReplicaId(shard.shardId(), nodeId), unreachable, view.getTimeMs());
             if ((unreachable && view.getSilenceMs(nodeId) >= delayMs)
                     || unreachableMs >= STUCK_REPLICA_DELAY_FACTOR * delayMs) {
                 lostNodeIds.add(nodeId);
@@ -98,7 +99,8 @@ final class RepairPolicy implements Policy {
             return true;
         }
         long changeCount = state.getDataShards().stream()
-                .filter(other -> !other.replicas().leavingNodeIds().isEmpty() && view.findLeader(other.shardId()) != null)
+                .filter(other ->
+                        !other.replicas().leavingNodeIds().isEmpty() && view.findLeader(other.shardId()) != null)
                 .count();
         return changeCount < MIN_CONCURRENT_REPAIRS + state.getNodes().size() / NODES_PER_ADDITIONAL_REPAIR;
     }
@@ -108,7 +110,9 @@ final class RepairPolicy implements Policy {
         List<Integer> voterNodeIds = new ArrayList<>(shard.getVoterNodeIds());
         if (shard.replicas().isStable()
                 && voterNodeIds.size() < Placement.countDirectoryReplicas(countMachines(plan.getState()))) {
-            new NodeSelector(view, plan.getState()).selectNode(shard, voterNodeIds, _ -> true).ifPresent(voterNodeIds::add);
+            new NodeSelector(view, plan.getState())
+                    .selectNode(shard, voterNodeIds, _ -> true)
+                    .ifPresent(voterNodeIds::add);
             plan.putShard(shard.withVoters(voterNodeIds));
         }
     }

@@ -1,16 +1,16 @@
 package io.hotshard.cluster.controller;
 
-import java.util.ArrayDeque;
 import io.hotshard.cluster.directory.ClusterState;
-import java.util.stream.Collectors;
+import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.directory.ShardRecord;
+import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import io.hotshard.cluster.directory.NodeRecord;
 import java.util.Optional;
 import java.util.Set;
-import io.hotshard.cluster.directory.ShardRecord;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Finds one change of a shard's voters that balances the nodes. Each method returns the changed record. */
@@ -46,7 +46,8 @@ final class ReplicaBalancer {
 
     /** Relieves a node that has more replicas than one shard per node would give it. */
     Optional<ShardRecord> moveReplica() {
-        int lowestCount = nodeIds.stream().mapToInt(selector::getReplicaCount).min().orElse(0);
+        int lowestCount =
+                nodeIds.stream().mapToInt(selector::getReplicaCount).min().orElse(0);
         int minSourceCount = Math.max(lowestCount + MIN_COUNT_DIFFERENCE, NodeSelector.getReplicationFactor(state) + 1);
         return nodeIds.stream()
                 .filter(nodeId -> selector.getReplicaCount(nodeId) >= minSourceCount)
@@ -57,7 +58,8 @@ final class ReplicaBalancer {
 
     /** Shifts a preferred leader toward a node that leads fewer shards, along a chain of shards if necessary. */
     Optional<ShardRecord> moveLeader() {
-        int lowestCount = nodeIds.stream().mapToInt(selector::getLeaderCount).min().orElse(0);
+        int lowestCount =
+                nodeIds.stream().mapToInt(selector::getLeaderCount).min().orElse(0);
         return nodeIds.stream()
                 .filter(nodeId -> selector.getLeaderCount(nodeId) >= lowestCount + MIN_COUNT_DIFFERENCE)
                 .flatMap(nodeId -> findLastStepOfChain(nodeId).stream())
@@ -74,12 +76,14 @@ final class ReplicaBalancer {
     }
 
     private Optional<ShardRecord> replaceVoter(ShardRecord shard, int oldNodeId, int maxReplicaCount, int minZoneGain) {
-        List<Integer> keptNodeIds =
-                shard.getVoterNodeIds().stream().filter(nodeId -> nodeId != oldNodeId).toList();
+        List<Integer> keptNodeIds = shard.getVoterNodeIds().stream()
+                .filter(nodeId -> nodeId != oldNodeId)
+                .toList();
         return selector.selectNode(
                         shard,
                         keptNodeIds,
-                        node -> node.nodeId() != oldNodeId && selector.getReplicaCount(node.nodeId()) <= maxReplicaCount)
+                        node -> node.nodeId() != oldNodeId
+                                && selector.getReplicaCount(node.nodeId()) <= maxReplicaCount)
                 .map(newNodeId -> shard.getVoterNodeIds().stream()
                         .map(nodeId -> nodeId == oldNodeId ? newNodeId : nodeId)
                         .toList())
@@ -100,7 +104,8 @@ final class ReplicaBalancer {
                     if (!unvisitedNodeIds.remove(nodeId)) {
                         continue;
                     }
-                    if (selector.getLeaderCount(nodeId) <= selector.getLeaderCount(sourceNodeId) - MIN_COUNT_DIFFERENCE) {
+                    if (selector.getLeaderCount(nodeId)
+                            <= selector.getLeaderCount(sourceNodeId) - MIN_COUNT_DIFFERENCE) {
                         return Optional.of(preferLeader(shard, nodeId));
                     }
                     frontier.add(nodeId);
@@ -117,6 +122,10 @@ final class ReplicaBalancer {
     }
 
     private long countZones(List<Integer> memberNodeIds) {
-        return memberNodeIds.stream().map(state::getNode).map(NodeRecord::zone).distinct().count();
+        return memberNodeIds.stream()
+                .map(state::getNode)
+                .map(NodeRecord::zone)
+                .distinct()
+                .count();
     }
 }

@@ -1,12 +1,12 @@
 package io.hotshard.cluster.directory;
 
-import java.util.Comparator;
 import io.hotshard.protocol.Directory;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.ShardRange;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One version of the directory's content. Every node derives the founding version from its configuration, so only the
@@ -112,6 +112,11 @@ public final class ClusterState {
         return settings.findValue(name);
     }
 
+    /** Returns a version from which on the record of setting name is as it is now. */
+    public long getSettingVersion(String name) {
+        return settings.getChangeVersion(name);
+    }
+
     /** Returns what clients and shards need for routing. */
     public Directory getDirectory() {
         Directory result = directory;
@@ -155,7 +160,9 @@ public final class ClusterState {
         return new Directory(
                 version,
                 getNodes().stream().map(NodeRecord::address).toList(),
-                getDataShards().stream().map(shard -> shard.replicas().getNodeIds()).toList(),
+                getDataShards().stream()
+                        .map(shard -> shard.replicas().getNodeIds())
+                        .toList(),
                 new RangeMap(ranges));
     }
 }

@@ -2,16 +2,16 @@ package io.hotshard.cluster.directory;
 
 import io.hotshard.api.Application;
 import io.hotshard.api.Empty;
-import java.util.function.Function;
 import io.hotshard.api.Key;
 import io.hotshard.api.Limits;
-import java.util.List;
 import io.hotshard.api.PartitionId;
 import io.hotshard.api.PartitionKind;
 import io.hotshard.api.Result;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionContext;
 import io.hotshard.api.TransactionFunction;
+import java.util.List;
+import java.util.function.Function;
 
 /** The application of the directory shard: one partition with a row for each record changed since the founding. */
 public final class DirectoryShard implements Application {
@@ -29,7 +29,7 @@ public final class DirectoryShard implements Application {
         VERSION_CONFLICT
     }
 
-    record VersionRow(@PartitionId long partitionId, long version, List<SettingName> settingNames) {}
+    record VersionRow(@PartitionId long partitionId, long version) {}
 
     record NodeRow(@PartitionId long partitionId, @Key int nodeId, NodeRecord node) {}
 

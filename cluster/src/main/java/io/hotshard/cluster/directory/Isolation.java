@@ -1,7 +1,7 @@
 package io.hotshard.cluster.directory;
 
-import java.util.regex.Matcher;
 import io.hotshard.api.PartitionKind;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**

@@ -10,6 +10,9 @@ package io.hotshard.cluster.directory;
  */
 public record NodeRecord(
         int nodeId, String address, String httpUrl, String machine, String zone, boolean reserved, State state) {
+    /** Keeps the directory's content within the size of one result. */
+    public static final int MAX_COUNT = 4096;
+
     /** A node passes through these in order. */
     public enum State {
         ACTIVE,

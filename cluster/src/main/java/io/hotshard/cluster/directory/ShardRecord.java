@@ -1,8 +1,8 @@
 package io.hotshard.cluster.directory;
 
+import io.hotshard.protocol.ShardRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.hotshard.protocol.ShardRange;
 
 /**
  * A shard's entry in the directory, with the operations in progress on it.

@@ -4,8 +4,8 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.Codec;
 import io.hotshard.api.codec.Codecs;
-import java.util.List;
 import io.hotshard.api.codec.MalformedDataException;
+import java.util.List;
 
 /**
  * At least the records that changed after baseVersion, as they are at version. Records are never deleted, so a delta

@@ -1,11 +1,11 @@
 package io.hotshard.cluster.directory;
 
-import java.util.function.Function;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Records in key order, each with a version at or after its last change. Immutable. */
 final class VersionedMap<K extends Comparable<K>, V> {

@@ -2,11 +2,11 @@ package io.hotshard.cluster.tree;
 
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.Codec;
+import io.hotshard.cluster.directory.StateDelta;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.hotshard.cluster.directory.StateDelta;
 
 /** The body of a CONTROL frame. Any message may be lost, duplicated or delayed. */
 public sealed interface ControlMessage {
@@ -31,7 +31,8 @@ public sealed interface ControlMessage {
     record CommandRequest(long requestNumber, byte[] command) implements ControlMessage {}
 
     /** Unless refusal is set, the cluster state reflects the command from version on. */
-    record CommandReply(long requestNumber, long version, @Nullable String refusal) implements ControlMessage {}
+    record CommandReply(
+            long requestNumber, long version, @Nullable String refusal) implements ControlMessage {}
 
     default byte[] encodeFrame() {
         ByteWriter writer = new ByteWriter();

@@ -1,8 +1,8 @@
 package io.hotshard.cluster.tree;
 
+import io.hotshard.protocol.ShardRange;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.hotshard.protocol.ShardRange;
 
 /**
  * What a shard's leader tells the controller.
@@ -21,7 +21,8 @@ public record LeaderReport(
         List<ShardRange> ownedRanges,
         Load load) {
     /** Approximate figures. hotPartition is the busiest partition if it is hot, and hotCallsPerSecond its rate. */
-    public record Load(long rowBytes, long callsPerSecond, @Nullable String hotPartition, long hotCallsPerSecond) {
+    public record Load(
+            long rowBytes, long callsPerSecond, @Nullable String hotPartition, long hotCallsPerSecond) {
         public static final Load NONE = new Load(0, 0, null, 0);
     }
 }

@@ -1,18 +1,17 @@
 package io.hotshard.cluster.tree;
 
-import java.util.ArrayList;
-import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.ControlOptions;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import io.hotshard.protocol.PeerNetwork;
-import java.util.SortedMap;
-import java.util.TreeMap;
-
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.tree.ControlMessage.Poll;
 import io.hotshard.cluster.tree.ControlMessage.Report;
 import io.hotshard.cluster.tree.ControlMessage.Update;
+import io.hotshard.protocol.PeerNetwork;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One position of the control tree: it polls its children, passes new versions down, and collects their reports.
@@ -28,6 +27,7 @@ public final class Subtree {
 
     private static final class Child {
         long lastHeardMs;
+
         @Nullable
         Report lastReport;
 

@@ -13,6 +13,9 @@ public record Summary(List<Integer> liveNodeIds, long minVersion, List<String> p
         return new Summary(
                 parts.stream().flatMap(part -> part.liveNodeIds.stream()).toList(),
                 parts.stream().mapToLong(Summary::minVersion).min().orElse(0),
-                parts.stream().flatMap(part -> part.pendingSettings.stream()).distinct().toList());
+                parts.stream()
+                        .flatMap(part -> part.pendingSettings.stream())
+                        .distinct()
+                        .toList());
     }
 }

@@ -4,8 +4,8 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.Codec;
 import io.hotshard.api.codec.Codecs;
-import java.util.List;
 import io.hotshard.api.codec.MalformedDataException;
+import java.util.List;
 
 /** Encodes one of several record types as its index in a list, followed by its components. */
 public final class UnionCodec<T> implements Codec<T> {

@@ -1,16 +1,15 @@
 package io.hotshard.cluster.tree;
 
-import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.ControlOptions;
-import io.hotshard.protocol.Frames;
-import java.util.stream.IntStream;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.hotshard.protocol.PeerNetwork;
-
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.tree.ControlMessage.Poll;
 import io.hotshard.cluster.tree.ControlMessage.Report;
 import io.hotshard.cluster.tree.ControlMessage.UpdateRequest;
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.PeerNetwork;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A node's side of the link to its parent. It answers each poll, and reports a change without waiting for one. */
 public final class Uplink {
@@ -23,7 +22,7 @@ public final class Uplink {
     private final PeerNetwork network;
     private final ControlOptions options;
     private int parentNodeId = Frames.NO_NODE;
-    private @Nullable Poll unansweredPoll;
+
     private @Nullable Poll lastPoll;
     private @Nullable Report lastReport;
     private long nextEarlyReportMs;
@@ -84,7 +83,8 @@ public final class Uplink {
     private void requestUpdate(ClusterState state) {
         List<Integer> neighborIds = IntStream.rangeClosed(1, state.getNodes().size())
                 .map(offset -> (nodeId + offset) % state.getNodes().size())
-                .filter(candidateId -> candidateId != nodeId && !state.getNode(candidateId).isRemoved())
+                .filter(candidateId ->
+                        candidateId != nodeId && !state.getNode(candidateId).isRemoved())
                 .limit(NEIGHBOR_COUNT)
                 .boxed()
                 .toList();

@@ -1,38 +1,61 @@
 package io.hotshard.server.admin;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.hotshard.api.PartitionKind;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.cluster.ShardStatus;
-import io.hotshard.protocol.Directory;
+import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.Isolation;
+import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.directory.SettingRecord;
+import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.directory.StateDelta;
+import io.hotshard.protocol.json.RecordJson;
 import io.hotshard.server.admin.ClusterStatus.NodeSummary;
 import io.hotshard.server.admin.NodeHttpClient.Response;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Inspects and administers a cluster through its nodes' HTTP ports. Methods block. Thread-safe. */
 public final class AdminClient {
+    /** The reports of the nodes that answered, and the newest cluster state among them. */
+    private record Survey(ClusterState state, Map<Integer, NodeStatus> reports) {}
+
+    @FunctionalInterface
+    private interface Probe<T> {
+        T fetchValue() throws IOException;
+    }
+
     private static final ObjectMapper MAPPER =
             new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
-    private static final Pattern PARTITION = Pattern.compile("(\\w+):(-?[0-9]{1,19})");
+
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(3);
+    /** Above the time for which a node tries to reach the controller. */
+    private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(30);
+
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final Duration STATE_POLL_INTERVAL = Duration.ofMillis(200);
     private static final int MAX_CONCURRENT_REQUESTS = 256;
 
     private final ClusterFile cluster;
     private final NodeHttpClient http;
+    private final NodeHttpClient commandHttp;
+    /** The nodes of the cluster file, and the other nodes of the cluster states fetched so far. */
+    private final Map<Integer, ClusterFile.Node> nodesById = new ConcurrentSkipListMap<>();
 
     public AdminClient(ClusterFile cluster) {
         this(cluster, REQUEST_TIMEOUT);
@@ -42,6 +65,8 @@ public final class AdminClient {
         this.cluster = cluster;
         String token = Objects.requireNonNullElse(cluster.adminToken(), cluster.token());
         this.http = new NodeHttpClient(cluster, token, requestTimeout);
+        this.commandHttp = new NodeHttpClient(cluster, token, COMMAND_TIMEOUT);
+        cluster.nodes().forEach(node -> nodesById.put(node.id(), node));
     }
 
     /** Asks all nodes at once. A node that gives no report appears as unreachable. */
@@ -52,28 +77,23 @@ public final class AdminClient {
     /** Returns {@link #getClusterStatus} with the nodes' own reports. */
     public ClusterSurvey surveyCluster() {
         Map<Integer, String> errors = new ConcurrentHashMap<>();
-        Map<Integer, NodeStatus> reports = collectReports(errors);
-        return new ClusterSurvey(assessReports(reports, errors), reports);
-    }
-
-    private ClusterStatus assessReports(Map<Integer, NodeStatus> reports, Map<Integer, String> errors) {
         try {
-            Directory directory = fetchDirectory(reports);
-            IntStream.range(0, directory.getNodeCount())
-                    .filter(nodeId -> !reports.containsKey(nodeId))
-                    .forEach(nodeId -> errors.putIfAbsent(nodeId, "not in the cluster file"));
-            return new ClusterAssessment(directory, reports, errors).createStatus();
+            Survey survey = surveyNodes(errors);
+            return new ClusterSurvey(
+                    new ClusterAssessment(survey.state(), survey.reports(), errors).createStatus(), survey.reports());
         } catch (IOException e) {
             List<NodeSummary> nodes = cluster.nodes().stream()
                     .map(node -> new NodeSummary(
                             node.id(),
                             node.address(),
                             false,
+                            false,
                             errors.getOrDefault(node.id(), e.getMessage()),
                             false,
                             List.of()))
                     .toList();
-            return new ClusterStatus(false, nodes, List.of(), List.of());
+            return new ClusterSurvey(
+                    new ClusterStatus(false, nodes, List.of(), null, List.of(), List.of(), List.of()), Map.of());
         }
     }
 
@@ -87,28 +107,51 @@ public final class AdminClient {
 
     /** Locates a partition such as event:42. */
     public Location locatePartition(String partition) throws IOException {
-        Matcher matcher = PARTITION.matcher(partition);
-        if (!matcher.matches()) {
-            throw new IllegalArgumentException("partition '" + partition + "' is not KIND:ID, such as event:42");
+        long hash = Isolation.hashPartition(partition);
+        Survey survey = surveyNodes(new ConcurrentHashMap<>());
+        List<String> kinds = survey.reports().values().iterator().next().partitionKinds();
+        String kind = partition.substring(0, partition.indexOf(':'));
+        if (!kinds.contains(kind)) {
+            throw new IllegalArgumentException("partition kind '" + kind + "' is not one of " + kinds);
         }
-        Map<Integer, String> errors = new ConcurrentHashMap<>();
-        Map<Integer, NodeStatus> reports = collectReports(errors);
-        List<String> kinds = reports.values().stream()
-                .findAny()
-                .orElseThrow(() -> new IOException("no node gave its status: " + errors))
-                .partitionKinds();
-        if (!kinds.contains(matcher.group(1))) {
-            throw new IllegalArgumentException("partition kind '" + matcher.group(1) + "' is not one of " + kinds);
-        }
-        Directory directory = fetchDirectory(reports);
-        int shardId = directory.findShardId(
-                PartitionKind.define(matcher.group(1)).hashPartition(Long.parseLong(matcher.group(2))));
-        List<Integer> replicaNodeIds = directory.getReplicaNodeIds(shardId);
-        Integer leaderNodeId = new ShardAssessment(shardId, replicaNodeIds, reports)
+        ShardRecord shard = survey.state().getOwner(hash);
+        Integer leaderNodeId = new ShardAssessment(shard, survey.reports())
                 .findLeader()
                 .map(ShardStatus::nodeId)
                 .orElse(null);
-        return new Location(shardId, leaderNodeId, replicaNodeIds);
+        return new Location(shard.shardId(), leaderNodeId, shard.replicas().getNodeIds());
+    }
+
+    /** Returns the newest cluster state that any node has. */
+    public ClusterState getClusterState() throws IOException {
+        return surveyNodes(new ConcurrentHashMap<>()).state();
+    }
+
+    public @Nullable SettingRecord findSetting(String name) throws IOException {
+        return getClusterState().findSetting(name);
+    }
+
+    /** Has the controller store command, and returns the version of the cluster state that reflects it. */
+    public long submitCommand(Command command) throws IOException {
+        String path = AdminPaths.COMMANDS + command.getClass().getSimpleName();
+        String json = new String(RecordJson.formatRecord((Record) command), StandardCharsets.UTF_8);
+        Response response = postToAnyNode(path, json);
+        JsonNode body = MAPPER.readTree(response.body());
+        if (!response.isOk()) {
+            throw new IOException(body.path("message").asText());
+        }
+        return body.path("version").asLong();
+    }
+
+    /** Submits command, and returns once the cluster state meets isDone. The cluster continues after a timeout. */
+    public ClusterState runCommand(Command command, Predicate<ClusterState> isDone, Duration timeout)
+            throws IOException {
+        long version = submitCommand(command);
+        return waitUntil(
+                this::getClusterState,
+                state -> state.getVersion() >= version && isDone.test(state),
+                STATE_POLL_INTERVAL,
+                timeout);
     }
 
     /** Stops the executor of shardId on nodeId for duration, while its replication continues. */
@@ -136,18 +179,24 @@ public final class AdminClient {
 
     /** Returns the first status that meets condition. After timeout, the IOException describes the last status. */
     public ClusterStatus waitForStatus(Predicate<ClusterStatus> condition, Duration timeout) throws IOException {
+        return waitUntil(this::getClusterStatus, condition, POLL_INTERVAL, timeout);
+    }
+
+    private <T> T waitUntil(Probe<T> probe, Predicate<T> condition, Duration interval, Duration timeout)
+            throws IOException {
         long deadlineNs = System.nanoTime() + timeout.toNanos();
         while (true) {
-            ClusterStatus status = getClusterStatus();
-            if (condition.test(status)) {
-                return status;
+            T value = probe.fetchValue();
+            if (condition.test(value)) {
+                return value;
             }
             if (System.nanoTime() - deadlineNs > 0) {
                 throw new IOException("the cluster is not in the expected state after " + timeout.toMillis() + " ms\n"
-                        + StatusReport.formatStatus(status));
+                        + StatusReport.formatStatus(
+                                value instanceof ClusterStatus status ? status : getClusterStatus()));
             }
             try {
-                Thread.sleep(POLL_INTERVAL);
+                Thread.sleep(interval);
             } catch (InterruptedException e) {
                 Thread.currentThread().interrupt();
                 throw new InterruptedIOException("interrupted while waiting for the cluster");
@@ -155,28 +204,54 @@ public final class AdminClient {
         }
     }
 
-    private Map<Integer, NodeStatus> collectReports(Map<Integer, String> errors) {
+    /** Asks the known nodes, and then those that only their newest cluster state lists. Needs no directory leader. */
+    private Survey surveyNodes(Map<Integer, String> errors) throws IOException {
         Map<Integer, NodeStatus> reports = new ConcurrentHashMap<>();
-        try (ExecutorService executor = Executors.newFixedThreadPool(
-                MAX_CONCURRENT_REQUESTS, Thread.ofVirtual().factory())) {
-            for (ClusterFile.Node node : cluster.nodes()) {
-                executor.execute(() -> {
-                    try {
-                        reports.put(node.id(), getNodeStatus(node.id()));
-                    } catch (IOException | IllegalArgumentException e) {
-                        errors.put(node.id(), e.getClass().getSimpleName() + ": " + e.getMessage());
-                    }
-                });
+        collectReports(reports, errors);
+        ClusterState state = fetchNewestState(reports, errors);
+        for (NodeRecord node : state.getNodes()) {
+            if (node.isRemoved()) {
+                nodesById.remove(node.nodeId());
+            } else {
+                nodesById.putIfAbsent(
+                        node.nodeId(), new ClusterFile.Node(node.nodeId(), node.address(), node.httpUrl(), null, null));
             }
         }
-        return reports;
+        collectReports(reports, errors);
+        return new Survey(state, reports);
     }
 
-    private Directory fetchDirectory(Map<Integer, NodeStatus> reports) throws IOException {
-        IOException lastError = new IOException("no node is reachable");
-        for (int nodeId : reports.keySet()) {
+    /** Asks the nodes that have neither a report nor an error yet. */
+    private void collectReports(Map<Integer, NodeStatus> reports, Map<Integer, String> errors) {
+        try (ExecutorService executor = Executors.newFixedThreadPool(
+                MAX_CONCURRENT_REQUESTS, Thread.ofVirtual().factory())) {
+            for (int nodeId : nodesById.keySet()) {
+                if (!reports.containsKey(nodeId) && !errors.containsKey(nodeId)) {
+                    executor.execute(() -> collectReport(nodeId, reports, errors));
+                }
+            }
+        }
+    }
+
+    private void collectReport(int nodeId, Map<Integer, NodeStatus> reports, Map<Integer, String> errors) {
+        try {
+            reports.put(nodeId, getNodeStatus(nodeId));
+        } catch (IOException | IllegalArgumentException e) {
+            errors.put(nodeId, e.getClass().getSimpleName() + ": " + e.getMessage());
+        }
+    }
+
+    private ClusterState fetchNewestState(Map<Integer, NodeStatus> reports, Map<Integer, String> errors)
+            throws IOException {
+        IOException lastError = new IOException("no node gave its status: "
+                + errors.values().stream().findFirst().orElse(""));
+        List<NodeStatus> newestFirst = reports.values().stream()
+                .sorted(Comparator.comparingLong(NodeStatus::directoryVersion).reversed())
+                .toList();
+        for (NodeStatus report : newestFirst) {
             try {
-                return Directory.decodeFrame(fetchBody(nodeId, AdminPaths.DIRECTORY));
+                return ClusterState.EMPTY.applyDelta(
+                        StateDelta.decodeBytes(fetchBody(report.nodeId(), AdminPaths.CLUSTER_STATE)));
             } catch (IOException e) {
                 lastError = e;
             }
@@ -184,12 +259,29 @@ public final class AdminClient {
         throw lastError;
     }
 
+    private Response postToAnyNode(String path, String json) throws IOException {
+        IOException lastError = new IOException("no node is known");
+        for (ClusterFile.Node node : nodesById.values()) {
+            try {
+                return commandHttp.sendPost(node, path, Map.of(), json);
+            } catch (IOException e) {
+                lastError = e;
+            }
+        }
+        throw lastError;
+    }
+
+    private ClusterFile.Node getNode(int nodeId) {
+        ClusterFile.Node node = nodesById.get(nodeId);
+        return node != null ? node : cluster.getNode(nodeId);
+    }
+
     private byte[] fetchBody(int nodeId, String path) throws IOException {
-        return requireOk(http.sendGet(cluster.getNode(nodeId), path)).body();
+        return requireOk(http.sendGet(getNode(nodeId), path)).body();
     }
 
     private void postCommand(int nodeId, String pathAndQuery) throws IOException {
-        requireOk(http.sendPost(cluster.getNode(nodeId), pathAndQuery, Map.of(), "{}"));
+        requireOk(http.sendPost(getNode(nodeId), pathAndQuery, Map.of(), "{}"));
     }
 
     private static Response requireOk(Response response) throws IOException {

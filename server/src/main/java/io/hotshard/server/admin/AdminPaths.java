@@ -3,7 +3,10 @@ package io.hotshard.server.admin;
 /** The HTTP paths that require the admin token. Each addresses the node that receives it. */
 public final class AdminPaths {
     public static final String STATUS = "/v1/admin/status";
-    public static final String DIRECTORY = "/v1/admin/directory";
+    public static final String CLUSTER_STATE = "/v1/admin/cluster-state";
+    /** Followed by the name of a command's type. The node forwards the command to the controller. */
+    public static final String COMMANDS = "/v1/admin/commands/";
+
     public static final String STALL_EXECUTOR = "/v1/admin/stall-executor";
     public static final String FORCE_VERIFICATION = "/v1/admin/force-verification";
 

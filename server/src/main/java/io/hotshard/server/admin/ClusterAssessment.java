@@ -1,37 +1,43 @@
 package io.hotshard.server.admin;
 
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.directory.ReplicaSet;
+import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.engine.EngineStatistics.HotPartition;
-import io.hotshard.protocol.Directory;
+import io.hotshard.server.admin.ClusterStatus.IsolationSummary;
 import io.hotshard.server.admin.ClusterStatus.NodeSummary;
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Combines the reports of a cluster's nodes. */
 final class ClusterAssessment {
     private static final int MAX_HOT_PARTITIONS = 10;
 
-    private final Directory directory;
+    private final ClusterState state;
     private final Map<Integer, String> errorsByNodeId;
-    private final List<ShardAssessment> shards;
+    private final SortedMap<Integer, ShardAssessment> shardsById = new TreeMap<>();
 
     /** Every node has either a report or an error. */
     ClusterAssessment(
-            Directory directory, Map<Integer, NodeStatus> reportsByNodeId, Map<Integer, String> errorsByNodeId) {
-        this.directory = directory;
+            ClusterState state, Map<Integer, NodeStatus> reportsByNodeId, Map<Integer, String> errorsByNodeId) {
+        this.state = state;
         this.errorsByNodeId = errorsByNodeId;
-        this.shards = IntStream.range(0, directory.getShardCount())
-                .mapToObj(
-                        shardId -> new ShardAssessment(shardId, directory.getReplicaNodeIds(shardId), reportsByNodeId))
-                .toList();
+        state.getShards()
+                .forEach(shard -> shardsById.put(shard.shardId(), new ShardAssessment(shard, reportsByNodeId)));
     }
 
     ClusterStatus createStatus() {
         List<ShardSummary> shardSummaries =
-                shards.stream().map(ShardAssessment::createSummary).toList();
-        List<HotPartition> hotPartitions = shards.stream()
+                shardsById.values().stream().map(ShardAssessment::createSummary).toList();
+        List<HotPartition> hotPartitions = shardsById.values().stream()
                 .flatMap(shard -> shard.findLeader().stream())
                 .flatMap(leader -> leader.engine().hotPartitions().stream())
                 .sorted(Comparator.comparingLong(HotPartition::callsPerSecond).reversed())
@@ -39,26 +45,58 @@ final class ClusterAssessment {
                 .toList();
         return new ClusterStatus(
                 shardSummaries.stream().allMatch(ShardSummary::healthy),
-                IntStream.range(0, directory.getNodeCount())
-                        .mapToObj(this::summarizeNode)
+                state.getNodes().stream()
+                        .filter(node -> !node.isRemoved())
+                        .map(this::summarizeNode)
                         .toList(),
-                shardSummaries,
+                shardSummaries.subList(0, shardSummaries.size() - 1),
+                shardSummaries.getLast(),
+                listIsolations(),
+                describeOperations(),
                 hotPartitions);
     }
 
-    private NodeSummary summarizeNode(int nodeId) {
-        List<Integer> dependentShardIds = IntStream.range(0, shards.size())
-                .filter(shardId -> directory.getReplicaNodeIds(shardId).contains(nodeId))
-                .filter(shardId -> !shards.get(shardId).survivesRestart(nodeId))
-                .boxed()
+    private NodeSummary summarizeNode(NodeRecord node) {
+        List<Integer> dependentShardIds = state.getShardsOnNode(node.nodeId()).stream()
+                .map(ShardRecord::shardId)
+                .filter(shardId ->
+                        !Objects.requireNonNull(shardsById.get(shardId)).survivesRestart(node.nodeId()))
                 .toList();
-        String error = errorsByNodeId.get(nodeId);
+        String error = errorsByNodeId.get(node.nodeId());
         return new NodeSummary(
-                nodeId,
-                directory.getNodeAddress(nodeId),
+                node.nodeId(),
+                node.address(),
+                node.reserved(),
                 error == null,
                 error,
                 dependentShardIds.isEmpty(),
                 dependentShardIds);
+    }
+
+    private List<IsolationSummary> listIsolations() {
+        return state.getShards().stream()
+                .flatMap(shard -> Stream.ofNullable(shard.isolation())
+                        .map(isolation ->
+                                new IsolationSummary(isolation.partition(), shard.shardId(), isolation.automatic())))
+                .toList();
+    }
+
+    private List<String> describeOperations() {
+        List<String> operations = new ArrayList<>();
+        state.getNodes().stream()
+                .filter(node -> node.state() == NodeRecord.State.LEAVING)
+                .forEach(node -> operations.add("removing node " + node.nodeId()));
+        for (ShardRecord shard : state.getShards()) {
+            String name = StatusReport.formatShardName(shard.shardId());
+            if (!shard.replicas().isStable()) {
+                String verb = shard.replicas().phase() == ReplicaSet.Phase.FOUNDING ? "founding " : "placing ";
+                operations.add(verb + name + " on nodes " + shard.getVoterNodeIds());
+            }
+            if (shard.outgoingMove() != null) {
+                operations.add("moving a range from " + name + " to shard "
+                        + shard.outgoingMove().shardId());
+            }
+        }
+        return operations;
     }
 }

@@ -2,6 +2,7 @@ package io.hotshard.server.admin;
 
 import io.hotshard.engine.EngineStatistics.HotPartition;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,10 +10,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param healthy whether every shard has a leader and all its replicas are verified and caught up
  * @param shards indexed by shard ID; empty if no node is reachable
+ * @param directory the shard that stores the placement; null if no node is reachable
+ * @param isolations the partitions that have a shard of their own
+ * @param operations the changes of placement that are in progress
  * @param hotPartitions the busiest partitions of the cluster, in descending order
  */
 public record ClusterStatus(
-        boolean healthy, List<NodeSummary> nodes, List<ShardSummary> shards, List<HotPartition> hotPartitions) {
+        boolean healthy,
+        List<NodeSummary> nodes,
+        List<ShardSummary> shards,
+        @Nullable ShardSummary directory,
+        List<IsolationSummary> isolations,
+        List<String> operations,
+        List<HotPartition> hotPartitions) {
+    /** Returns the data shards, followed by the directory shard. */
+    public List<ShardSummary> listAllShards() {
+        return Stream.concat(shards.stream(), Stream.ofNullable(directory)).toList();
+    }
+
     /**
      * One node.
      *
@@ -23,6 +38,7 @@ public record ClusterStatus(
     public record NodeSummary(
             int nodeId,
             String address,
+            boolean reserved,
             boolean reachable,
             @Nullable String error,
             boolean restartSafe,
@@ -45,6 +61,9 @@ public record ClusterStatus(
             List<ReplicaSummary> replicas,
             List<Integer> neededNodeIds,
             @Nullable String problem) {}
+
+    /** An isolated partition. automatic tells whether the controller, and not an operator, isolated it. */
+    public record IsolationSummary(String partition, int shardId, boolean automatic) {}
 
     /** One replica. caughtUp and lagEntries are the leader's view. */
     public record ReplicaSummary(

@@ -8,11 +8,12 @@ import java.util.Optional;
  * What one node reports about itself.
  *
  * @param partitionKinds the kinds that the application declares, such as event
- * @param shards the open replicas
+ * @param shards the open replicas in the order of their IDs, so that a replica of the directory is last
  * @param closedShards the replicas that are loading, or waiting to reopen after a failure
  */
 public record NodeStatus(
         int nodeId,
+        long directoryVersion,
         int clientConnectionCount,
         List<String> partitionKinds,
         List<ShardStatus> shards,

@@ -1,6 +1,9 @@
 package io.hotshard.server.admin;
 
 import io.hotshard.cluster.ShardStatus;
+import io.hotshard.cluster.directory.ReplicaSet;
+import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.replication.MembershipStatus;
 import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.replication.ReplicaStatus.FollowerStatus;
 import io.hotshard.server.admin.ClusterStatus.ReplicaState;
@@ -12,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Judges one shard by its replicas' reports. A shard needs a majority of verified replicas, or else all replicas. */
@@ -20,9 +24,12 @@ final class ShardAssessment {
     private final Map<Integer, NodeStatus> reportsByNodeId;
     private final @Nullable ShardStatus leader;
     private final List<ReplicaSummary> replicas;
+    /** One set, or two during a joint change. Learners are in none. */
+    private final List<List<Integer>> voterSets;
 
-    ShardAssessment(int shardId, List<Integer> replicaNodeIds, Map<Integer, NodeStatus> reportsByNodeId) {
-        this.shardId = shardId;
+    ShardAssessment(ShardRecord shard, Map<Integer, NodeStatus> reportsByNodeId) {
+        List<Integer> replicaNodeIds = shard.replicas().getNodeIds();
+        this.shardId = shard.shardId();
         this.reportsByNodeId = reportsByNodeId;
         this.leader = replicaNodeIds.stream()
                 .flatMap(nodeId -> findReplicaReport(nodeId).stream())
@@ -30,6 +37,7 @@ final class ShardAssessment {
                 .max(Comparator.comparingLong(status -> status.replica().term()))
                 .orElse(null);
         this.replicas = replicaNodeIds.stream().map(this::summarizeReplica).toList();
+        this.voterSets = findVoterSets(shard.replicas());
     }
 
     Optional<ShardStatus> findLeader() {
@@ -42,10 +50,14 @@ final class ShardAssessment {
     }
 
     ShardSummary createSummary() {
+        if (replicas.isEmpty()) {
+            // Its founding was abandoned, and it never held anything.
+            return new ShardSummary(shardId, true, null, 0, 0, 0, replicas, List.of(), null);
+        }
         if (leader == null) {
             List<Integer> neededNodeIds = isMajority(selectNodeIds(ReplicaSummary::verified))
                     ? List.of()
-                    : selectNodeIds(replica -> !replica.hasOpenState());
+                    : selectNodeIds(replica -> !replica.hasOpenState() && isVoter(replica.nodeId()));
             return new ShardSummary(
                     shardId, false, null, 0, 0, 0, replicas, neededNodeIds, describeOutage(neededNodeIds));
         }
@@ -130,6 +142,25 @@ final class ShardAssessment {
     }
 
     private boolean isMajority(List<Integer> nodeIds) {
-        return nodeIds.size() > replicas.size() / 2;
+        return voterSets.stream()
+                .allMatch(voters -> voters.stream().filter(nodeIds::contains).count() > voters.size() / 2);
+    }
+
+    private boolean isVoter(int nodeId) {
+        return voterSets.stream().anyMatch(voters -> voters.contains(nodeId));
+    }
+
+    /** During a change the directory has only the intended voters, so the replicas are asked. */
+    private List<List<Integer>> findVoterSets(ReplicaSet replicaSet) {
+        return replicaSet.getNodeIds().stream()
+                .filter(_ -> !replicaSet.isStable())
+                .flatMap(nodeId -> findReplicaReport(nodeId).stream())
+                .map(status -> status.replica().membership())
+                .filter(membership -> !membership.voterNodeIds().isEmpty())
+                .max(Comparator.comparingLong(MembershipStatus::index))
+                .map(membership -> Stream.of(membership.voterNodeIds(), membership.outgoingVoterNodeIds())
+                        .filter(voters -> !voters.isEmpty())
+                        .toList())
+                .orElse(List.of(replicaSet.voterNodeIds()));
     }
 }

@@ -1,5 +1,6 @@
 package io.hotshard.server.admin;
 
+import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.engine.EngineStatistics.HotPartition;
 import io.hotshard.server.admin.ClusterStatus.NodeSummary;
 import io.hotshard.server.admin.ClusterStatus.ReplicaSummary;
@@ -12,25 +13,36 @@ import java.util.stream.Collectors;
 /** Formats a cluster's status for a terminal. */
 public final class StatusReport {
     private static final String NODE_ROW = "%-5s %-24s %-12s %s";
-    private static final String SHARD_ROW = "%-6s %-7s %-6s %-12s %-7s %s";
+    private static final String SHARD_ROW = "%-8s %-7s %-6s %-12s %-7s %s";
 
     private StatusReport() {}
 
     public static String formatStatus(ClusterStatus status) {
         List<String> lines = new ArrayList<>();
         lines.add(status.healthy() ? "The cluster is healthy." : "The cluster is NOT healthy.");
-        for (ShardSummary shard : status.shards()) {
+        for (ShardSummary shard : status.listAllShards()) {
             if (shard.problem() != null) {
-                lines.add("  shard " + shard.shardId() + ": " + shard.problem());
+                lines.add("  " + formatShardName(shard.shardId()) + ": " + shard.problem());
             }
         }
+        status.operations().forEach(operation -> lines.add("  in progress: " + operation));
         lines.add("");
         lines.add(NODE_ROW.formatted("NODE", "ADDRESS", "STATE", "RESTART"));
         status.nodes().forEach(node -> lines.add(formatNode(node)));
         if (!status.shards().isEmpty()) {
             lines.add("");
             lines.add(SHARD_ROW.formatted("SHARD", "LEADER", "TERM", "ROWS", "QUEUED", "REPLICAS"));
-            status.shards().forEach(shard -> lines.add(formatShard(shard)));
+            status.listAllShards().forEach(shard -> lines.add(formatShard(shard)));
+        }
+        if (!status.isolations().isEmpty()) {
+            lines.add("");
+            lines.add("ISOLATED PARTITIONS");
+            status.isolations()
+                    .forEach(isolation -> lines.add("%-30s shard %d%s"
+                            .formatted(
+                                    isolation.partition(),
+                                    isolation.shardId(),
+                                    isolation.automatic() ? " (automatic)" : "")));
         }
         if (!status.hotPartitions().isEmpty()) {
             lines.add("");
@@ -42,6 +54,10 @@ public final class StatusReport {
         return String.join("\n", lines);
     }
 
+    public static String formatShardName(int shardId) {
+        return "shard " + shardId + (shardId == DirectoryShard.SHARD_ID ? " (the directory)" : "");
+    }
+
     private static String formatNode(NodeSummary node) {
         if (!node.reachable()) {
             return NODE_ROW.formatted(node.nodeId(), node.address(), "unreachable", "- (" + node.error() + ")");
@@ -49,7 +65,7 @@ public final class StatusReport {
         String restart = node.restartSafe()
                 ? "safe"
                 : "NOT safe: shards " + node.dependentShardIds() + " have no verified majority without it";
-        return NODE_ROW.formatted(node.nodeId(), node.address(), "up", restart);
+        return NODE_ROW.formatted(node.nodeId(), node.address(), node.reserved() ? "up, reserved" : "up", restart);
     }
 
     private static String formatShard(ShardSummary shard) {

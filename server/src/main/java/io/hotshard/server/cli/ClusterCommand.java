@@ -16,6 +16,10 @@ abstract class ClusterCommand extends BaseCommand {
             description = "The cluster.json of 'local start' or 'init'. Default: the variable HOTSHARD_CLUSTER.")
     private Path clusterFilePath;
 
+    final Path getClusterFilePath() {
+        return clusterFilePath;
+    }
+
     final ClusterFile readClusterFile() throws IOException {
         return ClusterFile.readFile(clusterFilePath);
     }

@@ -11,6 +11,7 @@ import io.hotshard.server.config.Zones;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -29,6 +30,13 @@ final class InitCommand extends BaseCommand {
             split = ",",
             description = "The nodes. PORT is 7400 by default, and HTTP uses the next port.")
     private List<String> hosts;
+
+    @Option(
+            names = "--reserved-hosts",
+            paramLabel = "HOST[:PORT][/ZONE]",
+            split = ",",
+            description = "Further nodes, which host only isolated partitions.")
+    private List<String> reservedHosts = List.of();
 
     @Option(names = "--replicas", paramLabel = "N", description = "Replicas per shard. Default: 3, or 1 below 3 nodes.")
     private @Nullable Integer replicaCount;
@@ -52,11 +60,17 @@ final class InitCommand extends BaseCommand {
     public Integer call() throws IOException {
         List<NodeAddress> nodes = Zones.interleaveZones(
                 hosts.stream().map(NodeAddress::parseAddress).toList());
+        List<NodeAddress> reservedNodes =
+                reservedHosts.stream().map(NodeAddress::parseAddress).toList();
         ClusterConfig cluster = ClusterConfig.createCluster(
-                nodes,
-                requireNonNullElse(creation.shardCount, nodes.size()),
-                requireNonNullElse(replicaCount, ClusterConfig.getDefaultReplicaCount(nodes.size())),
-                requireNonNullElse(transport, Transport.selectDefault(nodes)));
+                        nodes,
+                        requireNonNullElse(creation.shardCount, nodes.size()),
+                        requireNonNullElse(replicaCount, ClusterConfig.getDefaultReplicaCount(nodes.size())),
+                        requireNonNullElse(
+                                transport,
+                                Transport.selectDefault(Stream.concat(nodes.stream(), reservedNodes.stream())
+                                        .toList())))
+                .withReservedNodes(reservedNodes);
         new ClusterInitializer(cluster, creation.settings, dataDirectory, creation.applicationJar)
                 .writeCluster(directory);
         printInstructions(cluster);

@@ -50,7 +50,7 @@ final class LocalCommand {
                     .printf(
                             "The cluster serves on %d nodes; HTTP is at %s.%nUse --cluster %s%n",
                             cluster.getNodeCount(),
-                            cluster.getClusterFile().getNode(0).httpUrl(),
+                            cluster.getClusterFile().nodes().getFirst().httpUrl(),
                             cluster.getClusterFilePath());
             getOutput()
                     .printf(

@@ -28,6 +28,9 @@ import picocli.CommandLine.ScopeType;
             LocateCommand.class,
             CallCommand.class,
             ExportCommand.class,
+            IsolateCommand.class,
+            AddNodeCommand.class,
+            RemoveNodeCommand.class,
             RecoverCommand.class
         })
 public final class Main {

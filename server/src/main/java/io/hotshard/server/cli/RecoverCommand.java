@@ -1,5 +1,6 @@
 package io.hotshard.server.cli;
 
+import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.ClusterStatus;
 import io.hotshard.server.admin.ClusterStatus.ReplicaState;
@@ -11,6 +12,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -27,23 +29,46 @@ final class RecoverCommand extends ClusterCommand {
     @Override
     public Integer call() throws IOException {
         AdminClient admin = new AdminClient(readClusterFile());
-        ShardSummary shard = getUnavailableShard(admin.getClusterStatus());
-        List<Integer> trustedNodeIds = selectTrustedNodeIds(shard);
-        getErrorOutput().print(describeRisk(shard, trustedNodeIds));
+        ClusterStatus status = admin.getClusterStatus();
+        List<ShardSummary> shards = Stream.concat(
+                        Stream.of(getUnavailableShard(status)),
+                        Stream.ofNullable(status.directory()).filter(RecoverCommand::needsAndAllowsRecovery))
+                .distinct()
+                .toList();
+        for (ShardSummary shard : shards) {
+            getErrorOutput().print(describeRisk(shard, selectTrustedNodeIds(shard)));
+        }
         if (!dataLossAccepted) {
             getErrorOutput().println("Nothing was changed. To proceed, repeat the command with --accept-data-loss.");
             return FAILURE;
         }
         getErrorOutput().flush();
-        for (int nodeId : trustedNodeIds) {
-            admin.forceVerification(nodeId, shardId);
+        for (ShardSummary shard : shards) {
+            recoverShard(admin, shard);
         }
-        admin.waitForStatus(
-                status -> !status.shards().isEmpty()
-                        && status.shards().get(shardId).leaderNodeId() != null,
-                ELECTION_TIMEOUT);
         getOutput().println("Shard " + shardId + " serves again.");
         return SUCCESS;
+    }
+
+    private static void recoverShard(AdminClient admin, ShardSummary shard) throws IOException {
+        for (int nodeId : selectTrustedNodeIds(shard)) {
+            admin.forceVerification(nodeId, shard.shardId());
+        }
+        admin.waitForStatus(
+                status -> status.listAllShards().stream()
+                        .anyMatch(current -> current.shardId() == shard.shardId() && current.leaderNodeId() != null),
+                ELECTION_TIMEOUT);
+    }
+
+    /** The event that stops a data shard often stops the directory too, whose content the nodes' caches restore. */
+    private static boolean needsAndAllowsRecovery(ShardSummary shard) {
+        int minority = shard.replicas().size() / 2;
+        return shard.leaderNodeId() == null
+                && shard.replicas().stream().filter(ReplicaSummary::verified).count() <= minority
+                && shard.replicas().stream()
+                                .filter(ReplicaSummary::hasOpenState)
+                                .count()
+                        > minority;
     }
 
     /**
@@ -68,6 +93,9 @@ final class RecoverCommand extends ClusterCommand {
     }
 
     private static String describeRisk(ShardSummary shard, List<Integer> trustedNodeIds) {
+        if (shard.shardId() == DirectoryShard.SHARD_ID) {
+            return "The directory is " + shard.problem() + ". Recovery restores it from the nodes' cached copies.\n";
+        }
         return """
             Shard %d is %s.
             Recovery trusts the replicas on nodes %s as they are. If one of their disks was emptied, damaged or
@@ -81,11 +109,11 @@ final class RecoverCommand extends ClusterCommand {
             throw new IOException(
                     "no node gave its status: " + status.nodes().getFirst().error());
         }
-        if (shardId < 0 || shardId >= status.shards().size()) {
-            throw new ConfigurationException("shardId=" + shardId + " must be from 0 to "
-                    + (status.shards().size() - 1));
-        }
-        ShardSummary shard = status.shards().get(shardId);
+        ShardSummary shard = status.listAllShards().stream()
+                .filter(candidate -> candidate.shardId() == shardId)
+                .findFirst()
+                .orElseThrow(() -> new ConfigurationException("shardId=" + shardId + " must be from 0 to "
+                        + (status.shards().size() - 1) + ", or " + DirectoryShard.SHARD_ID + " for the directory"));
         if (shard.leaderNodeId() != null) {
             throw new ConfigurationException(
                     "shardId=" + shardId + " has leader node " + shard.leaderNodeId() + " and needs no recovery");

@@ -2,6 +2,7 @@ package io.hotshard.server.config;
 
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigInteger;
 import java.security.GeneralSecurityException;
@@ -15,6 +16,7 @@ import java.time.Instant;
 import java.util.Date;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
@@ -23,15 +25,19 @@ import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
 import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x9.X9ObjectIdentifiers;
+import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
 import org.bouncycastle.cert.jcajce.JcaX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
+import org.bouncycastle.openssl.PEMParser;
+import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
 import org.bouncycastle.openssl.jcajce.JcaPEMWriter;
 import org.bouncycastle.openssl.jcajce.JcaPKCS8Generator;
 import org.bouncycastle.operator.OperatorCreationException;
 import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 
-/** A new cluster's certificate authority, which signs one server certificate for each node. */
+/** A cluster's certificate authority, which signs one server certificate for each node. */
 final class CertificateAuthority {
     /** A certificate and its private key, in PEM form. */
     record PemIdentity(String certificate, String privateKey) {}
@@ -51,6 +57,18 @@ final class CertificateAuthority {
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
         identity = signCertificate(certificate, keyPair);
+    }
+
+    /** Loads the authority that {@link #getIdentity} described. */
+    CertificateAuthority(PemIdentity identity) throws IOException, GeneralSecurityException {
+        this.identity = identity;
+        X509CertificateHolder certificate = parsePem(identity.certificate(), X509CertificateHolder.class);
+        name = certificate.getSubject();
+        JcaPEMKeyConverter converter =
+                new JcaPEMKeyConverter().setAlgorithmMapping(X9ObjectIdentifiers.id_ecPublicKey, "EC");
+        keyPair = new KeyPair(
+                converter.getPublicKey(certificate.getSubjectPublicKeyInfo()),
+                converter.getPrivateKey(parsePem(identity.privateKey(), PrivateKeyInfo.class)));
     }
 
     PemIdentity getIdentity() {
@@ -112,6 +130,16 @@ final class CertificateAuthority {
         KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
         generator.initialize(new ECGenParameterSpec("secp256r1"));
         return generator.generateKeyPair();
+    }
+
+    private static <T> T parsePem(String text, Class<T> type) throws IOException, GeneralSecurityException {
+        try (PEMParser parser = new PEMParser(new StringReader(text))) {
+            Object value = parser.readObject();
+            if (!type.isInstance(value)) {
+                throw new GeneralSecurityException("the PEM text holds no " + type.getSimpleName());
+            }
+            return type.cast(value);
+        }
     }
 
     private static String formatPem(Object value) throws IOException {

@@ -2,18 +2,26 @@ package io.hotshard.server.config;
 
 import io.hotshard.client.ClusterFile;
 import io.hotshard.cluster.Placement;
-import io.hotshard.protocol.Directory;
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.NodeRecord;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The part of the configuration that is equal on all nodes. A node's ID is its index in nodes. */
+/** The founding layout, which is equal on all nodes and never changes. A node's ID is its index in nodes, and the last reservedNodeCount nodes are reserved. */
 public record ClusterConfig(
-        UUID id, long creationTimeMs, int shardCount, int replicaCount, Transport transport, List<NodeAddress> nodes) {
+        UUID id,
+        long creationTimeMs,
+        int shardCount,
+        int replicaCount,
+        Transport transport,
+        List<NodeAddress> nodes,
+        int reservedNodeCount) {
     private static final int MAX_SHARD_COUNT = 65_536;
 
     public ClusterConfig {
@@ -27,9 +35,14 @@ public record ClusterConfig(
         if (shardCount < 1 || shardCount > MAX_SHARD_COUNT) {
             throw new ConfigurationException("shardCount=" + shardCount + " must be from 1 to " + MAX_SHARD_COUNT);
         }
-        if (replicaCount < 1 || replicaCount > nodes.size()) {
+        if (reservedNodeCount < 0 || nodes.size() > NodeRecord.MAX_COUNT) {
             throw new ConfigurationException(
-                    "replicaCount=" + replicaCount + " must be from 1 to the node count, " + nodes.size());
+                    "reservedNodeCount=" + reservedNodeCount + " must not be negative, and nodeCount=" + nodes.size()
+                            + " must not exceed " + NodeRecord.MAX_COUNT);
+        }
+        if (replicaCount < 1 || replicaCount > nodes.size() - reservedNodeCount) {
+            throw new ConfigurationException("replicaCount=" + replicaCount + " must be from 1 to the node count, "
+                    + (nodes.size() - reservedNodeCount));
         }
         requireDistinctPorts(nodes);
         nodes = List.copyOf(nodes);
@@ -39,7 +52,18 @@ public record ClusterConfig(
     public static ClusterConfig createCluster(
             List<NodeAddress> nodes, int shardCount, int replicaCount, Transport transport) {
         return new ClusterConfig(
-                UUID.randomUUID(), System.currentTimeMillis(), shardCount, replicaCount, transport, nodes);
+                UUID.randomUUID(), System.currentTimeMillis(), shardCount, replicaCount, transport, nodes, 0);
+    }
+
+    public ClusterConfig withReservedNodes(List<NodeAddress> reservedNodes) {
+        return new ClusterConfig(
+                id,
+                creationTimeMs,
+                shardCount,
+                replicaCount,
+                transport,
+                Stream.concat(nodes.stream(), reservedNodes.stream()).toList(),
+                reservedNodeCount + reservedNodes.size());
     }
 
     /** Returns 3, or 1 for a cluster that is too small to survive the loss of a node. */
@@ -51,9 +75,12 @@ public record ClusterConfig(
         return transport == Transport.TLS;
     }
 
-    public Directory createDirectory() {
-        List<String> addresses = nodes.stream().map(NodeAddress::formatAddress).toList();
-        return Placement.createDirectory(addresses, shardCount, replicaCount);
+    public ClusterState createFoundingState() {
+        List<NodeRecord> records = IntStream.range(0, nodes.size())
+                .mapToObj(nodeId ->
+                        nodes.get(nodeId).createRecord(nodeId, usesTls(), nodeId >= nodes.size() - reservedNodeCount))
+                .toList();
+        return Placement.createFoundingState(records, shardCount, replicaCount);
     }
 
     public ClusterFile createClusterFile(Credentials credentials, @Nullable String caCertificate) {

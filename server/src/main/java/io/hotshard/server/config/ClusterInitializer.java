@@ -27,7 +27,9 @@ public record ClusterInitializer(
         @Nullable Path applicationJar) {
     public static final String CLUSTER_FILE_NAME = "cluster.json";
     public static final String DEFAULT_DATA_DIRECTORY = "data";
-    private static final String CLIENT_FILE_NAME = "client.json";
+    static final String CA_CERTIFICATE_NAME = "ca.crt";
+    static final String CA_KEY_NAME = "ca.key";
+    static final String CLIENT_FILE_NAME = "client.json";
     private static final String APPLICATION_JAR_NAME = "application.jar";
 
     /** Fills directory, which must be empty or absent, and returns the content of its cluster.json. */
@@ -42,8 +44,11 @@ public record ClusterInitializer(
         }
         createEmptyDirectory(directory);
         for (NodeConfig config : configs) {
-            writeNodeDirectory(NodeDirectory.locateInCluster(directory, config.nodeId()), config);
+            NodeDirectory nodeDirectory = NodeDirectory.locateInCluster(directory, config.nodeId());
+            writeNodeDirectory(nodeDirectory, config, applicationJar);
+            Files.createFile(nodeDirectory.getFirstStartMarker());
         }
+        writeNodeDirectory(NodeDirectory.locateTemplate(directory), configs.getFirst(), applicationJar);
         String caCertificate = cluster.usesTls() ? writeCertificates(directory) : null;
         ClusterFile clusterFile = cluster.createClusterFile(credentials, caCertificate);
         new ClusterFile(clusterFile.token(), null, caCertificate, clusterFile.nodes())
@@ -54,16 +59,27 @@ public record ClusterInitializer(
 
     private NodeConfig createNodeConfig(int nodeId, Credentials credentials) {
         String jarName = applicationJar == null ? null : APPLICATION_JAR_NAME;
-        return new NodeConfig(NodeConfig.VERSION, nodeId, dataDirectory, jarName, null, settings, credentials, cluster);
+        return new NodeConfig(
+                NodeConfig.VERSION, nodeId, dataDirectory, jarName, null, settings, credentials, cluster, null);
     }
 
-    private void writeNodeDirectory(NodeDirectory directory, NodeConfig config) throws IOException {
+    static void writeCertificate(NodeDirectory directory, CertificateAuthority authority, int nodeId, String host)
+            throws IOException, GeneralSecurityException {
+        PemIdentity identity = authority.issueCertificate(nodeId, host);
+        ConfigFiles.writeText(
+                directory.getCaCertificateFile(), authority.getIdentity().certificate());
+        ConfigFiles.writeText(directory.getCertificateFile(), identity.certificate());
+        ConfigFiles.writeText(directory.getPrivateKeyFile(), identity.privateKey());
+    }
+
+    static void writeNodeDirectory(NodeDirectory directory, NodeConfig config, @Nullable Path applicationJar)
+            throws IOException {
         Files.createDirectory(
                 directory.path(), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         if (applicationJar != null) {
             Files.copy(applicationJar, directory.path().resolve(APPLICATION_JAR_NAME));
         }
-        Files.createFile(directory.getFirstStartMarker());
+
         ConfigFiles.writeJson(directory.getConfigFile(), config);
     }
 
@@ -71,16 +87,15 @@ public record ClusterInitializer(
         try {
             CertificateAuthority authority = new CertificateAuthority(cluster.id());
             String caCertificate = authority.getIdentity().certificate();
-            ConfigFiles.writeText(directory.resolve("ca.crt"), caCertificate);
+            ConfigFiles.writeText(directory.resolve(CA_CERTIFICATE_NAME), caCertificate);
             ConfigFiles.writeText(
-                    directory.resolve("ca.key"), authority.getIdentity().privateKey());
+                    directory.resolve(CA_KEY_NAME), authority.getIdentity().privateKey());
             for (int nodeId = 0; nodeId < cluster.nodes().size(); nodeId++) {
-                NodeDirectory nodeDirectory = NodeDirectory.locateInCluster(directory, nodeId);
-                PemIdentity identity = authority.issueCertificate(
-                        nodeId, cluster.nodes().get(nodeId).host());
-                ConfigFiles.writeText(nodeDirectory.getCaCertificateFile(), caCertificate);
-                ConfigFiles.writeText(nodeDirectory.getCertificateFile(), identity.certificate());
-                ConfigFiles.writeText(nodeDirectory.getPrivateKeyFile(), identity.privateKey());
+                writeCertificate(
+                        NodeDirectory.locateInCluster(directory, nodeId),
+                        authority,
+                        nodeId,
+                        cluster.nodes().get(nodeId).host());
             }
             return caCertificate;
         } catch (GeneralSecurityException e) {

@@ -1,9 +1,11 @@
 package io.hotshard.server.config;
 
+import io.hotshard.cluster.directory.NodeRecord;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.URISyntaxException;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Where clients and peers reach a node. host is a name or an IP address. */
@@ -40,6 +42,19 @@ public record NodeAddress(
     public static boolean isLoopbackHost(String host) {
         InetAddress address = NetUtil.createInetAddressFromIpAddressString(host);
         return address != null ? address.isLoopbackAddress() : host.equals("localhost");
+    }
+
+    /** Nodes on the loopback interface stand in for separate machines. */
+    public NodeRecord createRecord(int nodeId, boolean tls, boolean reserved) {
+        String machine = isLoopbackHost(host) ? formatAddress() : host;
+        return new NodeRecord(
+                nodeId,
+                formatAddress(),
+                formatHttpUrl(tls),
+                machine,
+                Objects.requireNonNullElse(zone, machine),
+                reserved,
+                NodeRecord.State.ACTIVE);
     }
 
     public String formatAddress() {

@@ -1,5 +1,7 @@
 package io.hotshard.server.config;
 
+import io.hotshard.client.ClusterFile;
+import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardOptions;
 import java.util.Map;
 import java.util.TreeMap;
@@ -11,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param applicationJar null for the application on the class path
  * @param listenHost the interface to bind; null for loopback if the node's host is loopback, else for all interfaces
  * @param settings values by {@link Setting} key
+ * @param address null for a founding node, whose address is in cluster.nodes
  */
 public record NodeConfig(
         int version,
@@ -20,7 +23,8 @@ public record NodeConfig(
         @Nullable String listenHost,
         Map<String, Long> settings,
         Credentials credentials,
-        ClusterConfig cluster) {
+        ClusterConfig cluster,
+        @Nullable NodeAddress address) {
     public static final int VERSION = 1;
 
     public NodeConfig {
@@ -31,12 +35,13 @@ public record NodeConfig(
         if (dataDirectory == null || credentials == null || cluster == null) {
             throw new ConfigurationException("dataDirectory, credentials and cluster are required; restore them");
         }
-        if (nodeId < 0 || nodeId >= cluster.nodes().size()) {
+        if (nodeId < 0 || (nodeId >= cluster.nodes().size()) != (address != null)) {
             throw new ConfigurationException("nodeId=" + nodeId + " must be an index of cluster.nodes, from 0 to "
-                    + (cluster.nodes().size() - 1));
+                    + (cluster.nodes().size() - 1) + ", or else be higher and have an address");
         }
-        String host =
-                listenHost != null ? listenHost : cluster.nodes().get(nodeId).host();
+        String host = listenHost != null
+                ? listenHost
+                : (address != null ? address : cluster.nodes().get(nodeId)).host();
         if (cluster.transport() == Transport.LOOPBACK && !NodeAddress.isLoopbackHost(host)) {
             throw new ConfigurationException("cluster.transport=LOOPBACK cannot listen on host " + host
                     + "; create the cluster with TLS, or set PLAINTEXT on all nodes if the network is trusted");
@@ -46,7 +51,32 @@ public record NodeConfig(
     }
 
     public NodeAddress getAddress() {
-        return cluster.nodes().get(nodeId);
+        return address != null ? address : cluster.nodes().get(nodeId);
+    }
+
+    /** Returns this configuration for a node that is added to the cluster. */
+    public NodeConfig withAddedNode(int newNodeId, NodeAddress newAddress) {
+        return new NodeConfig(
+                version, newNodeId, dataDirectory, applicationJar, null, settings, credentials, cluster, newAddress);
+    }
+
+    /** Returns a cluster file that lists this node and the founding nodes. */
+    public ClusterFile createClusterFile(@Nullable String caCertificate) {
+        ClusterFile founding = cluster.createClusterFile(credentials, caCertificate);
+        return address == null
+                ? founding
+                : founding.withNode(new ClusterFile.Node(
+                        nodeId, address.formatAddress(), address.formatHttpUrl(cluster.usesTls()), null, null));
+    }
+
+    public ControlOptions createControlOptions() {
+        return new ControlOptions(
+                getSetting(Setting.CONTROL_POLL_INTERVAL_MS),
+                getSetting(Setting.REPAIR_DELAY_MS),
+                getSetting(Setting.BALANCE_DELAY_MS),
+                getSetting(Setting.HOT_CALLS_PER_SECOND),
+                getSetting(Setting.ISOLATION_DELAY_MS),
+                getSetting(Setting.ROW_MEMORY_BYTES));
     }
 
     /** Returns the host to bind, or null for all interfaces. */
@@ -66,7 +96,8 @@ public record NodeConfig(
     public NodeConfig withSettings(Map<String, Long> overrides) {
         Map<String, Long> merged = new TreeMap<>(settings);
         merged.putAll(overrides);
-        return new NodeConfig(version, nodeId, dataDirectory, applicationJar, listenHost, merged, credentials, cluster);
+        return new NodeConfig(
+                version, nodeId, dataDirectory, applicationJar, listenHost, merged, credentials, cluster, address);
     }
 
     /** Returns the options of each of this node's hostedReplicaCount replicas, which share its row memory equally. */

@@ -14,6 +14,11 @@ public record NodeDirectory(Path path) {
         return new NodeDirectory(clusterDirectory.resolve("node-" + nodeId));
     }
 
+    /** Returns the directory from which the configurations of added nodes are derived. */
+    public static NodeDirectory locateTemplate(Path clusterDirectory) {
+        return new NodeDirectory(clusterDirectory.resolve("node-template"));
+    }
+
     public Path getConfigFile() {
         return path.resolve("node.json");
     }

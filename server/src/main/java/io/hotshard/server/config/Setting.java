@@ -1,6 +1,7 @@
 package io.hotshard.server.config;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardOptions;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
@@ -25,6 +26,11 @@ public enum Setting {
     LOG_SEGMENT_BYTES("logSegmentBytes", 1 << 16, 1 << 30, fromShard(ShardOptions::logSegmentBytes)),
     MIN_CHECKPOINT_INTERVAL_BYTES(
             "minCheckpointIntervalBytes", 1 << 16, Long.MAX_VALUE, fromShard(ShardOptions::minCheckpointIntervalBytes)),
+    CONTROL_POLL_INTERVAL_MS("controlPollIntervalMs", 50, 2_000, fromControl(ControlOptions::pollIntervalMs)),
+    REPAIR_DELAY_MS("repairDelayMs", 1_000, 1L << 40, fromControl(ControlOptions::repairDelayMs)),
+    BALANCE_DELAY_MS("balanceDelayMs", 0, 1L << 40, fromControl(ControlOptions::balanceDelayMs)),
+    HOT_CALLS_PER_SECOND("hotCallsPerSecond", 1_000, 1L << 40, fromControl(ControlOptions::hotCallsPerSecond)),
+    ISOLATION_DELAY_MS("isolationDelayMs", 1_000, 1L << 40, fromControl(ControlOptions::isolationDelayMs)),
     ELECTION_TIMEOUT_MS("electionTimeoutMs", 20, 60_000, fromShard(ShardOptions::electionTimeoutMs));
 
     private final String key;
@@ -63,6 +69,10 @@ public enum Setting {
                         + setting.minValue + " to " + setting.maxValue);
             }
         });
+    }
+
+    private static LongSupplier fromControl(ToLongFunction<ControlOptions> option) {
+        return () -> option.applyAsLong(ControlOptions.createDefault(Long.MAX_VALUE));
     }
 
     private static LongSupplier fromShard(ToLongFunction<ShardOptions> option) {

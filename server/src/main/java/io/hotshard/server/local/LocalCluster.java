@@ -2,8 +2,11 @@ package io.hotshard.server.local;
 
 import io.hotshard.client.ClusterFile;
 import io.hotshard.server.admin.AdminClient;
+import io.hotshard.server.admin.ClusterResizer;
 import io.hotshard.server.config.ClusterInitializer;
 import io.hotshard.server.config.ConfigurationException;
+import io.hotshard.server.config.LoopbackPorts;
+import io.hotshard.server.config.NodeAddress;
 import io.hotshard.server.config.NodeDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -11,7 +14,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /**
  * A cluster of one process per node on this machine. The nodes use this JVM's class path and keep running after it
@@ -24,17 +26,14 @@ public final class LocalCluster implements AutoCloseable {
     private static final Duration EXIT_GRACE_PERIOD = Duration.ofSeconds(3);
 
     private final Path directory;
-    private final ClusterFile clusterFile;
+
     private final AdminClient adminClient;
-    private final List<NodeProcess> nodes;
+    private volatile ClusterFile clusterFile;
 
     private LocalCluster(Path directory) throws IOException {
         this.directory = directory;
         this.clusterFile = ClusterFile.readFile(directory.resolve(ClusterInitializer.CLUSTER_FILE_NAME));
         this.adminClient = new AdminClient(clusterFile);
-        this.nodes = IntStream.range(0, clusterFile.nodes().size())
-                .mapToObj(nodeId -> new NodeProcess(NodeDirectory.locateInCluster(directory, nodeId)))
-                .toList();
     }
 
     /** Creates the cluster unless directory holds one, starts its stopped nodes, and returns when it is healthy. */
@@ -67,7 +66,33 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public int getNodeCount() {
-        return nodes.size();
+        return clusterFile.nodes().size();
+    }
+
+    /** Adds a node on the next two ports, starts it, and returns its ID before it serves. */
+    public int addNode(boolean reserved) throws IOException {
+        ClusterResizer resizer = new ClusterResizer(getClusterFilePath());
+        int basePort = NodeDirectory.locateTemplate(directory)
+                .readConfig()
+                .getAddress()
+                .port();
+        NodeAddress address = LoopbackPorts.createAddresses(
+                        basePort, adminClient.getClusterState().getNodes().size() + 1)
+                .getLast();
+        LocalClusterFiles.requireFreePorts(address);
+        int nodeId = resizer.addNode(address, reserved);
+        LocalClusterFiles.prepareDirectory(directory, LocalClusterOptions.DEFAULT);
+        clusterFile = ClusterFile.readFile(getClusterFilePath());
+        startNode(nodeId);
+        return nodeId;
+    }
+
+    /** Moves a node's replicas to the others, and then stops it. Its files remain. */
+    public void removeNode(int nodeId, Duration timeout) throws IOException {
+        NodeProcess node = getNode(nodeId);
+        new ClusterResizer(getClusterFilePath()).removeNode(nodeId, timeout);
+        clusterFile = ClusterFile.readFile(getClusterFilePath());
+        stopNodes(List.of(node));
     }
 
     public Path getLogFile(int nodeId) {
@@ -87,7 +112,7 @@ public final class LocalCluster implements AutoCloseable {
         }
         LocalClusterFiles.requireFreePorts(node.getDirectory().readConfig().getAddress());
         // Half of the machine is left to clients.
-        int sharedCpuCount = Math.max(2, Runtime.getRuntime().availableProcessors() / (2 * nodes.size()));
+        int sharedCpuCount = Math.max(2, Runtime.getRuntime().availableProcessors() / (2 * getNodeCount()));
         node.startProcess(LocalClusterFiles.findCpuList(node.getDirectory()), sharedCpuCount);
     }
 
@@ -102,29 +127,29 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public void killAllNodes() throws IOException {
-        killNodes(nodes);
+        killNodes(getNodes(getNodeIds()));
     }
 
     public void stopAllNodes() throws IOException {
-        stopNodes(nodes);
+        stopNodes(getNodes(getNodeIds()));
     }
 
     /** Starts the stopped nodes and returns when the cluster is healthy. If one of them exits, stops them again. */
     public void startAllNodes() throws IOException {
-        List<NodeProcess> stoppedNodes =
-                nodes.stream().filter(node -> node.findProcess().isEmpty()).toList();
+        List<Integer> stoppedNodeIds = findStoppedNodeIds();
         try {
-            for (NodeProcess node : stoppedNodes) {
-                startNode(nodes.indexOf(node));
+            for (int nodeId : stoppedNodeIds) {
+                startNode(nodeId);
             }
-            adminClient.waitForStatus(status -> findExitedNode().isPresent() || status.healthy(), START_TIMEOUT);
-            NodeProcess exitedNode = findExitedNode().orElse(null);
-            if (exitedNode != null) {
-                throw new IOException("node " + nodes.indexOf(exitedNode) + " exited; " + exitedNode.getLogFile()
-                        + " ends with:\n" + exitedNode.readLogTail());
+            adminClient.waitForStatus(status -> !findStoppedNodeIds().isEmpty() || status.healthy(), START_TIMEOUT);
+            List<Integer> exitedNodeIds = findStoppedNodeIds();
+            if (!exitedNodeIds.isEmpty()) {
+                int nodeId = exitedNodeIds.getFirst();
+                throw new IOException("node " + nodeId + " exited; " + getLogFile(nodeId) + " ends with:\n"
+                        + getNode(nodeId).readLogTail());
             }
         } catch (IOException | RuntimeException e) {
-            stopNodes(stoppedNodes);
+            stopNodes(getNodes(stoppedNodeIds));
             throw e;
         }
     }
@@ -140,15 +165,25 @@ public final class LocalCluster implements AutoCloseable {
         killAllNodes();
     }
 
-    private Optional<NodeProcess> findExitedNode() {
-        return nodes.stream().filter(node -> node.findProcess().isEmpty()).findFirst();
+    private List<Integer> getNodeIds() {
+        return clusterFile.nodes().stream().map(ClusterFile.Node::id).toList();
+    }
+
+    private List<Integer> findStoppedNodeIds() {
+        return getNodeIds().stream()
+                .filter(nodeId -> findProcess(nodeId).isEmpty())
+                .toList();
+    }
+
+    private List<NodeProcess> getNodes(List<Integer> nodeIds) {
+        return nodeIds.stream().map(this::getNode).toList();
     }
 
     private NodeProcess getNode(int nodeId) {
-        if (nodeId < 0 || nodeId >= nodes.size()) {
-            throw new ConfigurationException("nodeId=" + nodeId + " must be from 0 to " + (nodes.size() - 1));
+        if (!getNodeIds().contains(nodeId)) {
+            throw new ConfigurationException("nodeId=" + nodeId + " must be one of " + getNodeIds());
         }
-        return nodes.get(nodeId);
+        return new NodeProcess(NodeDirectory.locateInCluster(directory, nodeId));
     }
 
     private static void stopNodes(List<NodeProcess> targets) throws IOException {

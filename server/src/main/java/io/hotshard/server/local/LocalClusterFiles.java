@@ -9,6 +9,7 @@ import io.hotshard.server.config.ConfigFiles;
 import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.config.LoopbackPorts;
 import io.hotshard.server.config.NodeAddress;
+import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.NodeDirectory;
 import io.hotshard.server.config.Transport;
 import java.io.IOException;
@@ -38,6 +39,7 @@ final class LocalClusterFiles {
             createCluster(directory, options);
         }
         ClusterFile cluster = ClusterFile.readFile(clusterFile);
+        updateSettings(NodeDirectory.locateTemplate(directory), options);
         List<ClusterFile.Node> nodes = new ArrayList<>();
         for (ClusterFile.Node node : cluster.nodes()) {
             nodes.add(updateNode(NodeDirectory.locateInCluster(directory, node.id()), node, options));
@@ -47,7 +49,7 @@ final class LocalClusterFiles {
             for (ClusterFile.Node node : nodes) {
                 Path nodePath =
                         NodeDirectory.locateInCluster(directory, node.id()).path();
-                Files.writeString(nodePath.resolve(CPU_LIST_NAME), cpuLists.get(node.id()));
+                Files.writeString(nodePath.resolve(CPU_LIST_NAME), cpuLists.get(nodes.indexOf(node)));
             }
         }
         new ClusterFile(cluster.token(), cluster.adminToken(), cluster.caCertificate(), nodes).writeFile(clusterFile);
@@ -89,13 +91,18 @@ final class LocalClusterFiles {
                 .writeCluster(directory);
     }
 
-    private static ClusterFile.Node updateNode(
-            NodeDirectory directory, ClusterFile.Node node, LocalClusterOptions options) throws IOException {
-        var config = directory.readConfig();
-        var updatedConfig = config.withSettings(options.settings());
+    private static NodeConfig updateSettings(NodeDirectory directory, LocalClusterOptions options) throws IOException {
+        NodeConfig config = directory.readConfig();
+        NodeConfig updatedConfig = config.withSettings(options.settings());
         if (!updatedConfig.equals(config)) {
             ConfigFiles.writeJson(directory.getConfigFile(), updatedConfig);
         }
+        return updatedConfig;
+    }
+
+    private static ClusterFile.Node updateNode(
+            NodeDirectory directory, ClusterFile.Node node, LocalClusterOptions options) throws IOException {
+        NodeConfig config = updateSettings(directory, options);
         return new ClusterFile.Node(
                 node.id(),
                 node.address(),
@@ -105,7 +112,7 @@ final class LocalClusterFiles {
     }
 
     private static void requireSameLayout(Path directory, LocalClusterOptions options) throws IOException {
-        NodeDirectory firstNode = NodeDirectory.locateInCluster(directory, 0);
+        NodeDirectory firstNode = NodeDirectory.locateTemplate(directory);
         var config = firstNode.readConfig();
         ClusterConfig cluster = config.cluster();
         requireSameValue(

@@ -1,7 +1,6 @@
 package io.hotshard.server.node;
 
 import io.hotshard.api.ErrorCode;
-import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
@@ -24,17 +23,17 @@ final class Authenticator {
 
     private final Credentials credentials;
     private final long helloTimeoutMs;
-    private final byte[] directoryFrame;
+
     private final FrameRouter router;
     private final PeerLinks peers;
     private final ConnectionLimit clientLimit;
     /** The connections that have not authenticated, oldest first. Guarded by this. */
     private final SequencedSet<Connection> pendingConnections = new LinkedHashSet<>();
 
-    Authenticator(NodeConfig config, Directory directory, FrameRouter router, PeerLinks peers) {
+    Authenticator(NodeConfig config, FrameRouter router, PeerLinks peers) {
         this.credentials = config.credentials();
         this.helloTimeoutMs = config.getSetting(Setting.HELLO_TIMEOUT_MS);
-        this.directoryFrame = directory.encodeFrame();
+
         this.router = router;
         this.peers = peers;
         this.clientLimit = new ConnectionLimit(config.getIntSetting(Setting.MAX_CLIENT_CONNECTIONS));
@@ -105,10 +104,9 @@ final class Authenticator {
                         ErrorCode.OVERLOADED, "the node has maxClientConnections=" + clientLimit.getMaxCount());
             } else {
                 Sockets.configureClientConnection(channel);
-                connection.setAdministrator(administrator);
-                channel.pipeline()
-                        .replace(this, null, new ClientHandler(connection, router, directoryFrame, administrator));
-                connection.sendFrame(directoryFrame);
+connection.setAdministrator(administrator);
+channel.pipeline().replace(this, null, new ClientHandler(connection, router, administrator));
+connection.sendFrame(router.getDirectoryFrame());
             }
         }
 

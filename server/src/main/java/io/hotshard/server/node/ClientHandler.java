@@ -13,13 +13,13 @@ final class ClientHandler extends FrameHandler {
             new CallError(ErrorCode.PERMISSION_DENIED, Outcome.NOT_APPLIED, "an export requires the admin token");
 
     private final FrameRouter router;
-    private final byte[] directoryFrame;
+
     private final boolean administrator;
 
-    ClientHandler(Connection connection, FrameRouter router, byte[] directoryFrame, boolean administrator) {
+    ClientHandler(Connection connection, FrameRouter router, boolean administrator) {
         super(connection);
         this.router = router;
-        this.directoryFrame = directoryFrame;
+
         this.administrator = administrator;
     }
 
@@ -27,7 +27,7 @@ final class ClientHandler extends FrameHandler {
     void handleFrame(FrameType type, byte[] frame) {
         switch (type) {
             case CALLS -> router.routeClientFrame(connection, frame);
-            case DIRECTORY_REQUEST -> connection.sendFrame(directoryFrame);
+            case DIRECTORY_REQUEST -> connection.sendFrame(router.getDirectoryFrame());
             case EXPORT -> {
                 if (administrator) {
                     router.routeClientFrame(connection, frame);

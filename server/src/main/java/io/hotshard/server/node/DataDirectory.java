@@ -1,7 +1,7 @@
 package io.hotshard.server.node;
 
 import io.hotshard.cluster.ShardReplica;
-import io.hotshard.protocol.Directory;
+import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.server.config.ConfigFiles;
 import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.config.NodeConfig;
@@ -14,10 +14,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
-import java.util.stream.IntStream;
 
 /**
- * A node's replica state, locked against a second process: one directory per shard, and an empty file whose name
+ * A node's replica state, locked against a second process: one directory per shard, one for the agent, and an empty file whose name
  * identifies the cluster and the node. No damage to the content of a file can change that name.
  */
 public final class DataDirectory implements AutoCloseable {
@@ -26,12 +25,10 @@ public final class DataDirectory implements AutoCloseable {
 
     private final Path path;
     private final FileChannel lockFile;
-    private final List<Integer> shardIds;
 
-    private DataDirectory(Path path, FileChannel lockFile, List<Integer> shardIds) {
+    private DataDirectory(Path path, FileChannel lockFile) {
         this.path = path;
         this.lockFile = lockFile;
-        this.shardIds = shardIds;
     }
 
     /**
@@ -44,7 +41,7 @@ public final class DataDirectory implements AutoCloseable {
         FileChannel lockFile =
                 FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
-            DataDirectory directory = new DataDirectory(path, lockFile, findHostedShardIds(config));
+            DataDirectory directory = new DataDirectory(path, lockFile);
             directory.acquireLock();
             directory.createLayout(config, firstStartMarker);
             return directory;
@@ -58,13 +55,17 @@ public final class DataDirectory implements AutoCloseable {
         return path;
     }
 
-    /** Returns the shards of which the node has a replica. */
-    List<Integer> getShardIds() {
-        return shardIds;
+    /** Creates the directory of a replica if necessary, and returns its files. */
+    FileSystem openShardFiles(int shardId) throws IOException {
+        return openSubdirectory(getShardPath(shardId));
     }
 
     FileSystem getShardFiles(int shardId) {
         return new LocalFileSystem(getShardPath(shardId));
+    }
+
+    FileSystem openAgentFiles() throws IOException {
+        return openSubdirectory(path.resolve("agent"));
     }
 
     @Override
@@ -87,16 +88,14 @@ public final class DataDirectory implements AutoCloseable {
         String ownerName = "%sv%d-cluster-%s-node-%d"
                 .formatted(OWNER_PREFIX, LAYOUT_VERSION, config.cluster().id(), config.nodeId());
         boolean owned = isOwnedBy(ownerName);
-        boolean founding = !owned && Files.exists(firstStartMarker);
-        for (int shardId : shardIds) {
-            Files.createDirectories(getShardPath(shardId));
-            if (founding && getShardFiles(shardId).listFiles().isEmpty()) {
-                ShardReplica.format(
-                        getShardFiles(shardId),
-                        config.cluster().createDirectory().getReplicaNodeIds(shardId));
+        if (!owned && Files.exists(firstStartMarker)) {
+            for (ShardRecord shard : config.cluster().createFoundingState().getShardsOnNode(config.nodeId())) {
+                FileSystem files = openShardFiles(shard.shardId());
+                if (files.listFiles().isEmpty()) {
+                    ShardReplica.format(files, shard.getVoterNodeIds());
+                }
             }
         }
-        ConfigFiles.syncPath(path);
         if (!owned) {
             Files.createFile(path.resolve(ownerName));
             ConfigFiles.syncPath(path);
@@ -128,11 +127,11 @@ public final class DataDirectory implements AutoCloseable {
         return path.resolve("shard-" + shardId);
     }
 
-    private static List<Integer> findHostedShardIds(NodeConfig config) {
-        Directory directory = config.cluster().createDirectory();
-        return IntStream.range(0, directory.getShardCount())
-                .filter(shardId -> directory.getReplicaNodeIds(shardId).contains(config.nodeId()))
-                .boxed()
-                .toList();
+    private FileSystem openSubdirectory(Path subdirectory) throws IOException {
+        if (!Files.isDirectory(subdirectory)) {
+            Files.createDirectories(subdirectory);
+            ConfigFiles.syncPath(path);
+        }
+        return new LocalFileSystem(subdirectory);
     }
 }

@@ -5,20 +5,29 @@ import io.hotshard.api.Outcome;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ReplyFrame;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Passes each frame to the replica that its header names: inline on that replica's loop, and otherwise through a
- * bounded hand-off. Clients and peers have separate bounds. Thread-safe once all replicas are added.
+ * bounded hand-off. Clients and peers have separate bounds. Thread-safe, with one thread that makes all changes.
  */
 final class FrameRouter {
+    /** Handles a CONTROL frame on the agent's thread, and then runs onHandled. */
+    @FunctionalInterface
+    interface ControlReceiver {
+        void receiveControlFrame(int senderNodeId, byte[] frame, Runnable onHandled);
+    }
+
     private record Route(ReplicaHost replica, AtomicLong queuedClientBytes, AtomicLong queuedPeerBytes) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(FrameRouter.class);
@@ -30,21 +39,39 @@ final class FrameRouter {
     private static final int OVERLOAD_RETRY_DELAY_MS = 10;
 
     private final int nodeId;
-    private final Directory directory;
-    private final @Nullable Route[] routesByShardId;
-    private final List<ReplicaHost> replicas = new ArrayList<>();
+    private final AtomicLong queuedControlBytes = new AtomicLong();
+    private final ControlReceiver control;
+    private volatile long directoryVersion;
+    private volatile byte[] directoryFrame = {};
+    /** Replaced on each change, and never modified. */
+    private volatile Int2ObjectHashMap<Route> routesByShardId = new Int2ObjectHashMap<>();
 
-    FrameRouter(int nodeId, Directory directory) {
+    private volatile List<ReplicaHost> replicas = List.of();
+
+    FrameRouter(int nodeId, ControlReceiver control) {
         this.nodeId = nodeId;
-        this.directory = directory;
-        this.routesByShardId = new Route[directory.getShardCount()];
+        this.control = control;
+    }
+
+    void setDirectory(Directory directory) {
+        directoryFrame = directory.encodeFrame();
+        directoryVersion = directory.getVersion();
+    }
+
+    byte[] getDirectoryFrame() {
+        return directoryFrame;
     }
 
     void addReplica(ReplicaHost replica) {
-        routesByShardId[replica.getShardId()] = new Route(replica, new AtomicLong(), new AtomicLong());
-        replicas.add(replica);
+        changeRoutes(
+                routes -> routes.put(replica.getShardId(), new Route(replica, new AtomicLong(), new AtomicLong())));
     }
 
+    void removeReplica(int shardId) {
+        changeRoutes(routes -> routes.remove(shardId));
+    }
+
+    /** Returns the replicas in the order of their shard IDs. */
     List<ReplicaHost> getReplicas() {
         return replicas;
     }
@@ -78,6 +105,10 @@ final class FrameRouter {
     void routePeerFrame(int senderNodeId, @Nullable Connection source, byte[] frame) {
         Route route = findRoute(Frames.getShardId(frame));
         if (route == null) {
+            if (Frames.getType(frame) == FrameType.CONTROL
+                    && reserveBytes(queuedControlBytes, frame, MAX_QUEUED_PEER_BYTES)) {
+                control.receiveControlFrame(senderNodeId, frame, () -> releaseBytes(queuedControlBytes, frame));
+            }
             return;
         }
         if (source != null && route.replica().getLoop().isCurrentThread()) {
@@ -120,13 +151,24 @@ final class FrameRouter {
 
     private void refuseAsUnavailable(Connection connection, byte[] frame) {
         String message = "nodeId=" + nodeId + " has no open replica of shardId=" + Frames.getShardId(frame);
-        CallError error = new CallError(
-                ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, message, 0, Frames.NO_NODE, directory.getVersion());
+        CallError error =
+                new CallError(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, message, 0, Frames.NO_NODE, directoryVersion);
         connection.sendFrame(ReplyFrame.refuseFrame(frame, error));
     }
 
     private @Nullable Route findRoute(int shardId) {
-        return shardId >= 0 && shardId < routesByShardId.length ? routesByShardId[shardId] : null;
+        return routesByShardId.get(shardId);
+    }
+
+    private void changeRoutes(Consumer<Int2ObjectHashMap<Route>> change) {
+        Int2ObjectHashMap<Route> routes = new Int2ObjectHashMap<>();
+        routes.putAll(routesByShardId);
+        change.accept(routes);
+        replicas = routes.values().stream()
+                .map(Route::replica)
+                .sorted(Comparator.comparingInt(ReplicaHost::getShardId))
+                .toList();
+        routesByShardId = routes;
     }
 
     private static boolean reserveBytes(AtomicLong queuedBytes, byte[] frame, long maxBytes) {

@@ -5,22 +5,20 @@ import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.PartitionKind;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
-import io.hotshard.client.net.SystemClock;
-import io.hotshard.cluster.ShardEnvironment;
-import io.hotshard.cluster.ShardOptions;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.ShardStatus;
-import io.hotshard.protocol.Directory;
+import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.server.admin.NodeStatus;
 import io.hotshard.server.admin.NodeStatus.ClosedShard;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.Setting;
 import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
-import java.security.SecureRandom;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -33,12 +31,12 @@ import org.slf4j.LoggerFactory;
 /** One node's replicas, connected to real sockets, disks and clocks. Thread-safe. */
 public final class Node implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
-    private static final SecureRandom SEEDS = new SecureRandom();
+
     private static final long DRAIN_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private final NodeConfig config;
     private final Catalog catalog;
-    private final Directory directory;
+    private final AgentHost agent;
     private final NodeLoops loops;
     private final FrameRouter router;
     private final PeerLinks peers;
@@ -46,30 +44,36 @@ public final class Node implements AutoCloseable {
     private final Listeners listeners;
     private volatile boolean draining;
 
-    private Node(String name, NodeConfig config, Catalog catalog, @Nullable NodeTls tls) {
+    private Node(String name, NodeConfig config, Catalog catalog, DataDirectory data, @Nullable NodeTls tls)
+            throws IOException {
         this.config = config;
         this.catalog = catalog;
-        this.directory = config.cluster().createDirectory();
+
         this.loops = new NodeLoops(name, config.getIntSetting(Setting.EVENT_LOOP_COUNT));
-        this.router = new FrameRouter(config.nodeId(), directory);
-        this.peers = new PeerLinks(name, config, directory, tls, loops.getPeerLoop(), router);
-        this.authenticator = new Authenticator(config, directory, router, peers);
+        try {
+            this.agent = new AgentHost(name, config, data, loops, tls, () -> this.catalog);
+        } catch (IOException | RuntimeException e) {
+            loops.stopLoops();
+            throw e;
+        }
+        this.router = agent.getRouter();
+        this.peers = agent.getPeers();
+        this.authenticator = new Authenticator(config, router, peers);
         this.listeners = new Listeners(config.findBindHost(), tls, loops);
     }
 
     /** Returns once the node listens; its replicas load in the background. name prefixes the names of its threads. */
     public static Node startNode(
-            String name, NodeConfig config, Catalog catalog, DataDirectory data, @Nullable NodeTls tls) {
-        Node node = new Node(name, config, catalog, tls);
-        node.addReplicas(name, data);
+            String name, NodeConfig config, Catalog catalog, DataDirectory data, @Nullable NodeTls tls)
+            throws IOException {
+        Node node = new Node(name, config, catalog, data, tls);
         try {
             node.listeners.bindPort(config.getAddress().port(), node.authenticator::acceptChannel);
         } catch (RuntimeException e) {
             node.loops.stopLoops();
             throw e;
         }
-        node.peers.startDialing();
-        node.router.getReplicas().forEach(ReplicaHost::startHosting);
+        node.agent.startAgent();
         return node;
     }
 
@@ -90,8 +94,19 @@ public final class Node implements AutoCloseable {
         return loops.getClientLoops().stream().map(NodeLoop::getEventLoop).toList();
     }
 
-    public Directory getDirectory() {
-        return directory;
+    /** Returns the node's cached copy of the directory's content. */
+    public ClusterState getClusterState() {
+        return agent.getState();
+    }
+
+    /** Sends command to the controller. The result is the version of the cluster state that reflects it. */
+    public CompletableFuture<Long> submitCommand(Command command) {
+        return agent.submitCommand(command);
+    }
+
+    /** Gives listener the current value of a cluster-wide setting, if it has one, and each later value. */
+    public void addSettingListener(String settingName, SettingListener listener) {
+        agent.addSettingListener(settingName, listener);
     }
 
     public boolean isDraining() {
@@ -99,11 +114,12 @@ public final class Node implements AutoCloseable {
     }
 
     public CompletableFuture<NodeStatus> collectStatus() {
-        List<CompletableFuture<ShardStatus>> reports = router.getReplicas().stream()
+        List<ReplicaHost> replicas = router.getReplicas();
+        List<CompletableFuture<ShardStatus>> reports = replicas.stream()
                 .map(replica -> replica.submitAction(ShardReplica::getStatus))
                 .toList();
         return CompletableFuture.allOf(reports.toArray(CompletableFuture<?>[]::new))
-                .handle((_, _) -> createStatus(reports));
+                .handle((_, _) -> createStatus(replicas, reports));
     }
 
     /** Runs command on the thread of a replica. The future fails with UNAVAILABLE if the replica is not open. */
@@ -122,7 +138,7 @@ public final class Node implements AutoCloseable {
     public void drainReplicas() {
         draining = true;
         for (ReplicaHost replica : router.getReplicas()) {
-            var _ = submitCommand(replica.getShardId(), ShardReplica::startDraining);
+            agent.submitToReplica(replica.getShardId(), ShardReplica::startDraining);
         }
         long deadlineNs =
                 System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(config.getSetting(Setting.DRAIN_TIMEOUT_MS));
@@ -140,44 +156,40 @@ public final class Node implements AutoCloseable {
     public void close() {
         peers.stopDialing();
         listeners.closeAll();
-        router.getReplicas().stream().map(ReplicaHost::stopHosting).toList().forEach(CompletableFuture::join);
+        agent.stopAgent();
         loops.stopLoops();
     }
 
-    private void addReplicas(String name, DataDirectory data) {
-        ShardOptions options = config.createShardOptions(data.getShardIds().size());
-        for (int shardId : data.getShardIds()) {
-            NodeLoop loop = loops.getReplicaLoop(router.getReplicas().size());
-            ReplicaHost.Opener opener = disk -> ShardReplica.open(
-                    config.nodeId(),
-                    shardId,
-                    directory,
-                    catalog,
-                    options,
-                    new ShardEnvironment(peers, disk, SystemClock.INSTANCE, new SplittableRandom(SEEDS.nextLong())));
-            router.addReplica(new ReplicaHost(shardId, name, loop, data.getShardFiles(shardId), opener));
-        }
-    }
-
-    private NodeStatus createStatus(List<CompletableFuture<ShardStatus>> reports) {
+    private NodeStatus createStatus(List<ReplicaHost> replicas, List<CompletableFuture<ShardStatus>> reports) {
         List<ShardStatus> shards = new ArrayList<>();
         List<ClosedShard> closedShards = new ArrayList<>();
         for (int index = 0; index < reports.size(); index++) {
             CompletableFuture<ShardStatus> report = reports.get(index);
             if (report.isCompletedExceptionally()) {
                 String reason = String.valueOf(report.exceptionNow().getMessage());
-                closedShards.add(new ClosedShard(router.getReplicas().get(index).getShardId(), reason));
+                closedShards.add(new ClosedShard(replicas.get(index).getShardId(), reason));
             } else {
                 shards.add(report.resultNow());
             }
         }
+        ClusterState state = getClusterState();
+        state.getShardsOnNode(config.nodeId()).stream()
+                .map(ShardRecord::shardId)
+                .filter(shardId -> replicas.stream().noneMatch(replica -> replica.getShardId() == shardId))
+                .forEach(shardId -> closedShards.add(new ClosedShard(shardId, "being created")));
         List<String> partitionKinds = Stream.concat(
                         catalog.getTables().stream().map(Table::getPartitionKind),
                         catalog.getFunctions().stream().map(TransactionFunction::getHomeKind))
                 .map(PartitionKind::getName)
                 .distinct()
                 .toList();
-        return new NodeStatus(config.nodeId(), authenticator.getClientCount(), partitionKinds, shards, closedShards);
+        return new NodeStatus(
+                config.nodeId(),
+                state.getVersion(),
+                authenticator.getClientCount(),
+                partitionKinds,
+                shards,
+                closedShards);
     }
 
     /** Only a leader has followers. */

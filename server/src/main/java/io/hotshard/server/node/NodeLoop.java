@@ -59,6 +59,11 @@ final class NodeLoop implements Executor {
         replicas.add(replica);
     }
 
+    /** Loop thread only, in a task. */
+    void removeReplica(ReplicaHost replica) {
+        replicas.remove(replica);
+    }
+
     /** Flushes connection at the end of this iteration. Loop thread only. */
     void scheduleFlush(Connection connection) {
         unflushedConnections.add(connection);

@@ -53,8 +53,10 @@ final class PeerDialer {
     }
 
     void dialPeer(PeerLink link) {
-        NodeAddress address = config.cluster().nodes().get(link.getPeerNodeId());
-        if (!isStopped()) {
+        NodeAddress address = link.findAddress();
+        if (address == null) {
+            link.handleDialFailure("the cached directory has no address for it");
+        } else if (!isStopped()) {
             CompletableFuture.supplyAsync(() -> new InetSocketAddress(address.host(), address.port()), resolver)
                     .thenAcceptAsync(resolved -> connectSocket(link, address, resolved), loop);
         }

@@ -23,7 +23,7 @@ final class PeerHandler extends FrameHandler {
 
     @Override
     void handleFrame(FrameType type, byte[] frame) {
-        if (authenticated && (type == FrameType.REPLICATION || type == FrameType.LOANS)) {
+        if (authenticated && (type == FrameType.REPLICATION || type == FrameType.LOANS || type == FrameType.CONTROL)) {
             router.routePeerFrame(link.getPeerNodeId(), connection, frame);
         } else if (type == FrameType.CONNECTION_ERROR) {
             closeReason = CallError.decode(Frames.readBody(frame)).message();

@@ -1,6 +1,8 @@
 package io.hotshard.server.node;
 
+import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.protocol.Hello;
+import io.hotshard.server.config.NodeAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -15,7 +17,7 @@ final class PeerLink {
     private static final int MAX_PENDING_BYTES = 1024 * 1024;
 
     private final int peerNodeId;
-    private final boolean eager;
+
     private final boolean prefersDialed;
     private final NodeLoop loop;
     private final PeerDialer dialer;
@@ -25,6 +27,8 @@ final class PeerLink {
     /** The frames that wait for a connection. */
     private final List<byte[]> pendingFrames = new ArrayList<>();
 
+    private @Nullable NodeRecord peer;
+    private boolean eager;
     private long pendingBytes;
     private @Nullable Connection dialed;
     private @Nullable Connection accepted;
@@ -33,18 +37,10 @@ final class PeerLink {
 
     private String loggedFailure = "";
 
-    /** An eager link reconnects by itself; any other, when it has a frame to send. */
-    PeerLink(
-            int nodeId,
-            int peerNodeId,
-            boolean eager,
-            NodeLoop loop,
-            PeerDialer dialer,
-            FrameRouter router,
-            Logger logger) {
+    PeerLink(int nodeId, int peerNodeId, NodeLoop loop, PeerDialer dialer, FrameRouter router, Logger logger) {
         this.logger = logger;
         this.peerNodeId = peerNodeId;
-        this.eager = eager;
+
         this.prefersDialed = nodeId < peerNodeId;
         this.loop = loop;
         this.dialer = dialer;
@@ -53,6 +49,18 @@ final class PeerLink {
 
     int getPeerNodeId() {
         return peerNodeId;
+    }
+
+    /** An eager link reconnects by itself; any other, when it has a frame to send. */
+    void configureLink(NodeRecord newPeer, boolean newEager) {
+        peer = newPeer;
+        eager = newEager;
+        dialIfNeeded();
+    }
+
+    @Nullable
+    NodeAddress findAddress() {
+        return peer == null ? null : NodeAddress.parseAddress(peer.address());
     }
 
     boolean isExpectedPeer(Hello hello) {
@@ -73,7 +81,7 @@ final class PeerLink {
         }
     }
 
-    void dialIfNeeded() {
+    private void dialIfNeeded() {
         if (!dialing && findActiveConnection() == null && (eager || !pendingFrames.isEmpty())) {
             dialing = true;
             dialer.dialPeer(this);

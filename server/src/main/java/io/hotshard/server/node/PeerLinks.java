@@ -1,6 +1,7 @@
 package io.hotshard.server.node;
 
-import io.hotshard.protocol.Directory;
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.protocol.PeerNetwork;
 import io.hotshard.server.config.NodeConfig;
 import io.netty.channel.socket.SocketChannel;
@@ -8,7 +9,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,37 +22,35 @@ final class PeerLinks implements PeerNetwork {
     private final NodeLoop loop;
     private final FrameRouter router;
     private final PeerDialer dialer;
-    private final List<PeerLink> links;
+    private final Logger logger;
+    /** Indexed by node ID, and filled on demand. Peer loop only. */
+    private final @Nullable PeerLink[] links = new PeerLink[NodeRecord.MAX_COUNT];
 
-    PeerLinks(
-            String nodeName,
-            NodeConfig config,
-            Directory directory,
-            @Nullable NodeTls tls,
-            NodeLoop loop,
-            FrameRouter router) {
+    PeerLinks(String nodeName, NodeConfig config, @Nullable NodeTls tls, NodeLoop loop, FrameRouter router) {
         this.nodeId = config.nodeId();
         this.loop = loop;
         this.router = router;
+        this.logger = LoggerFactory.getLogger(nodeName + ".PeerLink");
         this.dialer = new PeerDialer(config, tls, loop, router);
-        Set<Integer> replicaPeerIds = IntStream.range(0, directory.getShardCount())
-                .mapToObj(directory::getReplicaNodeIds)
-                .filter(nodeIds -> nodeIds.contains(nodeId))
-                .flatMap(List::stream)
-                .collect(Collectors.toSet());
-        // The name lets the log configuration silence the nodes of a warm-up.
-        Logger logger = LoggerFactory.getLogger(nodeName + ".PeerLink");
-        boolean fullMesh = directory.getNodeCount() <= MAX_FULL_MESH_NODE_COUNT;
-        this.links = IntStream.range(0, directory.getNodeCount())
-                .mapToObj(peerId -> {
-                    boolean eager = peerId != nodeId && (fullMesh || replicaPeerIds.contains(peerId));
-                    return new PeerLink(nodeId, peerId, eager, loop, dialer, router, logger);
-                })
-                .toList();
     }
 
-    void startDialing() {
-        loop.execute(() -> links.forEach(PeerLink::dialIfNeeded));
+    /** Learns the addresses of the peers, and stays connected to those that share a shard with this node. */
+    void applyState(ClusterState state) {
+        Set<Integer> replicaPeerIds = state.getShardsOnNode(nodeId).stream()
+                .flatMap(shard -> shard.replicas().getNodeIds().stream())
+                .collect(Collectors.toSet());
+        List<NodeRecord> members =
+                state.getNodes().stream().filter(node -> !node.isRemoved()).toList();
+        boolean fullMesh = members.size() <= MAX_FULL_MESH_NODE_COUNT
+                && members.stream().anyMatch(node -> node.nodeId() == nodeId);
+        loop.execute(() -> {
+            for (NodeRecord peer : state.getNodes()) {
+                boolean eager = peer.nodeId() != nodeId
+                        && !peer.isRemoved()
+                        && (fullMesh || replicaPeerIds.contains(peer.nodeId()));
+                getLink(peer.nodeId()).configureLink(peer, eager);
+            }
+        });
     }
 
     void stopDialing() {
@@ -65,16 +63,16 @@ final class PeerLinks implements PeerNetwork {
             router.routePeerFrame(nodeId, null, frame);
             return;
         }
-        PeerLink link = links.get(peerNodeId);
         if (loop.isCurrentThread()) {
-            link.sendFrame(frame);
+            getLink(peerNodeId).sendFrame(frame);
         } else {
-            loop.execute(() -> link.sendFrame(frame));
+            loop.execute(() -> getLink(peerNodeId).sendFrame(frame));
         }
     }
 
+    /** A peer can be newer than the cached directory, and be the only node that can update it. */
     boolean isPeerNodeId(int candidateId) {
-        return candidateId >= 0 && candidateId < links.size() && candidateId != nodeId;
+        return candidateId >= 0 && candidateId < links.length && candidateId != nodeId;
     }
 
     /**
@@ -92,9 +90,18 @@ final class PeerLinks implements PeerNetwork {
         }
     }
 
+    private PeerLink getLink(int peerNodeId) {
+        PeerLink link = links[peerNodeId];
+        if (link == null) {
+            link = new PeerLink(nodeId, peerNodeId, loop, dialer, router, logger);
+            links[peerNodeId] = link;
+        }
+        return link;
+    }
+
     private void attachChannel(int peerNodeId, SocketChannel channel) {
         if (channel.isActive()) {
-            PeerLink link = links.get(peerNodeId);
+            PeerLink link = getLink(peerNodeId);
             Connection connection = new Connection(channel, loop);
             channel.pipeline().replace(FrameHandler.class, null, new PeerHandler(connection, link, router, true));
             connection.sendFrame(dialer.createHelloFrame());

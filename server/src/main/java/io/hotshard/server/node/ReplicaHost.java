@@ -79,7 +79,7 @@ final class ReplicaHost {
             if (open != null) {
                 beginClose(open, "stopping");
             } else if (reopenTimer != null && reopenTimer.cancel(false)) {
-                stopFuture.complete(null);
+                finishStop();
             }
         });
         return stopFuture;
@@ -218,11 +218,16 @@ final class ReplicaHost {
     private void finishClose(String reason) {
         closedReason = reason;
         if (stopping) {
-            stopFuture.complete(null);
+            finishStop();
         } else {
             reopenTimer = loop.getEventLoop()
                     .schedule(this::beginOpen, reopenBackoff.advanceDelayMs(), TimeUnit.MILLISECONDS);
         }
+    }
+
+    private void finishStop() {
+        loop.removeReplica(this);
+        stopFuture.complete(null);
     }
 
     private void startThread(String purpose, Runnable work) {

@@ -7,7 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.hotshard.api.RequestId;
+import io.hotshard.client.ClusterFile;
 import io.hotshard.server.TestCluster;
+import io.hotshard.server.admin.ClusterStatus;
 import io.hotshard.server.config.LoopbackPorts;
 import io.hotshard.server.config.Transport;
 import io.hotshard.server.local.LocalCluster;
@@ -117,6 +119,43 @@ final class CommandLineTest {
                 runToSuccess("recover --cluster FILE --accept-data-loss --shard " + shardId);
             }
             cluster.admin.waitUntilHealthy(TestCluster.TIMEOUT);
+            assertEquals(TestCluster.getFundedBalances(), cluster.readBalances());
+        }
+    }
+
+    @Test
+    void addsNodeWithCertificateAndRemovesAnother() throws IOException {
+        Map<String, Long> settings = Map.of("controlPollIntervalMs", 200L, "balanceDelayMs", 0L);
+        try (TestCluster cluster = new TestCluster(directory, 3, Transport.TLS, settings).startAllNodes()) {
+            cluster.fundWallets();
+            assertFailure("remove-node --cluster FILE --node 0", "add a node first");
+            assertFailure("remove-node --cluster FILE --node 9", "not a node of the cluster");
+            assertFailure("add-node --cluster FILE", "--host is required");
+            assertFailure(
+                    "add-node --cluster FILE --host " + cluster.file.getNode(1).address(), "belongs to nodeId=1");
+            assertFailure("isolate --cluster FILE evnet:1", "partition kind");
+
+            runToSuccess("add-node --cluster FILE --host localhost:" + LoopbackPorts.findFreeBasePort(1));
+            cluster.startNode(3);
+            runToSuccess("remove-node --cluster FILE --node 0 --timeout 60");
+            cluster.stopNode(0);
+            cluster.waitForStatus(
+                    current -> current.healthy() && current.operations().isEmpty());
+            cluster.stopNode(3);
+            cluster.deleteData(3);
+            cluster.startNode(3);
+
+            ClusterStatus status = cluster.admin.waitUntilHealthy(TestCluster.TIMEOUT);
+            assertEquals(
+                    List.of(1, 2, 3),
+                    status.nodes().stream()
+                            .map(ClusterStatus.NodeSummary::nodeId)
+                            .toList());
+            assertEquals(
+                    List.of(1, 2, 3),
+                    ClusterFile.readFile(directory.resolve("client.json")).nodes().stream()
+                            .map(ClusterFile.Node::id)
+                            .toList());
             assertEquals(TestCluster.getFundedBalances(), cluster.readBalances());
         }
     }

@@ -3,9 +3,11 @@ package io.hotshard.server.console;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.hotshard.client.ClusterFile;
-import io.hotshard.protocol.Directory;
-import io.hotshard.protocol.RangeMap;
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.server.admin.AdminPaths;
+import io.hotshard.server.config.ClusterConfig;
+import io.hotshard.server.config.NodeAddress;
+import io.hotshard.server.config.Transport;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -30,9 +32,11 @@ final class MockCluster implements AutoCloseable {
 
     private final int nodeCount;
     private final HttpServer server;
+    private final ClusterState state;
 
     MockCluster(int nodeCount) throws IOException {
         this.nodeCount = nodeCount;
+        this.state = createState();
         this.server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1_024);
         server.createContext("/", this::handleRequest);
         server.start();
@@ -59,31 +63,29 @@ final class MockCluster implements AutoCloseable {
         try (exchange) {
             String path = exchange.getRequestURI().getPath();
             int nodeId = Integer.parseInt(path.substring(1, path.indexOf('/', 1)));
-            byte[] body = path.endsWith(AdminPaths.DIRECTORY)
-                    ? createDirectory().encodeFrame()
+            byte[] body = path.endsWith(AdminPaths.CLUSTER_STATE)
+                    ? state.createDelta(0).encodeBytes()
                     : formatNode(nodeId).getBytes(StandardCharsets.UTF_8);
             exchange.sendResponseHeaders(unreachableNodeIds.contains(nodeId) ? 503 : 200, body.length);
             exchange.getResponseBody().write(body);
         }
     }
 
-    private Directory createDirectory() {
-        return new Directory(
-                1,
-                createClusterFile().nodes().stream()
-                        .map(ClusterFile.Node::address)
-                        .toList(),
-                IntStream.range(0, nodeCount).mapToObj(this::getReplicaNodeIds).toList(),
-                RangeMap.divideEqually(nodeCount));
+    private ClusterState createState() {
+        List<NodeAddress> addresses = IntStream.range(0, nodeCount)
+                .mapToObj(nodeId -> NodeAddress.parseAddress("node" + nodeId))
+                .toList();
+        return ClusterConfig.createCluster(addresses, nodeCount, 3, Transport.TLS)
+                .createFoundingState();
     }
 
     private List<Integer> getReplicaNodeIds(int shardId) {
-        return List.of(shardId, (shardId + 1) % nodeCount, (shardId + 2) % nodeCount);
+        return state.getShard(shardId).getVoterNodeIds();
     }
 
     private String formatNode(int nodeId) {
-        String replicas = IntStream.range(0, 3)
-                .mapToObj(offset -> formatReplica(Math.floorMod(nodeId - offset, nodeCount), nodeId))
+        String replicas = state.getShardsOnNode(nodeId).stream()
+                .map(shard -> formatReplica(shard.shardId(), nodeId))
                 .collect(Collectors.joining(","));
         return """
                 {"nodeId": %d, "partitionKinds": [], "closedShards": [], "shards": [%s]}""".formatted(nodeId, replicas);

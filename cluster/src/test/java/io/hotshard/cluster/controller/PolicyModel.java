@@ -1,0 +1,134 @@
+package io.hotshard.cluster.controller;
+
+import io.hotshard.cluster.ControlOptions;
+import io.hotshard.cluster.Placement;
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.Isolation;
+import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.tree.LeaderReport;
+import io.hotshard.cluster.tree.LeaderReport.Load;
+import io.hotshard.cluster.tree.NodeReport;
+import io.hotshard.cluster.tree.Summary;
+import io.hotshard.protocol.RangeMap;
+import io.hotshard.protocol.ShardRange;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs the policies against nodes that carry out every order within a second, and report what a test sets. */
+final class PolicyModel {
+    static final long NODE_MEMORY_BYTES = 6L << 30;
+
+    final Set<Integer> deadNodeIds = new HashSet<>();
+    final Map<Integer, Integer> busyPercents = new HashMap<>();
+    final Map<Integer, Long> rowBytesByShardId = new HashMap<>();
+    long backgroundCallsPerSecond;
+
+    @Nullable
+    String hotPartition;
+
+    boolean completesChanges = true;
+    ClusterState state;
+
+    private final ClusterView view = new ClusterView(ControlOptions.createDefault(NODE_MEMORY_BYTES));
+    private final List<Policy> policies;
+    private RangeMap ranges;
+    private long nowMs;
+
+    PolicyModel(List<NodeRecord> nodes, int shardCount) {
+        state = Placement.createFoundingState(nodes, shardCount, 3);
+        ranges = state.getDirectory().getRangeMap();
+        policies = Controller.createPolicies(state);
+    }
+
+    static PolicyModel createCluster(int nodeCount, int shardCount) {
+        return new PolicyModel(
+                IntStream.range(0, nodeCount)
+                        .mapToObj(nodeId -> createNode(nodeId, "m" + nodeId, "z" + nodeId))
+                        .toList(),
+                shardCount);
+    }
+
+    static NodeRecord createNode(int nodeId, String machine, String zone) {
+        return new NodeRecord(nodeId, machine + ":" + nodeId, "", machine, zone, false, NodeRecord.State.ACTIVE);
+    }
+
+    void runFor(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            nowMs += 1000;
+            state.getShards().stream()
+                    .map(ShardRecord::outgoingMove)
+                    .filter(Objects::nonNull)
+                    .forEach(this::completeMove);
+            List<Integer> liveNodeIds = state.getNodes().stream()
+                    .map(NodeRecord::nodeId)
+                    .filter(nodeId -> !deadNodeIds.contains(nodeId))
+                    .toList();
+            Summary summary = new Summary(liveNodeIds, state.getVersion(), List.of());
+            view.updateView(
+                    state, summary, liveNodeIds.stream().map(this::createReport).toList(), nowMs);
+            Plan plan = new Plan(state);
+            policies.forEach(policy -> policy.planChanges(view, plan));
+            state = plan.getState();
+        }
+    }
+
+    private void completeMove(ShardRange move) {
+        int sourceId = ranges.findShardId(move.firstHash());
+        if (sourceId != move.shardId()) {
+            long movedBytes = (long) (rowBytesByShardId.getOrDefault(sourceId, 0L)
+                    * HashRanges.computeShare(move)
+                    / HashRanges.computeShare(state.getShard(sourceId)));
+            rowBytesByShardId.merge(sourceId, -movedBytes, Long::sum);
+            rowBytesByShardId.merge(move.shardId(), movedBytes, Long::sum);
+            ranges = ranges.withRange(move);
+        }
+    }
+
+    private NodeReport createReport(int nodeId) {
+        List<ShardRecord> shards = state.getShardsOnNode(nodeId);
+        return new NodeReport(
+                nodeId,
+                nodeId,
+                0,
+                NODE_MEMORY_BYTES,
+                busyPercents.getOrDefault(nodeId, 0),
+                shards.stream().map(ShardRecord::shardId).toList(),
+                shards.stream()
+                        .flatMap(shard -> createLeaderReport(shard, nodeId).stream())
+                        .toList());
+    }
+
+    private Optional<LeaderReport> createLeaderReport(ShardRecord shard, int nodeId) {
+        List<Integer> liveNodeIds = shard.getVoterNodeIds().stream()
+                .filter(id -> !deadNodeIds.contains(id))
+                .toList();
+        if (liveNodeIds.size() <= shard.getVoterNodeIds().size() / 2 || liveNodeIds.getFirst() != nodeId) {
+            return Optional.empty();
+        }
+        boolean hot =
+                hotPartition != null && ranges.findShardId(Isolation.hashPartition(hotPartition)) == shard.shardId();
+        long hotCallsPerSecond = hot ? 50_000 : 0;
+        Load load = new Load(
+                rowBytesByShardId.getOrDefault(shard.shardId(), 0L),
+                hotCallsPerSecond + (shard.isGeneral() ? backgroundCallsPerSecond : 0),
+                hot ? hotPartition : null,
+                hotCallsPerSecond);
+        return Optional.of(new LeaderReport(
+                shard.shardId(),
+                nodeId,
+                1,
+                completesChanges ? shard.replicas().version() : 0,
+                liveNodeIds,
+                liveNodeIds.size() == shard.getVoterNodeIds().size(),
+                ranges.getRangesOfShard(shard.shardId()),
+                load));
+    }
+}

@@ -1,0 +1,171 @@
+package io.hotshard.cluster.controller;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.cluster.directory.Isolation;
+import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.directory.ShardRecord;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class PolicyTest {
+    private static final String PARTITION = "event:42";
+    private static final long HASH = Isolation.hashPartition(PARTITION);
+
+    @ParameterizedTest(name = "{0} nodes, {1} shards")
+    @CsvSource({"3,1", "3,3", "3,7", "8,1", "8,4", "8,8", "8,16", "49,49"})
+    void leavesANewClusterAlone(int nodeCount, int shardCount) {
+        assertUnchanged(PolicyModel.createCluster(nodeCount, shardCount));
+    }
+
+    @Test
+    void doesNotRepairWithoutASpareNode() {
+        PolicyModel model = PolicyModel.createCluster(3, 3);
+        model.deadNodeIds.add(0);
+        assertUnchanged(model);
+    }
+
+    @Test
+    void doesNotRepairWhileAThirdOfTheNodesIsSilent() {
+        PolicyModel model = PolicyModel.createCluster(12, 12);
+        model.deadNodeIds.addAll(List.of(0, 3, 6, 9));
+        assertUnchanged(model);
+    }
+
+    @Test
+    void repairsAFewShardsAtATime() {
+        PolicyModel model = PolicyModel.createCluster(12, 12);
+        model.deadNodeIds.addAll(List.of(0, 3));
+        model.completesChanges = false;
+        model.runFor(60);
+        assertEquals(
+                3,
+                model.state.getDataShards().stream()
+                        .filter(ShardRecord::hasOperation)
+                        .count());
+
+        model.completesChanges = true;
+        model.runFor(5);
+        assertEquals(List.of(), model.state.getShardsOnNode(0));
+        assertEquals(List.of(), model.state.getShardsOnNode(3));
+    }
+
+    @Test
+    void redirectsARepairWhoseDestinationIsLost() {
+        PolicyModel model = PolicyModel.createCluster(12, 1);
+        model.deadNodeIds.add(2);
+        model.completesChanges = false;
+        model.runFor(25);
+        int firstDestination =
+                model.state.getShard(0).replicas().joiningNodeIds().getFirst();
+        model.deadNodeIds.add(firstDestination);
+        model.runFor(25);
+
+        assertEquals(
+                Set.of(2, firstDestination),
+                Set.copyOf(model.state.getShard(0).replicas().leavingNodeIds()));
+    }
+
+    @Test
+    void repairKeepsReplicasOnDistinctMachinesAndZones() {
+        PolicyModel model = new PolicyModel(
+                IntStream.range(0, 12)
+                        .mapToObj(id -> PolicyModel.createNode(id, "m" + id % 6, "z" + id % 3))
+                        .toList(),
+                12);
+        model.deadNodeIds.add(4);
+        model.runFor(120);
+
+        assertEquals(List.of(), model.state.getShardsOnNode(4));
+        for (ShardRecord shard : model.state.getShards()) {
+            List<NodeRecord> nodes =
+                    shard.getVoterNodeIds().stream().map(model.state::getNode).toList();
+            assertEquals(3, nodes.stream().map(NodeRecord::zone).distinct().count(), nodes.toString());
+            assertEquals(
+                    nodes.size(),
+                    nodes.stream().map(NodeRecord::machine).distinct().count(),
+                    nodes.toString());
+        }
+    }
+
+    @Test
+    void relievesALargeShardOnlyOnceItIsNotHot() {
+        PolicyModel model = PolicyModel.createCluster(4, 4);
+        int shardId = model.state.getOwner(HASH).shardId();
+        model.rowBytesByShardId.put(shardId, 1500L << 20);
+        model.hotPartition = PARTITION;
+        assertUnchanged(model);
+
+        model.hotPartition = null;
+        model.runFor(120);
+        assertTrue(Collections.max(model.rowBytesByShardId.values()) < 1024L << 20, model.rowBytesByShardId.toString());
+        assertUnchanged(model);
+    }
+
+    @Test
+    void splitsTheOnlyShardWhenItIsLarge() {
+        PolicyModel model = PolicyModel.createCluster(6, 1);
+        model.rowBytesByShardId.put(0, 1500L << 20);
+        model.runFor(60);
+
+        assertEquals(Set.of(3, 4, 5), Set.copyOf(model.state.getShard(1).getVoterNodeIds()));
+        assertEquals(0.5, HashRanges.computeShare(model.state.getShard(1)), 0.01);
+        assertUnchanged(model);
+    }
+
+    @Test
+    void isolatesAPartitionThatStaysHotAndReturnsItWhenItHasCooled() {
+        PolicyModel model = createBusyCluster();
+        List<Integer> sourceNodeIds = model.state.getOwner(HASH).getVoterNodeIds();
+        model.runFor(40);
+        assertNull(model.state.findIsolatingShard(HASH));
+
+        model.runFor(15);
+        assertEquals(new Isolation(PARTITION, true), model.state.getOwner(HASH).isolation());
+        assertTrue(
+                Collections.disjoint(sourceNodeIds, model.state.getOwner(HASH).getVoterNodeIds()));
+        assertUnchanged(model);
+
+        model.hotPartition = null;
+        model.runFor(150);
+        assertTrue(model.state.getOwner(HASH).isGeneral());
+    }
+
+    @Test
+    void doesNotIsolateWhileAllNodesAreBusy() {
+        PolicyModel model = createBusyCluster();
+        IntStream.range(0, 8).forEach(nodeId -> model.busyPercents.putIfAbsent(nodeId, 50));
+        assertUnchanged(model);
+    }
+
+    @Test
+    void doesNotIsolateAPartitionThatHasItsNodeToItself() {
+        PolicyModel model = createBusyCluster();
+        model.backgroundCallsPerSecond = 0;
+        assertUnchanged(model);
+    }
+
+    private static PolicyModel createBusyCluster() {
+        PolicyModel model = PolicyModel.createCluster(8, 8);
+        model.hotPartition = PARTITION;
+        model.backgroundCallsPerSecond = 5_000;
+        model.busyPercents.put(model.state.getOwner(HASH).getVoterNodeIds().getFirst(), 90);
+        return model;
+    }
+
+    private static void assertUnchanged(PolicyModel model) {
+        long version = model.state.getVersion();
+        model.runFor(200);
+        assertEquals(
+                version,
+                model.state.getVersion(),
+                () -> model.state.createDelta(version).toString());
+    }
+}

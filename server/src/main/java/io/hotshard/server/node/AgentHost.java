@@ -1,0 +1,230 @@
+package io.hotshard.server.node;
+
+import io.hotshard.api.Catalog;
+import io.hotshard.client.net.SystemClock;
+import io.hotshard.cluster.ShardEnvironment;
+import io.hotshard.cluster.ShardOptions;
+import io.hotshard.cluster.ShardReplica;
+import io.hotshard.cluster.agent.NodeAgent;
+import io.hotshard.cluster.agent.NodeHost;
+import io.hotshard.cluster.agent.ReplicaFactory;
+import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.SettingRecord;
+import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.server.config.NodeConfig;
+import io.hotshard.server.config.Setting;
+import io.hotshard.storage.disk.Disk;
+import io.hotshard.storage.disk.FileSystem;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs the node's agent, and carries out its decisions on real replicas, links and files. Thread-safe. */
+final class AgentHost implements NodeHost {
+    private static final Logger LOGGER = LoggerFactory.getLogger(AgentHost.class);
+    private static final SecureRandom SEEDS = new SecureRandom();
+
+    private final String name;
+    private final int nodeId;
+    private final DataDirectory data;
+    private final NodeLoops loops;
+    private final FrameRouter router;
+    private final PeerLinks peers;
+    private final Supplier<ReplicaFactory> replicaFactory;
+    private final CpuMeter cpuMeter;
+    private final AgentThread thread;
+    private final ThreadDisk disk;
+    private final NodeAgent agent;
+
+    // These belong to the agent's thread.
+    private final Map<Integer, Integer> loopIndexesByShardId = new HashMap<>();
+    private final Map<String, SettingListener> listenersBySettingName = new HashMap<>();
+    private final Map<String, Consumer<SettingListener>> undeliveredSettings = new HashMap<>();
+    private volatile ClusterState state;
+
+    /** Reads the agent's files. Nothing runs before {@link #startAgent}. */
+    AgentHost(
+            String name,
+            NodeConfig config,
+            DataDirectory data,
+            NodeLoops loops,
+            @Nullable NodeTls tls,
+            Supplier<Catalog> catalog)
+            throws IOException {
+        this.name = name;
+        this.nodeId = config.nodeId();
+        this.data = data;
+        this.loops = loops;
+        ClusterState foundingState = config.cluster().createFoundingState();
+        long foundingReplicaCount = foundingState.getShardsOnNode(nodeId).stream()
+                .filter(ShardRecord::isGeneral)
+                .count();
+        ShardOptions options = config.createShardOptions(
+                foundingReplicaCount > 0
+                        ? (int) foundingReplicaCount
+                        : config.cluster().replicaCount());
+        replicaFactory = () -> new ReplicaFactory(nodeId, foundingState, catalog.get(), options);
+        router = new FrameRouter(nodeId, this::receiveControlFrame);
+        peers = new PeerLinks(name, config, tls, loops.getPeerLoop(), router);
+        cpuMeter = new CpuMeter(config.getIntSetting(Setting.EVENT_LOOP_COUNT));
+        thread = new AgentThread(name + "-agent", this::pollAgent);
+        disk = new ThreadDisk(
+                data.openAgentFiles(),
+                name + "-agent",
+                thread::executeTask,
+                e -> LOGGER.error("The agent's disk failed", e));
+        agent = new NodeAgent(nodeId, foundingState, config.createControlOptions(), createEnvironment(disk), this);
+        state = agent.getState();
+        router.setDirectory(state.getDirectory());
+    }
+
+    FrameRouter getRouter() {
+        return router;
+    }
+
+    PeerLinks getPeers() {
+        return peers;
+    }
+
+    ClusterState getState() {
+        return state;
+    }
+
+    void startAgent() {
+        thread.executeTask(() -> {});
+    }
+
+    /** Returns when the agent and all replicas have stopped using the data directory. */
+    void stopAgent() {
+        thread.stopThread();
+        disk.stopTasks();
+        router.getReplicas().stream().map(ReplicaHost::stopHosting).toList().forEach(CompletableFuture::join);
+        try {
+            disk.waitUntilIdle();
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    CompletableFuture<Long> submitCommand(Command command) {
+        CompletableFuture<Long> result = new CompletableFuture<>();
+        thread.executeTask(() -> agent.submitCommand(command, (version, error) -> {
+            if (error == null) {
+                result.complete(version);
+            } else {
+                result.completeExceptionally(error);
+            }
+        }));
+        return result;
+    }
+
+    void addSettingListener(String settingName, SettingListener listener) {
+        thread.executeTask(() -> {
+            listenersBySettingName.put(settingName, listener);
+            deliverSetting(settingName);
+        });
+    }
+
+    @Override
+    public void executeTask(Runnable task) {
+        thread.executeTask(task);
+    }
+
+    @Override
+    public FileSystem getReplicaFiles(int shardId) throws IOException {
+        return data.openShardFiles(shardId);
+    }
+
+    @Override
+    public void openReplica(int shardId) {
+        int loopIndex = 0;
+        while (loopIndexesByShardId.containsValue(loopIndex)) {
+            loopIndex++;
+        }
+        loopIndexesByShardId.put(shardId, loopIndex);
+        ReplicaHost.Opener opener = replicaDisk -> {
+            data.openShardFiles(shardId);
+            return replicaFactory.get().openReplica(shardId, state, createEnvironment(replicaDisk));
+        };
+        ReplicaHost replica =
+                new ReplicaHost(shardId, name, loops.getReplicaLoop(loopIndex), data.getShardFiles(shardId), opener);
+        router.addReplica(replica);
+        replica.startHosting();
+    }
+
+    @Override
+    public void closeReplica(int shardId, Runnable onClosed) {
+        ReplicaHost replica = router.findReplica(shardId);
+        if (replica == null) {
+            onClosed.run();
+            return;
+        }
+        var _ = replica.stopHosting()
+                .thenRun(() -> thread.executeTask(() -> {
+                    router.removeReplica(shardId);
+                    loopIndexesByShardId.remove(shardId);
+                    onClosed.run();
+                }));
+    }
+
+    @Override
+    public void submitToReplica(int shardId, Consumer<ShardReplica> action) {
+        ReplicaHost host = router.findReplica(shardId);
+        if (host != null) {
+            var _ = host.submitAction(replica -> {
+                action.accept(replica);
+                return replica;
+            });
+        }
+    }
+
+    @Override
+    public void applyState(ClusterState newState) {
+        state = newState;
+        peers.applyState(newState);
+        router.setDirectory(newState.getDirectory());
+    }
+
+    /** A setting stays unapplied until it has a listener. */
+    @Override
+    public void applySetting(SettingRecord setting, Runnable onApplied) {
+        undeliveredSettings.put(setting.name(), listener -> listener.applySetting(setting, onApplied));
+        deliverSetting(setting.name());
+    }
+
+    @Override
+    public int measureBusyPercent() {
+        return cpuMeter.measureBusyPercent();
+    }
+
+    private void deliverSetting(String settingName) {
+        SettingListener listener = listenersBySettingName.get(settingName);
+        if (listener != null && undeliveredSettings.remove(settingName) instanceof Consumer<SettingListener> delivery) {
+            delivery.accept(listener);
+        }
+    }
+
+    private long pollAgent() {
+        return agent.poll();
+    }
+
+    private void receiveControlFrame(int senderNodeId, byte[] frame, Runnable onHandled) {
+        thread.executeTask(() -> {
+            onHandled.run();
+            agent.receiveFrame(senderNodeId, frame);
+        });
+    }
+
+    private ShardEnvironment createEnvironment(Disk ownDisk) {
+        return new ShardEnvironment(peers, ownDisk, SystemClock.INSTANCE, new SplittableRandom(SEEDS.nextLong()));
+    }
+}

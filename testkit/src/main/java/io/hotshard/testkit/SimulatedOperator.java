@@ -1,0 +1,238 @@
+package io.hotshard.testkit;
+
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.cluster.ControlOptions;
+import io.hotshard.cluster.ShardStatus;
+import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.directory.SettingRecord;
+import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.protocol.ShardRange;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Changes a cluster at random times while faults are injected, and afterwards checks where the controller left it. */
+final class SimulatedOperator {
+    private enum Action {
+        ADD_NODE,
+        REMOVE_NODE,
+        ISOLATE,
+        END_ISOLATION,
+        PUT_SETTING,
+        DESTROY_NODE,
+        EMPTY_DATA_DIRECTORY,
+        DAMAGE_STATE_CACHE,
+        CRASH_IN_AGENT_TASK
+    }
+
+    /** One node is removed and one destroyed at most, which leaves enough for the five replicas of the directory. */
+    private static final int SPARE_NODE_COUNT = 4;
+
+    private static final int PARTITION_ID_COUNT = 3;
+    private static final int SETTLE_TIMEOUT_MS = 60_000;
+    private static final String SETTING_NAME = "example";
+
+    private final SimulatedCluster cluster;
+    private final EventQueue events;
+    private final RandomGenerator random;
+    private final List<Action> enabledActions;
+    private final int removableNodeId;
+    private final int destroyableNodeId;
+    private final List<Runnable> pendingRestarts = new ArrayList<>();
+    private boolean stopped;
+
+    SimulatedOperator(SimulatedCluster cluster, RandomGenerator random) {
+        this.cluster = cluster;
+        this.events = cluster.getEvents();
+        this.random = random;
+        enabledActions = Arrays.stream(Action.values())
+                .filter(_ -> random.nextInt(3) > 0)
+                .toList();
+        removableNodeId = random.nextInt(cluster.getFoundingState().getNodes().size() + 1);
+        destroyableNodeId = random.nextInt(cluster.getFoundingState().getNodes().size() + 1);
+    }
+
+    /** Draws delays so short that ordinary faults cause repairs. */
+    static ClusterOptions addControlPlane(ClusterOptions options, RandomGenerator random) {
+        ControlOptions control =
+                new ControlOptions(100 << random.nextInt(2), random.nextLong(1500, 3000), 200, 1000, 1000, 1L << 30);
+        return options.withControlPlane(control, SPARE_NODE_COUNT);
+    }
+
+    void scheduleNextAction() {
+        events.schedule(events.drawDurationNs(20, 1500), () -> {
+            if (!stopped && !enabledActions.isEmpty()) {
+                runAction(enabledActions.get(random.nextInt(enabledActions.size())));
+                scheduleNextAction();
+            }
+        });
+    }
+
+    void stopActions() {
+        stopped = true;
+        pendingRestarts.forEach(Runnable::run);
+    }
+
+    /** Adds the remaining spare nodes, and runs until the controller has nothing left to do. */
+    void waitUntilSettled() {
+        cluster.getShards().forEach(SimulatedShard::recoverIfMemberIsDestroyed);
+        events.runUntil(
+                () -> {
+                    long version = cluster.getLatestState().getVersion();
+                    boolean complete = !addNextNode();
+                    events.runFor(complete ? 2000 : 500);
+                    return complete && version == cluster.getLatestState().getVersion() && isSettled();
+                },
+                SETTLE_TIMEOUT_MS,
+                () -> "the controller has not finished: "
+                        + cluster.getLatestState().createDelta(0) + cluster.describeShards());
+    }
+
+    /** Compares the directory with what the shards and the nodes really hold. */
+    void checkPlacement() {
+        ClusterState state = cluster.getLatestState();
+        for (ShardRecord shard : state.getDataShards()) {
+            if (shard.isolation() != null) {
+                long hash = shard.isolation().getHash();
+                requireEqual(List.of(new ShardRange(hash, hash, shard.shardId())), shard.ranges(), shard);
+            } else if (shard.dedicated()) {
+                requireEqual(List.of(), shard.ranges(), shard);
+            }
+        }
+        for (SimulatedNode node : cluster.getNodes()) {
+            if (node.isRunning()) {
+                node.getHosts().forEach(host -> checkReplica(state, host));
+            }
+        }
+    }
+
+    private boolean isSettled() {
+        ClusterState state = cluster.getLatestState();
+        return state.getShards().stream().noneMatch(ShardRecord::hasOperation)
+                && state.getNodes().stream().noneMatch(node -> node.state() == NodeRecord.State.LEAVING)
+                && state.getSettings().stream().allMatch(SettingRecord::applied)
+                && cluster.getShards().stream().allMatch(SimulatedShard::isIdle);
+    }
+
+    private static void checkReplica(ClusterState state, ReplicaHost host) {
+        ShardRecord shard = state.getShard(host.getShardId());
+        if (!shard.getVoterNodeIds().contains(host.getNode().getNodeId())) {
+            requireEqual(null, host.findStatus(), host);
+            return;
+        }
+        ShardStatus status = Objects.requireNonNull(host.findStatus());
+        requireEqual(shard.getVoterNodeIds(), status.replica().membership().voterNodeIds(), host);
+        if (status.ranges() != null && !shard.isDirectory()) {
+            requireEqual(shard.ranges(), status.ranges().owned(), host);
+        }
+    }
+
+    private static void requireEqual(@Nullable Object expected, @Nullable Object actual, Object subject) {
+        if (!Objects.equals(expected, actual)) {
+            throw new AssertionError(subject + " has " + actual + ", but expected=" + expected);
+        }
+    }
+
+    private void runAction(Action action) {
+        SimulatedNode node = pickNode();
+        events.trace("the operator runs {}, perhaps on {}", action, node);
+        switch (action) {
+            case ADD_NODE -> addNextNode();
+            case REMOVE_NODE -> submitCommand(new Command.RemoveNode(removableNodeId));
+            case ISOLATE -> submitCommand(new Command.Isolate(drawPartition()));
+            case END_ISOLATION -> submitCommand(new Command.EndIsolation(drawPartition()));
+            case PUT_SETTING ->
+                submitCommand(new Command.PutSetting(
+                        SETTING_NAME, new byte[] {(byte) random.nextInt()}, Command.PutSetting.ANY_VERSION));
+            case DESTROY_NODE -> {
+                SimulatedNode victim = cluster.getNodes().get(destroyableNodeId);
+                if (reserveDiskDamage(victim)) {
+                    victim.destroyMachine();
+                }
+            }
+            case EMPTY_DATA_DIRECTORY -> {
+                if (reserveDiskDamage(node)) {
+                    restartNode(node);
+                    node.getHosts().forEach(host -> host.getFiles().restoreFiles(Map.of()));
+                    node.getAgent().getFileSystem().restoreFiles(Map.of());
+                }
+            }
+            case DAMAGE_STATE_CACHE -> {
+                restartNode(node);
+                node.getAgent().getFileSystem().flipRandomBit();
+            }
+            case CRASH_IN_AGENT_TASK -> {
+                node.getAgent().getFileSystem().crashAfterOperations(random.nextInt(12));
+                scheduleRestart(() -> {
+                    node.crashProcess(true);
+                    node.startProcess();
+                });
+            }
+        }
+    }
+
+    /** Returns whether node may lose its disk, and if so records that. */
+    private boolean reserveDiskDamage(SimulatedNode node) {
+        List<Runnable> reservations = new ArrayList<>();
+        for (SimulatedShard shard : cluster.getShards()) {
+            for (ReplicaHost host : shard.getHosts()) {
+                if (host.getNode() == node) {
+                    if (!shard.canDamageDisk(host)) {
+                        return false;
+                    }
+                    reservations.add(() -> shard.recordDiskDamage(host));
+                }
+            }
+        }
+        reservations.forEach(Runnable::run);
+        return true;
+    }
+
+    private void restartNode(SimulatedNode node) {
+        node.crashProcess(random.nextBoolean());
+        scheduleRestart(node::startProcess);
+    }
+
+    private void scheduleRestart(Runnable restart) {
+        pendingRestarts.add(restart);
+        events.schedule(events.drawDurationNs(10, 2000), () -> {
+            if (!stopped && pendingRestarts.remove(restart)) {
+                restart.run();
+            }
+        });
+    }
+
+    /** Returns false if all nodes have been added. */
+    private boolean addNextNode() {
+        int nodeId = cluster.getLatestState().getNodes().size();
+        if (nodeId == cluster.getNodes().size()) {
+            return false;
+        }
+        submitCommand(new Command.AddNode(SimulatedCluster.createNodeRecord(nodeId, false)));
+        return true;
+    }
+
+    private void submitCommand(Command command) {
+        pickNode()
+                .getAgent()
+                .deliverInput(agent -> agent.submitCommand(
+                        command,
+                        (version, error) -> events.trace("{} ends with version={} error={}", command, version, error)));
+    }
+
+    private SimulatedNode pickNode() {
+        return cluster.getNodes()
+                .get(random.nextInt(cluster.getLatestState().getNodes().size()));
+    }
+
+    private String drawPartition() {
+        List<TransactionFunction<?, ?>> functions = cluster.getCatalog().getFunctions();
+        return functions.get(random.nextInt(functions.size())).getHomeKind() + ":" + random.nextInt(PARTITION_ID_COUNT);
+    }
+}

@@ -1,0 +1,189 @@
+package io.hotshard.testkit;
+
+import static io.hotshard.testkit.ControlledCluster.TIMEOUT_MS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.cluster.directory.Isolation;
+import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.protocol.ShardRange;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Scripted scenarios of the agents, the controller and real replicas. */
+class ControlPlaneTest {
+    private static final String PARTITION = "group:1";
+    private static final long HASH = Isolation.hashPartition(PARTITION);
+
+    @Test
+    void leavesABalancedClusterAndAQuickRestartAlone() {
+        try (ControlledCluster test = startCluster(6, 0)) {
+            test.getNode(2).crashProcess(false);
+            test.events.runFor(18_000);
+            test.getNode(2).startProcess();
+            test.events.runFor(40_000);
+
+            assertEquals(ClusterState.FOUNDING_VERSION, test.getState().getVersion());
+        }
+    }
+
+    @Test
+    void startsRepairWithin30SecondsOfLosingTheController() {
+        try (ControlledCluster test = startCluster(6, 0)) {
+            test.getNode(5).destroyMachine();
+
+            test.waitForState(state -> state.getVersion() > ClusterState.FOUNDING_VERSION, 30_000);
+            test.waitForState(state -> state.getShardsOnNode(5).isEmpty(), TIMEOUT_MS);
+            test.cluster.waitUntilHealthy(TIMEOUT_MS);
+        }
+    }
+
+    @Test
+    void nodeThatReturnsAfterItsRepairDeletesItsReplicasAndGetsAShareAgain() throws IOException {
+        try (ControlledCluster test = startCluster(6, 0)) {
+            test.getNode(0).crashProcess(true);
+            test.waitForState(state -> state.getShardsOnNode(0).isEmpty(), TIMEOUT_MS);
+            test.getNode(0).startProcess();
+            test.events.runFor(3_000);
+            assertEquals(List.of(), test.getNode(0).getHost(0).getFiles().listFiles());
+
+            test.waitUntilSettled();
+            assertBalanced(test.getState());
+        }
+    }
+
+    @Test
+    void growsToOneShardPerNodeAndShrinksAgain() {
+        try (ControlledCluster test = startCluster(3, 2)) {
+            assertNull(test.runCommand(0, new Command.AddNode(SimulatedCluster.createNodeRecord(3, false))));
+            assertNull(test.runCommand(0, new Command.AddNode(SimulatedCluster.createNodeRecord(4, false))));
+            test.waitUntilSettled();
+            assertBalanced(test.getState());
+            assertEquals(
+                    5,
+                    test.getState()
+                            .getShard(DirectoryShard.SHARD_ID)
+                            .getVoterNodeIds()
+                            .size());
+
+            assertNull(test.runCommand(0, new Command.RemoveNode(1)));
+            assertNull(test.runCommand(0, new Command.RemoveNode(2)));
+            assertNotNull(test.runCommand(0, new Command.RemoveNode(3)));
+            test.waitUntilSettled();
+            assertEquals(
+                    3,
+                    test.getState().getNodes().stream()
+                            .filter(node -> !node.isRemoved())
+                            .count());
+        }
+    }
+
+    @Test
+    void isolatesOnReservedNodesAndReusesTheSpareShard() {
+        try (ControlledCluster test = startCluster(3, 3)) {
+            for (int nodeId = 3; nodeId < 6; nodeId++) {
+                assertNull(test.runCommand(0, new Command.AddNode(SimulatedCluster.createNodeRecord(nodeId, true))));
+            }
+            test.waitUntilSettled();
+            List<ShardRange> foundingRanges =
+                    test.getState().getDirectory().getRangeMap().getRanges();
+            for (int round = 0; round < 2; round++) {
+                assertNull(test.runCommand(1, new Command.Isolate(PARTITION)));
+                test.waitForState(state -> state.isPartitionPlaced(HASH), 10_000);
+                ShardRecord owner = test.getState().getOwner(HASH);
+                assertEquals(List.of(new ShardRange(HASH, HASH, 3)), owner.ranges());
+                assertEquals(Set.of(3, 4, 5), Set.copyOf(owner.getVoterNodeIds()));
+
+                assertNull(test.runCommand(1, new Command.EndIsolation(PARTITION)));
+                test.waitForState(state -> state.isPartitionPlaced(HASH), 10_000);
+                assertEquals(
+                        foundingRanges,
+                        test.getState().getDirectory().getRangeMap().getRanges());
+            }
+        }
+    }
+
+    @Test
+    void shardsFailOverAndNodesRestartWhileTheDirectoryIsDown() {
+        try (ControlledCluster test = startCluster(8, 0)) {
+            assertNull(test.runCommand(0, new Command.Isolate(PARTITION)));
+            test.waitUntilSettled();
+            ClusterState state = test.getState();
+            for (int nodeId : state.getShard(DirectoryShard.SHARD_ID).getVoterNodeIds()) {
+                test.getNode(nodeId).getHost(DirectoryShard.SHARD_ID).closeReplica();
+            }
+            assertNotNull(test.runCommand(0, new Command.EndIsolation(PARTITION)));
+
+            List<Integer> voterNodeIds = state.getOwner(HASH).getVoterNodeIds();
+            SimulatedNode leader = test.getNode(voterNodeIds.getFirst());
+            leader.crashProcess(true);
+            leader.startProcess();
+            assertEquals(state.getVersion(), leader.getState().getVersion(), "the cached version");
+            waitUntilDataShardsAreHealthy(test);
+
+            leader.crashProcess(true);
+            leader.getAgent().getFileSystem().restoreFiles(Map.of());
+            leader.getHosts().forEach(host -> host.getFiles().restoreFiles(Map.of()));
+            leader.startProcess();
+            waitUntilDataShardsAreHealthy(test);
+        }
+    }
+
+    @Test
+    void settingIsAppliedOnlyOnceAllLiveNodesBelowADeadParentHaveIt() {
+        try (ControlledCluster test = startCluster(24, 0)) {
+            test.getNode(0).destroyMachine();
+            assertNull(test.runCommand(3, new Command.PutSetting("example", new byte[] {1}, 0)));
+            assertNotNull(test.runCommand(3, new Command.PutSetting("example", new byte[] {2}, 0)));
+
+            test.waitForState(state -> state.getSettings().getFirst().applied(), 20_000);
+            for (int nodeId = 1; nodeId < 24; nodeId++) {
+                assertEquals(
+                        1, test.getNode(nodeId).getAgent().getAppliedSettingVersion("example"), "nodeId=" + nodeId);
+            }
+        }
+    }
+
+    private static ControlledCluster startCluster(int nodeCount, int spareNodeCount) {
+        ControlledCluster test = new ControlledCluster(nodeCount, spareNodeCount);
+        test.cluster.waitUntilHealthy(TIMEOUT_MS);
+        test.events.runFor(3_000);
+        return test;
+    }
+
+    private static void waitUntilDataShardsAreHealthy(ControlledCluster test) {
+        List<SimulatedShard> shards = test.cluster.getShards();
+        test.events.runUntil(
+                () -> shards.subList(0, shards.size() - 1).stream().allMatch(SimulatedShard::isHealthy),
+                10_000,
+                test.cluster::describeShards);
+    }
+
+    /** Each node has three replicas and leads one shard, and no shard has 1.5 times the hashes of another. */
+    private static void assertBalanced(ClusterState state) {
+        List<ShardRecord> shards = state.getDataShards();
+        for (NodeRecord node : state.getNodes()) {
+            List<Integer> indexes = shards.stream()
+                    .map(shard -> shard.getVoterNodeIds().indexOf(node.nodeId()))
+                    .toList();
+            assertEquals(3, indexes.stream().filter(index -> index >= 0).count(), node + " in " + shards);
+            assertEquals(1, Collections.frequency(indexes, 0), node + " in " + shards);
+        }
+        List<Double> hashCounts = shards.stream()
+                .map(shard -> shard.ranges().stream()
+                        .mapToDouble(range -> (double) range.lastHash() - (double) range.firstHash())
+                        .sum())
+                .toList();
+        assertTrue(Collections.max(hashCounts) <= 1.5 * Collections.min(hashCounts), hashCounts.toString());
+    }
+}

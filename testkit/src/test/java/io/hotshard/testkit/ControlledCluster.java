@@ -1,0 +1,74 @@
+package io.hotshard.testkit;
+
+import io.hotshard.api.HotshardException;
+import io.hotshard.cluster.ControlOptions;
+import io.hotshard.cluster.ShardOptions;
+import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.testkit.listappend.ListAppendApplication;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A simulated cluster with agents at their default timing, for scripted scenarios. */
+final class ControlledCluster implements AutoCloseable {
+    static final int TIMEOUT_MS = 60_000;
+
+    final SimulatedCluster cluster;
+    final EventQueue events;
+
+    ControlledCluster(int nodeCount, int spareNodeCount) {
+        int kib = 1024;
+        ShardOptions shardOptions = new ShardOptions(
+                EventQueue.START_WALL_TIME_MS, 3_600_000, 1L << 30, 64 * kib, 1024 * kib, 0, 16 * kib, 256 * kib, 200);
+        ClusterOptions options = new ClusterOptions(nodeCount, nodeCount, 3, 2, 1, 1, shardOptions)
+                .withControlPlane(ControlOptions.createDefault(1L << 32), spareNodeCount);
+        cluster = new SimulatedCluster(1, new ListAppendApplication(), options);
+        events = cluster.getEvents();
+    }
+
+    ClusterState getState() {
+        return cluster.getLatestState();
+    }
+
+    SimulatedNode getNode(int nodeId) {
+        return cluster.getNodes().get(nodeId);
+    }
+
+    void waitForState(Predicate<ClusterState> condition, long timeoutMs) {
+        events.runUntil(
+                () -> condition.test(getState()),
+                timeoutMs,
+                () -> "the state is " + getState().createDelta(1));
+    }
+
+    /** Runs until the shards are healthy and the controller has changed nothing for longer than its balance delay. */
+    void waitUntilSettled() {
+        events.runUntil(
+                () -> {
+                    long version = getState().getVersion();
+                    events.runFor(8_000);
+                    return version == getState().getVersion();
+                },
+                TIMEOUT_MS,
+                () -> "the state keeps changing: " + getState().createDelta(1));
+        cluster.waitUntilHealthy(TIMEOUT_MS);
+    }
+
+    /** Submits command through nodeId, and returns its error or null. */
+    @Nullable
+    HotshardException runCommand(int nodeId, Command command) {
+        List<@Nullable HotshardException> outcomes = new ArrayList<>();
+        getNode(nodeId)
+                .getAgent()
+                .deliverInput(agent -> agent.submitCommand(command, (_, error) -> outcomes.add(error)));
+        events.runUntil(() -> !outcomes.isEmpty(), TIMEOUT_MS, () -> command + " has no reply");
+        return outcomes.getFirst();
+    }
+
+    @Override
+    public void close() {
+        cluster.close();
+    }
+}
