@@ -1,5 +1,7 @@
 package io.hotshard.server;
 
+import java.io.UncheckedIOException;
+
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.hotshard.api.ErrorCode;
@@ -29,18 +31,23 @@ final class ConnectionLimitTest {
     @Test
     void admitsPeerWhenClientsAreAtTheirLimit() throws IOException {
         try (TestCluster cluster =
-                new TestCluster(directory, 3, Transport.LOOPBACK, Map.of("maxClientConnections", 1L))) {
-            cluster.startNode(0);
+                new TestCluster(directory, 3, Transport.LOOPBACK, Map.of("maxClientConnections", 2L))) { cluster.startNode(0);
+// The node's own client, which forwards HTTP calls, takes the first connection.
+cluster.admin.waitForStatus(_ -> countClients(cluster) == 1, TestCluster.TIMEOUT);
             String nodeSecret =
                     cluster.getNodeDirectory(0).readConfig().credentials().nodeSecret();
             try (FrameSocket _ = FrameSocket.connectClient(cluster.file, cluster.file.token());
                     FrameSocket secondClient = new FrameSocket(cluster.file);
                     FrameSocket peer = new FrameSocket(cluster.file)) {
                 secondClient.sendFrame(new Hello(Frames.NO_NODE, cluster.file.token()).encodeFrame());
-                secondClient.assertClosedWithError(ErrorCode.OVERLOADED, "maxClientConnections=1");
+                secondClient.assertClosedWithError(ErrorCode.OVERLOADED, "maxClientConnections=2");
                 peer.sendFrame(new Hello(1, nodeSecret).encodeFrame());
                 assertEquals(new Hello(0, nodeSecret), Hello.decodeFrame(peer.receiveFrame()));
             }
         }
     }
+
+private static int countClients(TestCluster cluster) {
+try { return cluster.admin.getNodeStatus(0).clientConnectionCount(); } catch (IOException e) { throw new UncheckedIOException(e); }
+}
 }

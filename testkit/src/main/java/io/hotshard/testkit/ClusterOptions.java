@@ -28,11 +28,18 @@ public record ClusterOptions(
     private static final long DAY_MS = 24 * 3_600_000L;
 
     /** Describes a cluster with a fixed placement. */
-public ClusterOptions(int nodeCount, int shardCount, int replicaCount, int clientCount, double maxLatencyMs, double maxDiskDelayMs, ShardOptions shardOptions) {
-this(nodeCount, shardCount, replicaCount, clientCount, maxLatencyMs, maxDiskDelayMs, shardOptions, null);
-}
+    public ClusterOptions(
+            int nodeCount,
+            int shardCount,
+            int replicaCount,
+            int clientCount,
+            double maxLatencyMs,
+            double maxDiskDelayMs,
+            ShardOptions shardOptions) {
+        this(nodeCount, shardCount, replicaCount, clientCount, maxLatencyMs, maxDiskDelayMs, shardOptions, null);
+    }
 
-/** Returns one node with shardCount shards, whose limits a functional test does not reach. */
+    /** Returns one node with shardCount shards, whose limits a functional test does not reach. */
     public static ClusterOptions createUnreplicated(int shardCount) {
         long mib = (long) KIB * KIB;
         ShardOptions shardOptions = new ShardOptions(
@@ -59,7 +66,8 @@ this(nodeCount, shardCount, replicaCount, clientCount, maxLatencyMs, maxDiskDela
                 replicaCount,
                 random.nextInt(2, 5),
                 0.1 * (1 << random.nextInt(7)),
-                0.25 * (1 << random.nextInt(7)), shardOptions);
+                0.25 * (1 << random.nextInt(7)),
+                shardOptions);
     }
 
     public ClusterOptions withControlPlane(ControlOptions options, int spareNodeCount) {

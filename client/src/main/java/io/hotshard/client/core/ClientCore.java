@@ -197,8 +197,8 @@ public final class ClientCore {
     }
 
     private void handleReply(NodeConnection node, int shardId, ReplyFrame reply, long nowNs) {
-CallError error = reply.getError();
-if (error != null && (isDirectoryStale(error) || namesUnknownReplica(error, shardId))) {
+        CallError error = reply.getError();
+        if (error != null && (isDirectoryStale(error) || namesUnknownReplica(error, shardId))) {
             node.requestDirectory();
         }
         if (reply.getCallId() < 0) {

@@ -17,7 +17,9 @@ import java.util.stream.Stream;
 
 /** Condenses the replicas' statuses into the node's report. Small changes of load leave the report as it is. */
 final class ReportBuilder {
-    private static final double MIN_RELATIVE_CHANGE = 0.125;
+    /** A figure is reported again when it has changed by an eighth. */
+private static final int MIN_CHANGE_DIVISOR = 8;
+
     private static final long MIN_BYTES_CHANGE = 1024 * 1024;
     private static final long MIN_CALLS_PER_SECOND_CHANGE = 500;
     private static final long MIN_BUSY_PERCENT_CHANGE = 10;
@@ -130,6 +132,6 @@ final class ReportBuilder {
     }
 
     private static long suppressNoise(long previous, long current, long minChange) {
-        return Math.abs(current - previous) > Math.max(minChange, MIN_RELATIVE_CHANGE * previous) ? current : previous;
+        return Math.abs(current - previous) > Math.max(minChange, previous / MIN_CHANGE_DIVISOR) ? current : previous;
     }
 }

@@ -45,7 +45,8 @@ final class DirectoryClient {
                 ++callId,
                 function.getId(),
                 requestId.highBits(),
-                requestId.lowBits(), function.hashHomePartition(arguments),
+                requestId.lowBits(),
+                function.hashHomePartition(arguments),
                 encodedArguments.toByteArray());
         deadlineMs = nowMs + TIMEOUT_MS;
         pendingDecoder = body -> {

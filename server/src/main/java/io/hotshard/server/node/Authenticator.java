@@ -104,9 +104,9 @@ final class Authenticator {
                         ErrorCode.OVERLOADED, "the node has maxClientConnections=" + clientLimit.getMaxCount());
             } else {
                 Sockets.configureClientConnection(channel);
-connection.setAdministrator(administrator);
-channel.pipeline().replace(this, null, new ClientHandler(connection, router, administrator));
-connection.sendFrame(router.getDirectoryFrame());
+                connection.setAdministrator(administrator);
+                channel.pipeline().replace(this, null, new ClientHandler(connection, router, administrator));
+                connection.sendFrame(router.getDirectoryFrame());
             }
         }
 
