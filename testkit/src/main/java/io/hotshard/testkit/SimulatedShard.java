@@ -76,10 +76,10 @@ final class SimulatedShard {
     void recoverIfMemberIsDestroyed() {
         if (findLeader() == null
                 && hosts.stream().anyMatch(host -> !host.getNode().isRunning())) {
-            hosts.stream()
-                    .filter(host -> host.findStatus() instanceof ShardStatus status
-                            && status.replica().role() != Role.REJOINING)
-                    .forEach(host -> host.deliverInput(ShardReplica::forceVerification));
+            for (ReplicaHost host : hosts) {
+ShardStatus status = host.findStatus();
+if (status != null && status.replica().role() != Role.REJOINING) { host.deliverInput(ShardReplica::forceVerification); }
+}
         }
     }
 

@@ -61,7 +61,7 @@ final class BalancePolicy implements Policy {
                 .filter(shard -> shard.isGeneral() && !shard.hasOperation())
                 .filter(shard -> !destinationShardIds.contains(shard.shardId()))
                 .filter(shard -> !view.wasRecentlyHot(shard.shardId()))
-                .filter(shard -> view.findLeader(shard.shardId()) instanceof LeaderReport leader && leader.healthy())
+                .filter(shard -> view.isHealthy(shard.shardId()))
                 .toList();
     }
 }

@@ -44,9 +44,7 @@ final class DirectoryClient {
                 frame,
                 ++callId,
                 function.getId(),
-                requestId.highBits(),
-                requestId.lowBits(),
-                function.hashHomePartition(arguments),
+                function.hashHomePartition(arguments), requestId.highBits(), requestId.lowBits(),
                 encodedArguments.toByteArray());
         deadlineMs = nowMs + TIMEOUT_MS;
         pendingDecoder = body -> {

@@ -208,7 +208,8 @@ final class AgentHost implements NodeHost {
 
     private void deliverSetting(String settingName) {
         SettingListener listener = listenersBySettingName.get(settingName);
-        if (listener != null && undeliveredSettings.remove(settingName) instanceof Consumer<SettingListener> delivery) {
+        Consumer<SettingListener> delivery = undeliveredSettings.get(settingName);
+if (listener != null && delivery != null) { undeliveredSettings.remove(settingName);
             delivery.accept(listener);
         }
     }
