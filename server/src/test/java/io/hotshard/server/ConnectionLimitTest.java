@@ -1,7 +1,5 @@
 package io.hotshard.server;
 
-import java.io.UncheckedIOException;
-
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.hotshard.api.ErrorCode;
@@ -9,6 +7,7 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
 import io.hotshard.server.config.Transport;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -31,9 +30,10 @@ final class ConnectionLimitTest {
     @Test
     void admitsPeerWhenClientsAreAtTheirLimit() throws IOException {
         try (TestCluster cluster =
-                new TestCluster(directory, 3, Transport.LOOPBACK, Map.of("maxClientConnections", 2L))) { cluster.startNode(0);
-// The node's own client, which forwards HTTP calls, takes the first connection.
-cluster.admin.waitForStatus(_ -> countClients(cluster) == 1, TestCluster.TIMEOUT);
+                new TestCluster(directory, 3, Transport.LOOPBACK, Map.of("maxClientConnections", 2L))) {
+            cluster.startNode(0);
+            // The node's own client, which forwards HTTP calls, takes the first connection.
+            cluster.admin.waitForStatus(_ -> countClients(cluster) == 1, TestCluster.TIMEOUT);
             String nodeSecret =
                     cluster.getNodeDirectory(0).readConfig().credentials().nodeSecret();
             try (FrameSocket _ = FrameSocket.connectClient(cluster.file, cluster.file.token());
@@ -47,7 +47,11 @@ cluster.admin.waitForStatus(_ -> countClients(cluster) == 1, TestCluster.TIMEOUT
         }
     }
 
-private static int countClients(TestCluster cluster) {
-try { return cluster.admin.getNodeStatus(0).clientConnectionCount(); } catch (IOException e) { throw new UncheckedIOException(e); }
-}
+    private static int countClients(TestCluster cluster) {
+        try {
+            return cluster.admin.getNodeStatus(0).clientConnectionCount();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
 }

@@ -223,7 +223,8 @@ final class SimulatedOperator {
                 .getAgent()
                 .deliverInput(agent -> agent.submitCommand(
                         command,
-                        (version, error) -> events.trace("{} ends with version={} error={}", command, version, error)));
+                        (version, error) -> events.trace(
+                                "{} ends with version={} error={}", command, version, String.valueOf(error))));
     }
 
     private SimulatedNode pickNode() {

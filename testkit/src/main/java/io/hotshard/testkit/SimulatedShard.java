@@ -77,9 +77,11 @@ final class SimulatedShard {
         if (findLeader() == null
                 && hosts.stream().anyMatch(host -> !host.getNode().isRunning())) {
             for (ReplicaHost host : hosts) {
-ShardStatus status = host.findStatus();
-if (status != null && status.replica().role() != Role.REJOINING) { host.deliverInput(ShardReplica::forceVerification); }
-}
+                ShardStatus status = host.findStatus();
+                if (status != null && status.replica().role() != Role.REJOINING) {
+                    host.deliverInput(ShardReplica::forceVerification);
+                }
+            }
         }
     }
 

@@ -21,7 +21,15 @@ final class ControlledCluster implements AutoCloseable {
     ControlledCluster(int nodeCount, int spareNodeCount) {
         int kib = 1024;
         ShardOptions shardOptions = new ShardOptions(
-                EventQueue.START_WALL_TIME_MS, 3_600_000, 1L << 30, 64 * kib, 1024 * kib, 0, 16 * kib, 256 * kib, 200);
+                EventQueue.START_WALL_TIME_MS,
+                3_600_000,
+                1L << 30,
+                64L * kib,
+                1024L * kib,
+                0,
+                16 * kib,
+                256L * kib,
+                200);
         ClusterOptions options = new ClusterOptions(nodeCount, nodeCount, 3, 2, 1, 1, shardOptions)
                 .withControlPlane(ControlOptions.createDefault(1L << 32), spareNodeCount);
         cluster = new SimulatedCluster(1, new ListAppendApplication(), options);

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 /** Condenses the replicas' statuses into the node's report. Small changes of load leave the report as it is. */
 final class ReportBuilder {
     /** A figure is reported again when it has changed by an eighth. */
-private static final int MIN_CHANGE_DIVISOR = 8;
+    private static final int MIN_CHANGE_DIVISOR = 8;
 
     private static final long MIN_BYTES_CHANGE = 1024 * 1024;
     private static final long MIN_CALLS_PER_SECOND_CHANGE = 500;

@@ -3,7 +3,6 @@ package io.hotshard.cluster.controller;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.ShardRecord;
-import io.hotshard.cluster.tree.LeaderReport;
 import io.hotshard.protocol.ShardRange;
 import java.util.List;
 import java.util.Objects;

@@ -82,9 +82,12 @@ public final class ClusterView {
         return leadersByShardId.get(shardId);
     }
 
-    public boolean isHealthy(int shardId) { LeaderReport leader = findLeader(shardId); return leader != null && leader.healthy(); }
+    public boolean isHealthy(int shardId) {
+        LeaderReport leader = findLeader(shardId);
+        return leader != null && leader.healthy();
+    }
 
-public Load getLoad(int shardId) {
+    public Load getLoad(int shardId) {
         LeaderReport leader = findLeader(shardId);
         return leader == null ? Load.NONE : leader.load();
     }

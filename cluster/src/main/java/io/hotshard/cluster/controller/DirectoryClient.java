@@ -44,7 +44,9 @@ final class DirectoryClient {
                 frame,
                 ++callId,
                 function.getId(),
-                function.hashHomePartition(arguments), requestId.highBits(), requestId.lowBits(),
+                function.hashHomePartition(arguments),
+                requestId.highBits(),
+                requestId.lowBits(),
                 encodedArguments.toByteArray());
         deadlineMs = nowMs + TIMEOUT_MS;
         pendingDecoder = body -> {

@@ -7,6 +7,7 @@ import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.tree.LeaderReport;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -78,9 +79,10 @@ final class RepairPolicy implements Policy {
             return;
         }
         List<Integer> voterNodeIds = new ArrayList<>(shard.getVoterNodeIds());
-        voterNodeIds.remove((Integer) oldNodeId);
-        if (shard.getVoterNodeIds().getFirst() == oldNodeId && voterNodeIds.remove((Integer) leader.nodeId())) {
-            voterNodeIds.addFirst(leader.nodeId());
+        voterNodeIds.removeIf(nodeId -> nodeId == oldNodeId);
+        if (shard.getVoterNodeIds().getFirst() == oldNodeId) {
+            // Preferring the present leader saves a transfer.
+            voterNodeIds.sort(Comparator.comparing(nodeId -> nodeId != leader.nodeId()));
         }
         Optional<Integer> newNodeId = new NodeSelector(view, plan.getState())
                 .selectNode(shard, voterNodeIds, node -> node.nodeId() != oldNodeId);

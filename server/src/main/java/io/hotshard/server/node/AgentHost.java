@@ -209,7 +209,8 @@ final class AgentHost implements NodeHost {
     private void deliverSetting(String settingName) {
         SettingListener listener = listenersBySettingName.get(settingName);
         Consumer<SettingListener> delivery = undeliveredSettings.get(settingName);
-if (listener != null && delivery != null) { undeliveredSettings.remove(settingName);
+        if (listener != null && delivery != null) {
+            undeliveredSettings.remove(settingName);
             delivery.accept(listener);
         }
     }
