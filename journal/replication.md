@@ -141,4 +141,4 @@ Each defect below was planted by itself. A scripted scenario catches every one. 
 | A rejoining replica votes | 0 |
 | Timers count the replica's own pause | 0 |
 
-A second variant of the test has seven nodes. It requests random sets of one to five voters, repeats stale requests, and deletes removed replicas, between the same faults. Scripted scenarios catch each of these planted defects: no limit on rejoining voters; a learner's acknowledgement counts; the outgoing half is ignored; a response to an earlier link counts; a non-member's term is adopted; a rejoining voter insists on its whole log; a learner is verified before that is durable; a fixed retention limit; a catch-up rate that ignores the log's.
+A second variant of the test has seven nodes. It requests random sets of one to five voters, repeats stale requests, and deletes removed replicas, between the same faults. Of 100,000 seeds, one failed, with the delayed response described above. That seed and the last 56,000 passed with the fix; the other first 44,000 ran only before it. Scripted scenarios catch each of these planted defects: no limit on rejoining voters; a learner's acknowledgement counts; the outgoing half is ignored; a response to an earlier link counts; a non-member's term is adopted; a rejoining voter insists on its whole log; a learner is verified before that is durable; a fixed retention limit; a catch-up rate that ignores the log's.
