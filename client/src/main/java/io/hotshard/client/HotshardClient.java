@@ -3,6 +3,7 @@ package io.hotshard.client;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
+import io.hotshard.api.PartitionKind;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
 import io.hotshard.api.Table;
@@ -183,9 +184,18 @@ public final class HotshardClient implements AutoCloseable {
      * until each node has answered or failed, and returns the number of connected nodes.
      */
     public int connectToAllNodes() {
+        return connectToNodes(ClientCore::connectToAllNodes);
+    }
+
+    /** Like {@link #connectToAllNodes}, for only the replicas of one partition and the relays that they offer. */
+    public int connectToPartition(PartitionKind kind, long partitionId) {
+        return connectToNodes(core -> core.connectToPartition(kind.hashPartition(partitionId)));
+    }
+
+    private int connectToNodes(Consumer<ClientCore> starter) {
         getDirectory();
         Futures.awaitResult(driver.invokeCore(core -> {
-            core.connectToAllNodes();
+            starter.accept(core);
             return core;
         }));
         Futures.awaitResult(driver.waitUntil(core -> !core.isConnecting(), defaultTimeoutNs));

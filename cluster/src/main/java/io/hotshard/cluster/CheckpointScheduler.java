@@ -13,6 +13,9 @@ import java.util.function.LongSupplier;
  */
 final class CheckpointScheduler {
     private static final long STEP_INTERVAL_NS = 400_000;
+    /** The log grows until the checkpoint ends, so with low disk space the copy takes a larger share of the thread. */
+    private static final long LOW_SPACE_STEP_INTERVAL_NS = 100_000;
+
     private static final long START_CHECK_INTERVAL_NS = 20_000_000;
 
     /** Space for the new checkpoint, and as much again for the other replicas' turns and the log meanwhile. */
@@ -64,7 +67,7 @@ final class CheckpointScheduler {
             hasPermit = true;
             store.startCheckpoint(appliedPosition, replica.createCheckpointMetadata());
         }
-        nextStepNs = nowNs + STEP_INTERVAL_NS;
+        nextStepNs = nowNs + (isSpaceLow() ? LOW_SPACE_STEP_INTERVAL_NS : STEP_INTERVAL_NS);
         return store.continueCheckpoint(appliedPosition, replica.getCommitIndex()) ? nextStepNs : Long.MAX_VALUE;
     }
 
@@ -87,9 +90,13 @@ final class CheckpointScheduler {
             return false;
         }
         long rowBytes = store.getRows().getUsedBytes();
-        boolean isSpaceLow = spareDiskBytes.getAsLong() < LOW_SPACE_CHECKPOINT_COUNT * rowBytes;
-        long intervalBytes = Math.max(minIntervalBytes, isSpaceLow ? rowBytes / MAX_WRITE_AMPLIFICATION : rowBytes);
+        long intervalBytes = Math.max(minIntervalBytes, isSpaceLow() ? rowBytes / MAX_WRITE_AMPLIFICATION : rowBytes);
         long appliedBytes = log.getBytesAfter(checkpointIndex) - log.getBytesAfter(appliedIndex);
         return appliedBytes >= intervalFactor * intervalBytes;
+    }
+
+    private boolean isSpaceLow() {
+        return spareDiskBytes.getAsLong()
+                < LOW_SPACE_CHECKPOINT_COUNT * store.getRows().getUsedBytes();
     }
 }

@@ -12,4 +12,9 @@ public interface ClientConnection {
     default boolean isAdministrator() {
         return false;
     }
+
+    /** Returns whether replies share their packets with other connections', so that each costs little. */
+    default boolean isRelayed() {
+        return false;
+    }
 }

@@ -21,5 +21,7 @@ public enum FrameType {
     /** Between the leaders of two shards. */
     LOANS,
     /** Between the agents of two nodes. */
-    CONTROL
+    CONTROL,
+    /** {@link Envelope}s, between two nodes or between a client and a node. */
+    RELAY
 }

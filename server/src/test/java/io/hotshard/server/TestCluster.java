@@ -43,6 +43,17 @@ public final class TestCluster implements AutoCloseable {
     /** Serves the application of jarFile, or ticketing if that is null. */
     public TestCluster(Path directory, int nodeCount, Transport transport, Map<String, Long> overrides, Path jarFile)
             throws IOException {
+        this(directory, nodeCount, nodeCount, transport, overrides, jarFile);
+    }
+
+    public TestCluster(
+            Path directory,
+            int nodeCount,
+            int replicaCount,
+            Transport transport,
+            Map<String, Long> overrides,
+            Path jarFile)
+            throws IOException {
         Map<String, Long> settings =
                 new HashMap<>(Map.of("warmUpMs", 0L, "eventLoopCount", 1L, "logSegmentBytes", 1L << 18));
         settings.putAll(overrides);
@@ -50,7 +61,7 @@ public final class TestCluster implements AutoCloseable {
                 LoopbackPorts.createAddresses(LoopbackPorts.findFreeBasePort(nodeCount), nodeCount).stream()
                         .map(address -> new NodeAddress("localhost", address.port(), address.httpPort(), null))
                         .toList();
-        ClusterConfig config = ClusterConfig.createCluster(addresses, nodeCount, nodeCount, transport);
+        ClusterConfig config = ClusterConfig.createCluster(addresses, nodeCount, replicaCount, transport);
         this.directory = directory;
         this.file = new ClusterInitializer(config, settings, "data", jarFile).writeCluster(directory);
         this.admin = new AdminClient(file);

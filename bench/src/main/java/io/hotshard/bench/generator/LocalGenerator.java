@@ -27,7 +27,7 @@ public final class LocalGenerator implements Generator, AutoCloseable {
 
     public LocalGenerator(ClusterFile cluster, RunPlan plan, GeneratorShare share) {
         dataset = new Dataset(plan);
-        clients = new ClientGroup(cluster, plan.workload(), share);
+        clients = new ClientGroup(cluster, dataset, share);
         SplittableRandom seeds = new SplittableRandom(plan.seed());
         for (int index = 0; index < share.generatorIndex(); index++) {
             seeds.split();

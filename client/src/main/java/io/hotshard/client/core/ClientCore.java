@@ -137,14 +137,18 @@ public final class ClientCore {
         pool.keepAllNodesOpen();
     }
 
+    /** Does the same for only the replicas of one partition, wherever it moves. */
+    public void connectToPartition(long partitionHash) {
+        pool.keepReplicasOpen(partitionHash);
+    }
+
     public int countConnectedNodes() {
         return (int) pool.getNodes().stream().filter(NodeConnection::isReady).count();
     }
 
     /** Returns whether some node's first connection has neither succeeded nor failed yet. */
     public boolean isConnecting() {
-        return pool.getNodes().stream()
-                .anyMatch(node -> node.isOpen() && !node.isReady() && node.getLastFailure() == null);
+        return pool.isConnecting();
     }
 
     /** Explains why there is no directory. */

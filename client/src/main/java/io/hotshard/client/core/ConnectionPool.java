@@ -10,9 +10,11 @@ import io.hotshard.protocol.Hello;
 import io.hotshard.protocol.ShardRange;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +25,10 @@ final class ConnectionPool {
     /** The time between connections to further seed nodes while there is no directory. */
     private static final long SEED_INTERVAL_NS = MILLISECONDS.toNanos(50);
 
+    /** A thousand TLS handshakes at once would all run into the response timeout. */
+    private static final int MAX_FIRST_CONNECTIONS = 32;
+
+    private static final long FIRST_CONNECTION_CHECK_NS = MILLISECONDS.toNanos(10);
     private static final int MAX_DESCRIBED_FAILURES = 3;
 
     /** The events that concern calls. */
@@ -45,8 +51,10 @@ final class ConnectionPool {
     private final RandomGenerator random;
     private final Handler handler;
     private final Map<Integer, NodeConnection> nodesById = new LinkedHashMap<>();
+    private final Set<Long> connectedPartitionHashes = new LinkedHashSet<>();
     private @Nullable Directory directory;
     private boolean keepAllOpen;
+    private boolean hasUnopenedNodes;
     private int seedIndex;
     private long nextSeedTimeNs;
     /** No timer of the pool or its nodes is earlier. */
@@ -78,12 +86,27 @@ final class ConnectionPool {
         return nodesById.computeIfAbsent(nodeId, id -> new NodeConnection(this, id));
     }
 
+    /** Returns null for a node that is newer than the directory. */
+    @Nullable
+    NodeConnection findNode(int nodeId) {
+        return directory != null && nodeId < directory.getNodeCount() ? getNode(nodeId) : null;
+    }
+
     Collection<NodeConnection> getNodes() {
         return nodesById.values();
     }
 
+    boolean isConnecting() {
+        return hasUnopenedNodes || getNodes().stream().anyMatch(NodeConnection::isConnecting);
+    }
+
     void keepAllNodesOpen() {
         keepAllOpen = true;
+        scheduleCheck(0);
+    }
+
+    void keepReplicasOpen(long partitionHash) {
+        connectedPartitionHashes.add(partitionHash);
         scheduleCheck(0);
     }
 
@@ -93,12 +116,17 @@ final class ConnectionPool {
             nextCheckTimeNs = Long.MAX_VALUE;
             for (NodeConnection node : List.copyOf(nodesById.values())) {
                 scheduleCheck(node.checkResponseDeadline(nowNs));
+                scheduleCheck(node.ensureRelayOpen(nowNs));
             }
             if (directory == null) {
                 openNextSeed(nowNs);
             } else if (keepAllOpen) {
-                for (int nodeId = 0; nodeId < directory.getNodeCount(); nodeId++) {
-                    scheduleCheck(getNode(nodeId).ensureOpen(nowNs));
+                openAllNodes(directory, nowNs);
+            } else {
+                for (long partitionHash : connectedPartitionHashes) {
+                    for (int nodeId : directory.getReplicaNodeIds(directory.findShardId(partitionHash))) {
+                        scheduleCheck(getNode(nodeId).ensureOpen(nowNs));
+                    }
                 }
             }
         }
@@ -164,6 +192,19 @@ final class ConnectionPool {
     void handleRefusedHello(CallError error) {
         if (!error.code().isRetryable() && getNodes().stream().noneMatch(NodeConnection::isReady)) {
             handler.handleRefusal(error);
+        }
+    }
+
+    private void openAllNodes(Directory current, long nowNs) {
+        int connectingCount = 0;
+        for (int nodeId = 0; nodeId < current.getNodeCount() && connectingCount < MAX_FIRST_CONNECTIONS; nodeId++) {
+            NodeConnection node = getNode(nodeId);
+            scheduleCheck(node.ensureOpen(nowNs));
+            connectingCount += node.isConnecting() ? 1 : 0;
+        }
+        hasUnopenedNodes = connectingCount == MAX_FIRST_CONNECTIONS;
+        if (hasUnopenedNodes) {
+            scheduleCheck(nowNs + FIRST_CONNECTION_CHECK_NS);
         }
     }
 

@@ -6,15 +6,22 @@ import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.Envelope;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The successive connections to one node: closed, then open, then ready once the node has answered HELLO. Calls are
  * sent only when it is ready, so a node that is down or refuses the token never makes an outcome unknown.
+ *
+ * <p>A busy node offers a relay, through which calls and replies then pass. The direct connection stays open, so its
+ * closing still reports the node's failure at once, and the node still knows the client by it.
  */
 final class NodeConnection {
     /** How long a node can leave a HELLO or a probe unanswered, while it sends nothing else. */
@@ -34,6 +41,12 @@ final class NodeConnection {
     private @Nullable String lastFailure;
     private long reconnectTimeNs;
     private long responseDeadlineNs = Long.MAX_VALUE;
+    /** The node's latest offer on this connection. */
+    private @Nullable Envelope relayOffer;
+
+    private @Nullable NodeConnection relay;
+    /** The relays that may still hold calls or replies. */
+    private final Set<NodeConnection> usedRelays = new HashSet<>();
 
     NodeConnection(ConnectionPool pool, int nodeId) {
         this.pool = pool;
@@ -52,8 +65,14 @@ final class NodeConnection {
         return ready;
     }
 
+    /** Returns whether the first connection has neither succeeded nor failed yet. */
+    boolean isConnecting() {
+        return isOpen() && !ready && lastFailure == null;
+    }
+
     boolean isWritable() {
-        return ready && Objects.requireNonNull(connection).isWritable();
+        NodeConnection nextNode = relay != null && relay.ready ? relay : this;
+        return ready && Objects.requireNonNull(nextNode.connection).isWritable();
     }
 
     CallTable getCalls() {
@@ -81,7 +100,19 @@ final class NodeConnection {
     }
 
     void sendFrame(byte[] frame) {
-        Objects.requireNonNull(connection).sendFrame(frame);
+        if (relay != null && relay.ready && Frames.getType(frame) == FrameType.CALLS) {
+            usedRelays.add(relay);
+            relay.sendFrame(Objects.requireNonNull(relayOffer)
+                    .withContent(Envelope.Kind.CALLS, frame)
+                    .encodeFrame());
+        } else {
+            Objects.requireNonNull(connection).sendFrame(frame);
+        }
+    }
+
+    /** Connects to the offered relay, ahead of the first call. Returns as {@link #ensureOpen} does. */
+    long ensureRelayOpen(long nowNs) {
+        return relay == null ? Long.MAX_VALUE : relay.ensureOpen(nowNs);
     }
 
     /** Asks whether the node leads shardId. The reply has a negative call ID. */
@@ -121,11 +152,49 @@ final class NodeConnection {
         ready = false;
         directoryRequested = false;
         responseDeadlineNs = Long.MAX_VALUE;
+        relayOffer = null;
+        relay = null;
+        usedRelays.clear();
         lastFailure = reason;
         reconnectTimeNs = pool.drawReconnectTimeNs(++failureCount);
         CallTable lostCalls = calls;
         calls = new CallTable();
         pool.handleDisconnect(this, lostCalls.removeCalls(call -> true));
+        for (NodeConnection node : List.copyOf(pool.getNodes())) {
+            if (node.usedRelays.contains(this)) {
+                node.abandonRelayedCalls();
+            }
+        }
+    }
+
+    /** Has the unanswered calls and probes sent again, as after a disconnect. */
+    private void abandonRelayedCalls() {
+        if (!usedRelays.isEmpty()) {
+            usedRelays.clear();
+            responseDeadlineNs = Long.MAX_VALUE;
+            pool.handleDisconnect(this, calls.removeCalls(call -> true));
+        }
+    }
+
+    private void handleEnvelope(Envelope envelope) {
+        switch (envelope.kind()) {
+            case OFFER, FAILOVER_OFFER -> {
+                relayOffer = envelope;
+                relay = envelope.getLastNodeId() == nodeId ? null : pool.findNode(envelope.getLastNodeId());
+                pool.scheduleCheck(0);
+                if (envelope.kind() == Envelope.Kind.FAILOVER_OFFER) {
+                    abandonRelayedCalls();
+                }
+            }
+            case REPLIES -> {
+                NodeConnection root = pool.findNode(envelope.getRootNodeId());
+                // Call IDs start again on each connection, so a reply to an earlier one must not be matched.
+                if (root != null && root.relayOffer != null && root.relayOffer.sessionKey() == envelope.sessionKey()) {
+                    root.handleFrame(envelope.frame());
+                }
+            }
+            default -> throw new MalformedDataException("unexpected envelope kind=" + envelope.kind());
+        }
     }
 
     private void expectResponse(long nowNs) {
@@ -139,6 +208,8 @@ final class NodeConnection {
         if (type == FrameType.REPLIES && ready) {
             failureCount = 0;
             pool.handleReplies(this, frame);
+        } else if (type == FrameType.RELAY && ready) {
+            handleEnvelope(Envelope.decode(Frames.readBody(frame)));
         } else if (type == FrameType.DIRECTORY) {
             Directory directory = Directory.decodeFrame(frame);
             ready = true;

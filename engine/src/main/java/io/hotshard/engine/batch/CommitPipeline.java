@@ -18,7 +18,7 @@ import java.util.List;
 public final class CommitPipeline {
     /** Spaces the batches of a busy shard, which bounds its packets and fsyncs. An idle shard does not wait. */
     private static final long MIN_BATCH_INTERVAL_NS = 1_000_000;
-    /** Each connection in a batch costs a packet, so a batch that answers many is followed by a longer interval. */
+    /** Each direct connection costs a packet, so a batch that answers many is followed by a longer interval. */
     private static final long INTERVAL_PER_CONNECTION_NS = 40_000;
 
     private static final long MAX_BATCH_INTERVAL_NS = 8_000_000;
@@ -117,7 +117,7 @@ public final class CommitPipeline {
         batchesInFlight.add(batch);
         openBatch = spareBatches.isEmpty() ? new Batch(shardId) : spareBatches.pop();
         long intervalNs = Math.clamp(
-                batch.replies.getConnectionCount() * INTERVAL_PER_CONNECTION_NS,
+                batch.replies.countDirectConnections() * INTERVAL_PER_CONNECTION_NS,
                 MIN_BATCH_INTERVAL_NS,
                 MAX_BATCH_INTERVAL_NS);
         openBatch.replies.setBatchIntervalNs(intervalNs);

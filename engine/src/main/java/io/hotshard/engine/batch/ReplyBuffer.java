@@ -32,8 +32,12 @@ public final class ReplyBuffer {
         return connections.isEmpty();
     }
 
-    int getConnectionCount() {
-        return connections.size();
+    int countDirectConnections() {
+        int directCount = 0;
+        for (int index = 0; index < connections.size(); index++) {
+            directCount += connections.get(index).isRelayed() ? 0 : 1;
+        }
+        return directCount;
     }
 
     /** Sets the interval that this buffer's frames advertise. */

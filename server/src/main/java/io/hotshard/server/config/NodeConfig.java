@@ -3,6 +3,7 @@ package io.hotshard.server.config;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardOptions;
+import io.hotshard.cluster.relay.RelayOptions;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -112,5 +113,15 @@ public record NodeConfig(
                 getIntSetting(Setting.LOG_SEGMENT_BYTES),
                 getSetting(Setting.MIN_CHECKPOINT_INTERVAL_BYTES),
                 getIntSetting(Setting.ELECTION_TIMEOUT_MS));
+    }
+
+    public RelayOptions createRelayOptions() {
+        return new RelayOptions(
+                getIntSetting(Setting.RELAY_MIN_NODE_COUNT),
+                getIntSetting(Setting.RELAY_FRAMES_PER_SECOND),
+                getIntSetting(Setting.RELAY_MAX_LEAF_COUNT),
+                getIntSetting(Setting.RELAY_FAN_IN),
+                getIntSetting(Setting.RELAY_INTERVAL_US),
+                getSetting(Setting.CONNECT_ALL_PEERS) == 1);
     }
 }

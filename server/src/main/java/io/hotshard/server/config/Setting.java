@@ -3,6 +3,7 @@ package io.hotshard.server.config;
 import com.sun.management.OperatingSystemMXBean;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardOptions;
+import io.hotshard.cluster.relay.RelayOptions;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.List;
@@ -31,6 +32,12 @@ public enum Setting {
     BALANCE_DELAY_MS("balanceDelayMs", 0, 1L << 40, fromControl(ControlOptions::balanceDelayMs)),
     HOT_CALLS_PER_SECOND("hotCallsPerSecond", 1_000, 1L << 40, fromControl(ControlOptions::hotCallsPerSecond)),
     ISOLATION_DELAY_MS("isolationDelayMs", 1_000, 1L << 40, fromControl(ControlOptions::isolationDelayMs)),
+    RELAY_MIN_NODE_COUNT("relayMinNodeCount", 2, Integer.MAX_VALUE, RelayOptions.DEFAULT::minNodeCount),
+    RELAY_FRAMES_PER_SECOND("relayFramesPerSecond", 1, Integer.MAX_VALUE, RelayOptions.DEFAULT::framesPerSecond),
+    RELAY_MAX_LEAF_COUNT("relayMaxLeafCount", 0, 1_000, RelayOptions.DEFAULT::maxLeafCount),
+    RELAY_FAN_IN("relayFanIn", 2, 1_000, RelayOptions.DEFAULT::fanIn),
+    RELAY_INTERVAL_US("relayIntervalUs", 0, 10_000, RelayOptions.DEFAULT::intervalUs),
+    CONNECT_ALL_PEERS("connectAllPeers", 0, 1, () -> 0),
     ELECTION_TIMEOUT_MS("electionTimeoutMs", 20, 60_000, fromShard(ShardOptions::electionTimeoutMs));
 
     private final String key;

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ final class AgentHost implements NodeHost {
     private final FrameRouter router;
     private final PeerLinks peers;
     private final Supplier<ReplicaFactory> replicaFactory;
+    private final Semaphore checkpointPermit = new Semaphore(1);
     private final CpuMeter cpuMeter;
     private final AgentThread thread;
     private final ThreadDisk disk;
@@ -227,6 +229,11 @@ final class AgentHost implements NodeHost {
     }
 
     private ShardEnvironment createEnvironment(Disk ownDisk) {
-        return new ShardEnvironment(peers, ownDisk, SystemClock.INSTANCE, new SplittableRandom(SEEDS.nextLong()));
+        return new ShardEnvironment(
+                peers.getRelay(),
+                ownDisk,
+                SystemClock.INSTANCE,
+                new SplittableRandom(SEEDS.nextLong()),
+                checkpointPermit);
     }
 }

@@ -105,8 +105,9 @@ final class Authenticator {
             } else {
                 Sockets.configureClientConnection(channel);
                 connection.setAdministrator(administrator);
-                channel.pipeline().replace(this, null, new ClientHandler(connection, router, administrator));
                 connection.sendFrame(router.getDirectoryFrame());
+                NodeRelay.Session session = peers.getRelay().openSession(connection);
+                channel.pipeline().replace(this, null, new ClientHandler(connection, router, session, administrator));
             }
         }
 

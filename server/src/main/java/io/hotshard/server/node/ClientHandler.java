@@ -13,12 +13,14 @@ final class ClientHandler extends FrameHandler {
             new CallError(ErrorCode.PERMISSION_DENIED, Outcome.NOT_APPLIED, "an export requires the admin token");
 
     private final FrameRouter router;
+    private final NodeRelay.Session session;
 
     private final boolean administrator;
 
-    ClientHandler(Connection connection, FrameRouter router, boolean administrator) {
+    ClientHandler(Connection connection, FrameRouter router, NodeRelay.Session session, boolean administrator) {
         super(connection);
         this.router = router;
+        this.session = session;
 
         this.administrator = administrator;
     }
@@ -26,7 +28,8 @@ final class ClientHandler extends FrameHandler {
     @Override
     void handleFrame(FrameType type, byte[] frame) {
         switch (type) {
-            case CALLS -> router.routeClientFrame(connection, frame);
+            case CALLS -> session.receiveDirectCalls(frame);
+            case RELAY -> session.relayCalls(frame);
             case DIRECTORY_REQUEST -> connection.sendFrame(router.getDirectoryFrame());
             case EXPORT -> {
                 if (administrator) {
@@ -43,5 +46,10 @@ final class ClientHandler extends FrameHandler {
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         context.channel().config().setAutoRead(context.channel().isWritable());
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        session.closeSession();
     }
 }

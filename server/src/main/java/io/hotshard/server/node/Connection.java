@@ -4,6 +4,7 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.cluster.relay.RelayRouter;
 import io.hotshard.engine.ClientConnection;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.FrameType;
@@ -13,6 +14,8 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.TooLongFrameException;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +33,7 @@ final class Connection implements ClientConnection {
     private boolean flushScheduled;
     private volatile boolean closing;
     private volatile boolean administrator;
+    private volatile @Nullable Consumer<byte[]> replyRelay;
 
     Connection(SocketChannel channel, NodeLoop loop) {
         this.channel = channel;
@@ -42,7 +46,12 @@ final class Connection implements ClientConnection {
 
     @Override
     public void sendFrame(byte[] frame) {
-        if (loop.isCurrentThread()) {
+        Consumer<byte[]> relay = replyRelay;
+        if (relay != null
+                && frame.length <= RelayRouter.MAX_RELAYED_FRAME_BYTES
+                && Frames.getType(frame) == FrameType.REPLIES) {
+            relay.accept(frame);
+        } else if (loop.isCurrentThread()) {
             writeFrame(frame);
         } else {
             loop.execute(() -> writeFrame(frame));
@@ -57,6 +66,16 @@ final class Connection implements ClientConnection {
     @Override
     public boolean isAdministrator() {
         return administrator;
+    }
+
+    @Override
+    public boolean isRelayed() {
+        return replyRelay != null;
+    }
+
+    /** Diverts the replies to a client whose calls arrive through a relay, or with null, ends that. */
+    void setReplyRelay(@Nullable Consumer<byte[]> relay) {
+        replyRelay = relay;
     }
 
     void setAdministrator(boolean value) {

@@ -121,6 +121,15 @@ final class FrameRouter {
         }
     }
 
+    void routeRelayedLinkFrame(int senderNodeId, byte[] frame) {
+        ReplicaHost replica = findReplica(Frames.getShardId(frame));
+        if (replica != null && replica.getLoop().isCurrentThread()) {
+            deliverPeerFrame(replica, senderNodeId, null, frame);
+        } else {
+            routePeerFrame(senderNodeId, null, frame);
+        }
+    }
+
     void reportPeerDisconnect(int peerNodeId) {
         for (ReplicaHost replica : replicas) {
             replica.getLoop().execute(() -> replica.handlePeerDisconnect(peerNodeId));

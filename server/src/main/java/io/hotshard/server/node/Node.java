@@ -187,6 +187,7 @@ public final class Node implements AutoCloseable {
                 config.nodeId(),
                 state.getVersion(),
                 authenticator.getClientCount(),
+                peers.getRelay().getLeafNodeIds(),
                 partitionKinds,
                 shards,
                 closedShards);

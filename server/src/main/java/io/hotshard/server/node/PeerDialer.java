@@ -28,15 +28,17 @@ final class PeerDialer {
     private final @Nullable NodeTls tls;
     private final NodeLoop loop;
     private final FrameRouter router;
+    private final NodeRelay relay;
     private final Bootstrap bootstrap;
     /** Name resolution blocks. */
     private final ExecutorService resolver = Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
 
-    PeerDialer(NodeConfig config, @Nullable NodeTls tls, NodeLoop loop, FrameRouter router) {
+    PeerDialer(NodeConfig config, @Nullable NodeTls tls, NodeLoop loop, FrameRouter router, NodeRelay relay) {
         this.config = config;
         this.tls = tls;
         this.loop = loop;
         this.router = router;
+        this.relay = relay;
         this.bootstrap = new Bootstrap()
                 .group(loop.getEventLoop())
                 .channel(Transports.getSocketChannelType())
@@ -92,7 +94,7 @@ final class PeerDialer {
             channel.pipeline().addLast(tls.createClientHandler(channel, address));
         }
         Connection connection = new Connection(channel, loop);
-        PeerHandler handler = new PeerHandler(connection, link, router, false);
+        PeerHandler handler = new PeerHandler(connection, link, router, relay, false);
         Sockets.installFrameCodec(channel);
         channel.pipeline().addLast(handler);
         connection.sendFrame(createHelloFrame());

@@ -10,21 +10,28 @@ import io.netty.channel.ChannelHandlerContext;
 final class PeerHandler extends FrameHandler {
     private final PeerLink link;
     private final FrameRouter router;
+    private final NodeRelay relay;
     private boolean authenticated;
     private String closeReason = "the connection closed";
 
     /** A connection that this node dialed is not authenticated until the peer answers with its own HELLO. */
-    PeerHandler(Connection connection, PeerLink link, FrameRouter router, boolean authenticated) {
+    PeerHandler(Connection connection, PeerLink link, FrameRouter router, NodeRelay relay, boolean authenticated) {
         super(connection);
         this.link = link;
         this.router = router;
+        this.relay = relay;
         this.authenticated = authenticated;
     }
 
     @Override
     void handleFrame(FrameType type, byte[] frame) {
         if (authenticated && (type == FrameType.REPLICATION || type == FrameType.LOANS || type == FrameType.CONTROL)) {
+            if (type == FrameType.LOANS) {
+                relay.countLinkFrame(link.getPeerNodeId());
+            }
             router.routePeerFrame(link.getPeerNodeId(), connection, frame);
+        } else if (authenticated && type == FrameType.RELAY) {
+            relay.receivePeerFrame(frame);
         } else if (type == FrameType.CONNECTION_ERROR) {
             closeReason = CallError.decode(Frames.readBody(frame)).message();
             connection.closeNow();

@@ -22,6 +22,7 @@ final class PeerLinks implements PeerNetwork {
     private final NodeLoop loop;
     private final FrameRouter router;
     private final PeerDialer dialer;
+    private final NodeRelay relay;
     private final Logger logger;
     /** Indexed by node ID, and filled on demand. Peer loop only. */
     private final @Nullable PeerLink[] links = new PeerLink[NodeRecord.MAX_COUNT];
@@ -31,11 +32,18 @@ final class PeerLinks implements PeerNetwork {
         this.loop = loop;
         this.router = router;
         this.logger = LoggerFactory.getLogger(nodeName + ".PeerLink");
-        this.dialer = new PeerDialer(config, tls, loop, router);
+        this.relay = new NodeRelay(nodeId, config.createRelayOptions(), loop, this, router);
+        this.dialer = new PeerDialer(config, tls, loop, router, relay);
+    }
+
+    /** Returns the network for replicas, which takes the way through relays where there is one. */
+    NodeRelay getRelay() {
+        return relay;
     }
 
     /** Learns the addresses of the peers, and stays connected to those that share a shard with this node. */
     void applyState(ClusterState state) {
+        relay.applyState(state);
         Set<Integer> replicaPeerIds = state.getShardsOnNode(nodeId).stream()
                 .flatMap(shard -> shard.replicas().getNodeIds().stream())
                 .collect(Collectors.toSet());
@@ -103,7 +111,8 @@ final class PeerLinks implements PeerNetwork {
         if (channel.isActive()) {
             PeerLink link = getLink(peerNodeId);
             Connection connection = new Connection(channel, loop);
-            channel.pipeline().replace(FrameHandler.class, null, new PeerHandler(connection, link, router, true));
+            channel.pipeline()
+                    .replace(FrameHandler.class, null, new PeerHandler(connection, link, router, relay, true));
             connection.sendFrame(dialer.createHelloFrame());
             link.addAcceptedConnection(connection);
         }
