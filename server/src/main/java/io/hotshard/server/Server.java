@@ -57,6 +57,7 @@ public final class Server implements AutoCloseable {
                 applications.getEngineApplication().catalog(),
                 data,
                 tls);
+        applications.followDeployments(node);
         this.forwardingClients = node.getClientEventLoops().stream()
                 .map(loop -> HotshardClient.create(cluster, ClientOptions.DEFAULT, loop))
                 .toList();

@@ -5,6 +5,7 @@ import io.hotshard.api.Table;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.protocol.json.RecordJson;
 import io.hotshard.server.application.LoadedApplication;
+import io.hotshard.server.deploy.Deployer;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -25,12 +26,15 @@ final class ExportCommand extends ClusterCommand {
     @Parameters(paramLabel = "TABLE", description = "The table's name.")
     private String tableName;
 
-    @Option(names = "--application", paramLabel = "JAR", description = "The cluster's application. Default: ticketing.")
+    @Option(
+            names = "--application",
+            paramLabel = "JAR",
+            description = "The cluster's application. Default: the last deployed jar, or ticketing.")
     private @Nullable Path applicationJar;
 
     @Override
     public Integer call() throws IOException {
-        Catalog catalog = LoadedApplication.loadFile(applicationJar).catalog();
+        Catalog catalog = loadApplication().catalog();
         Table<?> table = catalog.findTable(tableName);
         if (table == null) {
             throw new IllegalArgumentException("table '" + tableName + "' is not one of " + catalog.getTables());
@@ -42,6 +46,13 @@ final class ExportCommand extends ClusterCommand {
         }
         output.flush();
         return SUCCESS;
+    }
+
+    private LoadedApplication loadApplication() throws IOException {
+        byte[] deployedJar = applicationJar == null ? new Deployer(readClusterFile(), _ -> {}).fetchActiveJar() : null;
+        return deployedJar == null
+                ? LoadedApplication.loadFile(applicationJar)
+                : LoadedApplication.loadJar(deployedJar, 0);
     }
 
     private static void writeRow(OutputStream output, Record row) {

@@ -28,6 +28,7 @@ import picocli.CommandLine.ScopeType;
             LocateCommand.class,
             CallCommand.class,
             ExportCommand.class,
+            DeployCommand.class,
             IsolateCommand.class,
             AddNodeCommand.class,
             RemoveNodeCommand.class,

@@ -5,6 +5,7 @@ import io.hotshard.client.ClusterFile;
 import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.deploy.Deployment.Release;
 import io.hotshard.server.http.HttpRouter;
+import io.hotshard.server.node.Node;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -22,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /** Keeps one node on the versions of the application that the cluster's {@link Deployment} names. Thread-safe. */
 public final class ApplicationHost implements AutoCloseable {
-    public static final String SETTING_NAME = "application";
+    static final String SETTING_NAME = "application";
 
     private static final Logger LOGGER = LoggerFactory.getLogger(ApplicationHost.class);
     private static final Duration PEER_TIMEOUT = Duration.ofSeconds(1);
@@ -39,6 +40,7 @@ public final class ApplicationHost implements AutoCloseable {
     private final ApplicationPeers peers;
     private final ScheduledExecutorService loader = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("application-loader").daemon().factory());
+    private volatile List<ClusterFile.Node> peerNodes;
     private volatile State state;
     private volatile byte[] latestSetting = {};
 
@@ -50,9 +52,10 @@ public final class ApplicationHost implements AutoCloseable {
             throws IOException {
         this.foundingApplication = foundingApplication;
         this.files = ApplicationFiles.openDirectory(directory);
+        this.peerNodes = cluster.nodes();
         this.peers = new ApplicationPeers(
                 cluster,
-                cluster.nodes().stream().filter(node -> node.id() != nodeId).toList(),
+                () -> peerNodes.stream().filter(node -> node.id() != nodeId).toList(),
                 PEER_TIMEOUT);
         this.state = new State(Deployment.INITIAL, Map.of(0L, foundingApplication));
         Deployment deployment = findNewestDeployment();
@@ -79,13 +82,16 @@ public final class ApplicationHost implements AutoCloseable {
                 .addTo(router);
     }
 
-    /**
-     * Loads the jars that setting names, in the background, and then passes the engines' catalog to onLoaded. It
-     * retries until it succeeds or another setting arrives.
-     */
-    public void applySetting(byte[] setting, Consumer<Catalog> onLoaded) {
-        latestSetting = setting;
-        scheduleAttempt(setting, onLoaded, 0);
+    /** Applies each new deployment to node, in the background. It retries until it succeeds or another arrives. */
+    public void followDeployments(Node node) {
+        node.addSettingListener(SETTING_NAME, (setting, onApplied) -> {
+            latestSetting = setting.value();
+            peerNodes = node.getClusterState().getNodes().stream()
+                    .filter(peer -> !peer.isRemoved())
+                    .map(peer -> new ClusterFile.Node(peer.nodeId(), peer.address(), peer.httpUrl(), null, null))
+                    .toList();
+            scheduleAttempt(setting.value(), catalog -> node.updateCatalog(catalog, onApplied), 0);
+        });
     }
 
     @Override

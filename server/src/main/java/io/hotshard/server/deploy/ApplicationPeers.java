@@ -15,6 +15,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The client of {@link ApplicationRoutes}, for the deploy command and for a node that lacks a file. */
@@ -22,7 +23,7 @@ final class ApplicationPeers {
     /** Enough that one is likely to be up. A node that misses a part fetches it from the others. */
     private static final int SAMPLE_SIZE = 8;
 
-    private final List<ClusterFile.Node> nodes;
+    private final Supplier<List<ClusterFile.Node>> nodes;
     private final NodeHttpClient http;
 
     @FunctionalInterface
@@ -30,7 +31,7 @@ final class ApplicationPeers {
         T sendTo(ClusterFile.Node node) throws IOException;
     }
 
-    ApplicationPeers(ClusterFile cluster, List<ClusterFile.Node> nodes, Duration timeout) {
+    ApplicationPeers(ClusterFile cluster, Supplier<List<ClusterFile.Node>> nodes, Duration timeout) {
         this.nodes = nodes;
         this.http =
                 new NodeHttpClient(cluster, Objects.requireNonNullElse(cluster.adminToken(), cluster.token()), timeout);
@@ -93,7 +94,7 @@ final class ApplicationPeers {
     }
 
     private List<ClusterFile.Node> shuffleNodes() {
-        List<ClusterFile.Node> shuffled = new ArrayList<>(nodes);
+        List<ClusterFile.Node> shuffled = new ArrayList<>(nodes.get());
         Collections.shuffle(shuffled);
         return shuffled;
     }

@@ -9,6 +9,7 @@ import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.server.admin.NodeStatus;
 import io.hotshard.server.admin.NodeStatus.ClosedShard;
@@ -35,13 +36,13 @@ public final class Node implements AutoCloseable {
     private static final long DRAIN_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
 
     private final NodeConfig config;
-    private final Catalog catalog;
     private final AgentHost agent;
     private final NodeLoops loops;
     private final FrameRouter router;
     private final PeerLinks peers;
     private final Authenticator authenticator;
     private final Listeners listeners;
+    private volatile Catalog catalog;
     private volatile boolean draining;
 
     private Node(String name, NodeConfig config, Catalog catalog, DataDirectory data, @Nullable NodeTls tls)
@@ -107,6 +108,16 @@ public final class Node implements AutoCloseable {
     /** Gives listener the current value of a cluster-wide setting, if it has one, and each later value. */
     public void addSettingListener(String settingName, SettingListener listener) {
         agent.addSettingListener(settingName, listener);
+    }
+
+    /** Switches the replicas of data shards, present and future, to newCatalog, and then runs onUpdated. */
+    public void updateCatalog(Catalog newCatalog, Runnable onUpdated) {
+        catalog = newCatalog;
+        var _ = CompletableFuture.allOf(router.getReplicas().stream()
+                        .filter(replica -> replica.getShardId() != DirectoryShard.SHARD_ID)
+                        .map(replica -> replica.updateCatalog(newCatalog))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenRun(onUpdated);
     }
 
     public boolean isDraining() {

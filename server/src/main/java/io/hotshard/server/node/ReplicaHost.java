@@ -1,5 +1,6 @@
 package io.hotshard.server.node;
 
+import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
@@ -44,6 +45,9 @@ final class ReplicaHost {
     private final CompletableFuture<@Nullable Void> stopFuture = new CompletableFuture<>();
     private @Nullable OpenReplica open;
     private @Nullable Future<?> reopenTimer;
+    /** A replica that is being opened has read its catalog already, so it gets this one afterwards. */
+    private @Nullable Catalog latestCatalog;
+
     private String closedReason = "loading";
     private long pollDeadlineNs = POLL_NEVER;
     private boolean stopping;
@@ -83,6 +87,16 @@ final class ReplicaHost {
             }
         });
         return stopFuture;
+    }
+
+    /** Any thread. */
+    CompletableFuture<?> updateCatalog(Catalog catalog) {
+        return CompletableFuture.runAsync(
+                () -> {
+                    latestCatalog = catalog;
+                    runInput(this::applyLatestCatalog);
+                },
+                loop);
     }
 
     /** Runs action on the loop. The future fails with UNAVAILABLE unless the replica is open. Any thread. */
@@ -153,6 +167,12 @@ final class ReplicaHost {
         }
     }
 
+    private void applyLatestCatalog() {
+        if (open != null && latestCatalog != null) {
+            open.replica().updateCatalog(latestCatalog);
+        }
+    }
+
     private void runInput(Runnable input) {
         pollDeadlineNs = POLL_NOW;
         try {
@@ -194,6 +214,7 @@ final class ReplicaHost {
 
     private void finishOpen(OpenReplica opened) {
         open = opened;
+        applyLatestCatalog();
         pollDeadlineNs = POLL_NOW;
         if (stopping) {
             beginClose(opened, "stopping");

@@ -1,0 +1,112 @@
+package io.hotshard.server.deploy;
+
+import io.hotshard.client.ClusterFile;
+import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.directory.SettingRecord;
+import io.hotshard.server.admin.AdminClient;
+import io.hotshard.server.application.LoadedApplication;
+import io.hotshard.server.config.ConfigurationException;
+import io.hotshard.server.deploy.Deployment.Release;
+import io.hotshard.server.deploy.Deployment.SchemaHistory;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Replaces the application of a running cluster. Each step is one change of the {@link Deployment}, which all live
+ * nodes apply before the next. The cluster serves in every intermediate state, so an interrupted deploy can be repeated.
+ */
+public final class Deployer {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration STEP_TIMEOUT = Duration.ofSeconds(60);
+    private static final int MAX_REPORTED_PROBLEMS = 20;
+
+    private final AdminClient admin;
+    private final ApplicationPeers nodes;
+    private final Consumer<String> progress;
+
+    public Deployer(ClusterFile cluster, Consumer<String> progress) {
+        this.admin = new AdminClient(cluster);
+        this.nodes = new ApplicationPeers(cluster, cluster::nodes, REQUEST_TIMEOUT);
+        this.progress = progress;
+    }
+
+    /** Returns the new version. Throws ConfigurationException, having changed nothing, if the jar is refused. */
+    public long deployJar(byte[] jar, boolean allowRemovals) throws IOException {
+        Schema schema = Schema.describeCatalog(LoadedApplication.loadJar(jar, 0).catalog());
+        Deployment deployment = fetchDeployment();
+        List<Schema> history = new ArrayList<>(fetchHistory(deployment));
+        Schema activeSchema = history.get(deployment.engines().schemaIndex());
+        requireNoProblems(SchemaComparison.findProblems(history, activeSchema, schema, allowRemovals), deployment);
+
+        // A front end must be able to decode every result of the engines.
+        boolean frontEndsFirst = schema.addsResultConstants(activeSchema);
+        if (!history.contains(schema)) {
+            history.add(schema);
+        }
+        Blob newHistory = uploadContent(Deployment.MAPPER.writeValueAsBytes(new SchemaHistory(history)));
+        Release release = new Release(deployment.staged().version() + 1, uploadContent(jar), history.indexOf(schema));
+        deployment = runStep("Staging version " + release.version(), deployment.stageRelease(release));
+        if (frontEndsFirst) {
+            deployment = runStep("Switching the HTTP front ends", deployment.switchFrontEnds(newHistory));
+        }
+        deployment = runStep("Switching the shards", deployment.switchEngines(newHistory));
+        if (!frontEndsFirst) {
+            runStep("Switching the HTTP front ends", deployment.switchFrontEnds(newHistory));
+        }
+        return release.version();
+    }
+
+    /** Returns the jar that the shards run, or null if there has been no deploy. */
+    public byte @Nullable [] fetchActiveJar() throws IOException {
+        Blob jar = nodes.fetchDeployment().engines().jar();
+        return jar == null ? null : jar.readContent(nodes::fetchPart);
+    }
+
+    private Deployment fetchDeployment() throws IOException {
+        SettingRecord setting = admin.findSetting(ApplicationHost.SETTING_NAME);
+        return setting == null ? Deployment.INITIAL : Deployment.decodeJson(setting.value());
+    }
+
+    private List<Schema> fetchHistory(Deployment deployment) throws IOException {
+        Blob history = deployment.schemaHistory();
+        return history == null
+                ? List.of(nodes.fetchFoundingSchema())
+                : Deployment.MAPPER
+                        .readValue(history.readContent(nodes::fetchPart), SchemaHistory.class)
+                        .schemas();
+    }
+
+    private Blob uploadContent(byte[] content) throws IOException {
+        return Blob.writeContent(content, nodes::uploadPart);
+    }
+
+    /** A deployment's revision is its setting's version, so a concurrent deploy makes one of the two fail here. */
+    private Deployment runStep(String description, Deployment next) throws IOException {
+        progress.accept(description + "...");
+        admin.runCommand(
+                new Command.PutSetting(ApplicationHost.SETTING_NAME, next.encodeJson(), next.revision() - 1),
+                state -> state.findSetting(ApplicationHost.SETTING_NAME) instanceof SettingRecord setting
+                        && setting.applied(),
+                STEP_TIMEOUT);
+        return next;
+    }
+
+    private static void requireNoProblems(List<String> problems, Deployment deployment) {
+        if (problems.isEmpty()) {
+            return;
+        }
+        StringBuilder message = new StringBuilder("the jar is incompatible with versions that this cluster has run:");
+        problems.stream()
+                .limit(MAX_REPORTED_PROBLEMS)
+                .forEach(problem -> message.append("\n  ").append(problem));
+        if (deployment.engines().jar() == null) {
+            message.append("\nTo run an unrelated application, create a cluster for it: 'hotshard local start' and"
+                    + " 'hotshard init' take --application JAR.");
+        }
+        throw new ConfigurationException(message.toString());
+    }
+}
