@@ -13,11 +13,15 @@ import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.protocol.ShardRange;
+import io.hotshard.testkit.history.Transaction;
+import io.hotshard.testkit.listappend.ListAppendApplication;
+import io.hotshard.testkit.listappend.TransactionGenerator;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 /** Scripted scenarios of the agents, the controller and real replicas. */
@@ -151,6 +155,30 @@ class ControlPlaneTest {
                 assertEquals(
                         1, test.getNode(nodeId).getAgent().getAppliedSettingVersion("example"), "nodeId=" + nodeId);
             }
+        }
+    }
+
+    @Test
+    void idleClientFindsAShardWhoseReplicasWereAllReplaced() {
+        try (ControlledCluster test = startCluster(6, 0)) {
+            Transaction read = new TransactionGenerator(new SplittableRandom(1), 0, 1, 1, 0)
+                    .generateFinalReads()
+                    .getFirst();
+            Requests requests = test.cluster.getRequests();
+            // Each client that makes one of these calls caches the founding directory.
+            for (int call = 0; call < 20; call++) {
+                requests.executeRequest(ListAppendApplication.READ_LISTS, read);
+            }
+            long hash = ListAppendApplication.READ_LISTS.hashHomePartition(read);
+            for (int nodeId : test.getState().getOwner(hash).getVoterNodeIds()) {
+                assertNull(test.runCommand(nodeId, new Command.RemoveNode(nodeId)));
+                test.waitForState(state -> state.getNode(nodeId).isRemoved(), TIMEOUT_MS);
+                test.getNode(nodeId).destroyMachine();
+            }
+
+            assertTrue(requests.executeRequest(ListAppendApplication.READ_LISTS, read)
+                    .requireResult()
+                    .isOk());
         }
     }
 

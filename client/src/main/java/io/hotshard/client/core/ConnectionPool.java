@@ -29,6 +29,7 @@ final class ConnectionPool {
     private static final int MAX_FIRST_CONNECTIONS = 32;
 
     private static final long FIRST_CONNECTION_CHECK_NS = MILLISECONDS.toNanos(10);
+    private static final long REFRESH_INTERVAL_NS = MILLISECONDS.toNanos(1_000);
     private static final int MAX_DESCRIBED_FAILURES = 3;
 
     /** The events that concern calls. */
@@ -53,6 +54,8 @@ final class ConnectionPool {
     private final Map<Integer, NodeConnection> nodesById = new LinkedHashMap<>();
     private final Set<Long> connectedPartitionHashes = new LinkedHashSet<>();
     private @Nullable Directory directory;
+    private long nextRefreshTimeNs;
+    private int refreshNodeId;
     private boolean keepAllOpen;
     private boolean hasUnopenedNodes;
     private int seedIndex;
@@ -145,6 +148,17 @@ final class ConnectionPool {
                 .map(node -> "; node " + node.getNodeId() + " at " + getAddress(node.getNodeId()) + ": "
                         + node.getLastFailure())
                 .collect(Collectors.joining());
+    }
+
+    /** Asks the next node in turn for the directory, since all known replicas of a shard may have been replaced. */
+    void refreshDirectory(long nowNs) {
+        if (directory != null && nowNs >= nextRefreshTimeNs) {
+            nextRefreshTimeNs = nowNs + REFRESH_INTERVAL_NS;
+            refreshNodeId = (refreshNodeId + 1) % directory.getNodeCount();
+            // A new connection receives the directory unasked.
+            getNode(refreshNodeId).ensureOpen(nowNs);
+            getNode(refreshNodeId).requestDirectory();
+        }
     }
 
     void scheduleCheck(long timeNs) {

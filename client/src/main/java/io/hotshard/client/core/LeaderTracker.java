@@ -64,6 +64,11 @@ final class LeaderTracker {
         return replicas.stream().map(replica -> replica.node).toList();
     }
 
+    /** Returns whether the shard has been without a known leader for longer than an election takes. */
+    boolean isLeaderOverdue(long nowNs) {
+        return leader == null && nowNs - waitStartTimeNs >= PROBE_TIMEOUT_NS;
+    }
+
     boolean hasReplica(int nodeId) {
         return findReplica(nodeId) != null;
     }

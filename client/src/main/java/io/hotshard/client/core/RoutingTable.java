@@ -78,6 +78,9 @@ final class RoutingTable {
             if (route.active) {
                 activeRoutes.add(route);
                 wakeTimeNs = Math.min(wakeTimeNs, route.poll(nowNs));
+                if (route.getTracker().isLeaderOverdue(nowNs)) {
+                    pool.refreshDirectory(nowNs);
+                }
             }
         }
         return wakeTimeNs;

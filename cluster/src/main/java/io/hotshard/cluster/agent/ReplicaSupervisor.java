@@ -103,9 +103,12 @@ final class ReplicaSupervisor {
                 succeeded -> finishStep(marker, succeeded));
     }
 
-    /** Blocks. A voter that lost its disk gets no format, and rejoins as a damaged replica does. */
+    /**
+     * Blocks. Only a former member is formatted as a learner. A node without a marker may be a voter that lost its
+     * disk, which must count in quorums as a damaged replica does, so its directory stays empty.
+     */
     private void prepareFiles(ShardRecord shard, boolean wasDeleted) throws IOException {
-        if (wasDeleted || shard.replicas().joiningNodeIds().contains(nodeId)) {
+        if (wasDeleted) {
             files.formatReplica(shard.shardId(), ShardReplica::formatLearner);
         } else if (shard.replicas().founderIncarnations().contains(incarnation)) {
             files.formatReplica(

@@ -8,7 +8,6 @@ import java.util.stream.Stream;
  *
  * @param version grows with each change; the shard logs it with its membership, and ignores lower ones
  * @param voterNodeIds the intended voters, with the preferred leader first; empty if the founding was abandoned
- * @param joiningNodeIds the voters that start as learners
  * @param leavingNodeIds the nodes that may still vote, and so keep their replicas until the phase is STABLE
  * @param founderIncarnations the only processes that may found the shard, so a node that lost its files never does
  */
@@ -16,7 +15,7 @@ public record ReplicaSet(
         long version,
         Phase phase,
         List<Integer> voterNodeIds,
-        List<Integer> joiningNodeIds,
+
         List<Integer> leavingNodeIds,
         List<Long> founderIncarnations) {
     /** Whether the shard has reached the intended voters. */
@@ -28,11 +27,11 @@ public record ReplicaSet(
     }
 
     public static ReplicaSet createStable(List<Integer> voterNodeIds) {
-        return new ReplicaSet(0, Phase.STABLE, voterNodeIds, List.of(), List.of(), List.of());
+        return new ReplicaSet(0, Phase.STABLE, voterNodeIds, List.of(), List.of());
     }
 
     public static ReplicaSet createFounding(List<Integer> voterNodeIds, List<Long> founderIncarnations) {
-        return new ReplicaSet(0, Phase.FOUNDING, voterNodeIds, List.of(), List.of(), founderIncarnations);
+        return new ReplicaSet(0, Phase.FOUNDING, voterNodeIds, List.of(), founderIncarnations);
     }
 
     public boolean isStable() {
@@ -47,23 +46,14 @@ public record ReplicaSet(
     }
 
     public ReplicaSet startChange(List<Integer> newVoterNodeIds) {
-        List<Integer> newJoiningNodeIds = newVoterNodeIds.stream()
-                .filter(nodeId ->
-                        joiningNodeIds.contains(nodeId) || !getNodeIds().contains(nodeId))
-                .toList();
+
         List<Integer> newLeavingNodeIds = getNodeIds().stream()
                 .filter(nodeId -> !newVoterNodeIds.contains(nodeId))
                 .toList();
-        return new ReplicaSet(
-                version + 1,
-                Phase.CHANGING,
-                List.copyOf(newVoterNodeIds),
-                newJoiningNodeIds,
-                newLeavingNodeIds,
-                List.of());
+        return new ReplicaSet(version + 1, Phase.CHANGING, List.copyOf(newVoterNodeIds), newLeavingNodeIds, List.of());
     }
 
     public ReplicaSet finishChange() {
-        return new ReplicaSet(version, Phase.STABLE, voterNodeIds, List.of(), List.of(), List.of());
+        return new ReplicaSet(version, Phase.STABLE, voterNodeIds, List.of(), List.of());
     }
 }

@@ -7,6 +7,8 @@ package io.hotshard.cluster.directory;
  * @param applied whether all live nodes have applied this version
  */
 public record SettingRecord(String name, long version, byte[] value, boolean applied) {
+    /** With MAX_COUNT, keeps all settings within the argument size of one call. */
     public static final int MAX_VALUE_BYTES = 32 * 1024;
+
     public static final int MAX_COUNT = 6;
 }

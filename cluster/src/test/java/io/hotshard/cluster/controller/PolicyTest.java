@@ -63,8 +63,7 @@ class PolicyTest {
         model.deadNodeIds.add(2);
         model.completesChanges = false;
         model.runFor(25);
-        int firstDestination =
-                model.state.getShard(0).replicas().joiningNodeIds().getFirst();
+        int firstDestination = model.state.getShard(0).getVoterNodeIds().getLast();
         model.deadNodeIds.add(firstDestination);
         model.runFor(25);
 
