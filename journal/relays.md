@@ -50,6 +50,18 @@ both when the load switched the relays on and when `isolate` did. In the second 
 about 0.3 s, paid p99 was 490 ms in that second, and no order was paid for 129 ms after the leader's death. The cores
 were shared with other jobs, so these runs say nothing about steady latency.
 
+The price was measured once, on two clusters of 12 local nodes that ran at the same time on an overloaded machine, with
+C1 only, 48 clients and 2,000 attempts/s. Loopback packets are cheap, so this shows the cost of relays and not their gain.
+
+| p50 / p99, ms | Direct | Two levels at 2 ms |
+|---|---|---|
+| Rejection | 7.9 / 19.7 | 12.5 / 35.3 |
+| Paid order | 14.7 / 32.3 | 22.7 / 57.6 |
+
+Thirty cold nodes with default relay settings and 300 clients, on the same machine at a load average of 87, could not
+carry 20,000 attempts/s and shed 145,000 calls. The audit passed, with a relay paused for 1.5 s. The cause was not
+isolated from the machine's load.
+
 ## Options that were only reasoned about
 - **A virtual connection per client, authenticated by the relay.** The relay would hold state, vouch for rights, and
   have to report the leader's failure through two levels.
@@ -59,6 +71,8 @@ were shared with other jobs, so these runs say nothing about steady latency.
   Probes of silent links are link frames, so they are relayed too.
 
 ## Limits
+- Nothing has been measured on real machines.
+- The start-up warm-up does not run relay code. Only the pings of a ready tree warm it before a sale.
 - The cluster simulator does not run relays yet; only `RelayRouterTest` drives them deterministically.
 - The root still decodes every sender's frame, about 250,000 a second. Relays save packets, not that work.
 - All of a root's clients and links are relayed, those of its cold shards too.
