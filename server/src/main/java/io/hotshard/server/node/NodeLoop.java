@@ -22,6 +22,11 @@ final class NodeLoop implements Executor {
     private static final long MAX_WAIT_NS = TimeUnit.SECONDS.toNanos(1);
     /** Other loops can queue tasks without pause, and must not postpone the poll. */
     private static final long TASK_BUDGET_NS = TimeUnit.MICROSECONDS.toNanos(500);
+    /**
+     * Without replicas, the tasks are replies to what the loop has read. Reading thousands of sockets has no budget,
+     * so with a small one here the loop would accept calls faster than it sends their replies.
+     */
+    private static final long SOCKET_LOOP_TASK_BUDGET_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final ManualIoEventLoop eventLoop;
     private final List<ReplicaHost> replicas = new ArrayList<>();
@@ -76,7 +81,7 @@ final class NodeLoop implements Executor {
 
     private void runIterations() {
         while (!eventLoop.isTerminated()) {
-            eventLoop.run(computeWaitNs(), TASK_BUDGET_NS);
+            eventLoop.run(computeWaitNs(), replicas.isEmpty() ? SOCKET_LOOP_TASK_BUDGET_NS : TASK_BUDGET_NS);
             pollReplicas();
             flushConnections();
         }
