@@ -2,6 +2,7 @@ package io.hotshard.server.deploy;
 
 import io.hotshard.client.ClusterFile;
 import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.application.LoadedApplication;
@@ -89,10 +90,14 @@ public final class Deployer {
         progress.accept(description + "...");
         admin.runCommand(
                 new Command.PutSetting(ApplicationHost.SETTING_NAME, next.encodeJson(), next.revision() - 1),
-                state -> state.findSetting(ApplicationHost.SETTING_NAME) instanceof SettingRecord setting
-                        && setting.applied(),
+                Deployer::isApplied,
                 STEP_TIMEOUT);
         return next;
+    }
+
+    private static boolean isApplied(ClusterState state) {
+        SettingRecord setting = state.findSetting(ApplicationHost.SETTING_NAME);
+        return setting != null && setting.applied();
     }
 
     private static void requireNoProblems(List<String> problems, Deployment deployment) {
