@@ -65,7 +65,7 @@ class ConsoleSnapshotTest {
         cluster.unreachableNodeIds.clear();
         assertEquals(List.of(0L, 138L), getFirstNodeRates(takeSnapshot(1)));
         assertEquals(List.of(101L, 138L), getFirstNodeRates(takeSnapshot(1)));
-        cluster.uptimeSeconds = 0;
+        cluster.uptimeSeconds.set(0);
         assertEquals(List.of(0L, 0L), getFirstNodeRates(takeSnapshot(1)));
     }
 
@@ -118,7 +118,7 @@ class ConsoleSnapshotTest {
     }
 
     private Snapshot takeSnapshot(int elapsedSeconds) {
-        cluster.uptimeSeconds += elapsedSeconds;
+        cluster.uptimeSeconds.addAndGet(elapsedSeconds);
         timeMs += TimeUnit.SECONDS.toMillis(elapsedSeconds);
         return builder.buildSnapshot(admin.surveyCluster(), TimeUnit.MILLISECONDS.toNanos(timeMs), timeMs);
     }

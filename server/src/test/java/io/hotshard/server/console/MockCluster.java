@@ -15,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -28,7 +29,7 @@ final class MockCluster implements AutoCloseable {
 
     final Set<Integer> unreachableNodeIds = ConcurrentHashMap.newKeySet();
     /** The time since the replicas opened, to which all counters are proportional. */
-    volatile long uptimeSeconds = 100;
+    final AtomicLong uptimeSeconds = new AtomicLong(100);
 
     private final int nodeCount;
     private final HttpServer server;
@@ -106,7 +107,7 @@ final class MockCluster implements AutoCloseable {
                         shardId,
                         nodeId,
                         leading,
-                        formatEngine(shardId, shardId == nodeId ? uptimeSeconds : 0),
+                        formatEngine(shardId, shardId == nodeId ? uptimeSeconds.get() : 0),
                         leading ? "LEADER" : "FOLLOWER",
                         followers);
     }
