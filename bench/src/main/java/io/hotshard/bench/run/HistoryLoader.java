@@ -54,7 +54,7 @@ final class HistoryLoader {
 
     void loadHistory() throws IOException, InterruptedException {
         int streamCount = STREAMS_PER_SHARD * client.getDirectory().getShardCount();
-        long lastIndex = sales.eventCount() - 1;
+        long lastIndex = sales.eventCount() - 1L;
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
         try {
             CompletionService<Integer> streams = new ExecutorCompletionService<>(executor);
