@@ -55,7 +55,8 @@ final class LocalCommand {
             getOutput()
                     .printf(
                             "Console: %s (sign in with the token in that file)%n",
-                            ConsoleRoutes.formatUrl(cluster.getClusterFile().getNode(0)));
+                            ConsoleRoutes.formatUrl(
+                                    cluster.getClusterFile().nodes().getFirst()));
             return SUCCESS;
         }
     }
