@@ -52,7 +52,7 @@ public final class Executor {
     /** False while calls end in their home partition, as they do once an event has sold out. */
     private boolean hintsAreUseful;
 
-    private int schedulerEpoch;
+    private int observedEpoch;
 
     public Executor(
             EngineContext context,
@@ -165,11 +165,16 @@ public final class Executor {
         }
     }
 
-    public boolean hasDueCalls() {
-        if (schedulerEpoch != ownership.getEpoch()) {
-            schedulerEpoch = ownership.getEpoch();
+    /** Catches up with range moves. Must precede each round of calls. */
+    public void observeOwnership() {
+        if (observedEpoch != ownership.getEpoch()) {
+            observedEpoch = ownership.getEpoch();
             scheduler.rewind();
+            transaction.clearCache();
         }
+    }
+
+    public boolean hasDueCalls() {
         return scheduler.hasDueCalls() && writeLimits.getLogRefusal() == null;
     }
 

@@ -31,6 +31,10 @@ final class WriteSet {
         @Nullable
         BorrowedRow borrowedRow;
 
+        /** The new row, if {@link HotRowCache} is to keep it. */
+        @Nullable
+        Record cachedRow;
+
         RowKey getKey() {
             return new RowKey(partitionHash, tableId, firstKey, secondKey);
         }
@@ -89,6 +93,7 @@ final class WriteSet {
         }
         write.offset = offset;
         write.length = length;
+        write.cachedRow = null;
         return write;
     }
 
