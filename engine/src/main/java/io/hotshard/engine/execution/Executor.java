@@ -52,7 +52,7 @@ public final class Executor {
     /** False while calls end in their home partition, as they do once an event has sold out. */
     private boolean hintsAreUseful;
 
-    private int observedEpoch;
+    private int schedulerEpoch;
 
     public Executor(
             EngineContext context,
@@ -165,16 +165,11 @@ public final class Executor {
         }
     }
 
-    /** Catches up with range moves. Must precede each round of calls. */
-    public void observeOwnership() {
-        if (observedEpoch != ownership.getEpoch()) {
-            observedEpoch = ownership.getEpoch();
-            scheduler.rewind();
-            transaction.clearCache();
-        }
-    }
-
     public boolean hasDueCalls() {
+        if (schedulerEpoch != ownership.getEpoch()) {
+            schedulerEpoch = ownership.getEpoch();
+            scheduler.rewind();
+        }
         return scheduler.hasDueCalls() && writeLimits.getLogRefusal() == null;
     }
 

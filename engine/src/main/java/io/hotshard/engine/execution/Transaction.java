@@ -32,7 +32,6 @@ final class Transaction implements TransactionContext {
     private final Loans loans;
     private final Scheduler scheduler;
     private final WriteSet writeSet = new WriteSet();
-    private final HotRowCache hotRows = new HotRowCache();
     private final UnknownFields unknownFields = new UnknownFields();
     private final LendableAccesses lendableAccesses;
     private final ByteWriter storedValue = new ByteWriter();
@@ -62,18 +61,12 @@ final class Transaction implements TransactionContext {
         return lendableAccesses;
     }
 
-    /** Must follow a change of the served partitions, whose rows can change on another shard. */
-    void clearCache() {
-        hotRows.clear();
-    }
-
     /** Applies the write set to the shard and to the open batch. */
     void applyWrites() {
         byte[] values = writeSet.getValues().getArray();
         for (int index = 0; index < writeSet.getWriteCount(); index++) {
             Write write = writeSet.getWrite(index);
             boolean deleted = write.length == WriteSet.DELETED;
-            hotRows.applyWrite(write);
             if (write.borrowedRow != null) {
                 loans.setBorrowedRow(
                         write.borrowedRow,
@@ -110,9 +103,6 @@ final class Transaction implements TransactionContext {
     @Override
     public <R extends Record> @Nullable R get(Table<R> table, long partitionId, long firstKey, long secondKey) {
         long partitionHash = resolvePartition(table, partitionId);
-        if (!table.isLendable() && writeSet.findWrite(partitionHash, table.getId(), firstKey, secondKey) == null) {
-            return readThroughCache(table, partitionId, partitionHash, firstKey, secondKey);
-        }
         Access access = accessIfLendable(table, partitionHash, firstKey, secondKey);
         ByteReader value = readValue(access, partitionHash, table.getId(), firstKey, secondKey);
         return value == null ? null : decodeRow(table, partitionId, firstKey, secondKey, value);
@@ -134,11 +124,7 @@ final class Transaction implements TransactionContext {
             throw WriteSet.createLimitError(
                     "a row of table " + table + " has " + length + " bytes; the limit is " + Limits.MAX_ROW_BYTES);
         }
-        Write write = writeRow(
-                table, codec.getPartitionId(row), codec.getFirstKey(row), codec.getSecondKey(row), offset, length);
-        if (unknownFields.isEmpty()) {
-            hotRows.prepareWrite(write, table, row);
-        }
+        writeRow(table, codec.getPartitionId(row), codec.getFirstKey(row), codec.getSecondKey(row), offset, length);
     }
 
     @Override
@@ -232,32 +218,12 @@ final class Transaction implements TransactionContext {
                 length);
     }
 
-    private Write writeRow(Table<?> table, long partitionId, long firstKey, long secondKey, int offset, int length) {
+    private void writeRow(Table<?> table, long partitionId, long firstKey, long secondKey, int offset, int length) {
         getWritingCall();
         long partitionHash = resolvePartition(table, partitionId);
         Access access = accessIfLendable(table, partitionHash, firstKey, secondKey);
         Write write = writeSet.addWrite(partitionHash, table.getId(), firstKey, secondKey, offset, length);
         write.borrowedRow = access == null ? null : access.borrowedRow();
-        return write;
-    }
-
-    @SuppressWarnings("unchecked")
-    private <R extends Record> @Nullable R readThroughCache(
-            Table<R> table, long partitionId, long partitionHash, long firstKey, long secondKey) {
-        HotRowCache.Entry entry = hotRows.claimEntry(partitionHash, table.getId(), firstKey, secondKey);
-        Record cachedRow = entry.copyRow(table);
-        if (cachedRow != null) {
-            return (R) cachedRow;
-        }
-        int length = readStored(partitionHash, table.getId(), firstKey, secondKey);
-        if (length == RowStore.ABSENT) {
-            return null;
-        }
-        R row = decodeRow(table, partitionId, firstKey, secondKey, valueReader.wrap(storedValue.getArray(), 0, length));
-        if (unknownFields.isEmpty()) {
-            entry.offerRow(table, row);
-        }
-        return row;
     }
 
     private <R extends Record> R decodeRow(

@@ -31,10 +31,6 @@ final class WriteSet {
         @Nullable
         BorrowedRow borrowedRow;
 
-        /** The new row, if {@link HotRowCache} is to keep it. */
-        @Nullable
-        Record cachedRow;
-
         RowKey getKey() {
             return new RowKey(partitionHash, tableId, firstKey, secondKey);
         }
@@ -93,7 +89,6 @@ final class WriteSet {
         }
         write.offset = offset;
         write.length = length;
-        write.cachedRow = null;
         return write;
     }
 
