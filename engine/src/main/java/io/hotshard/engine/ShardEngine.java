@@ -1,5 +1,7 @@
 package io.hotshard.engine;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
@@ -32,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * it executes calls ahead of their commit, through a {@link Leader}. Shard thread only.
  */
 public final class ShardEngine implements StateMachine {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardEngine.class);
+
     private final EngineContext context;
     private final AdmissionQueue queue;
     private final HeldProbes heldProbes = new HeldProbes();
@@ -169,6 +173,7 @@ public final class ShardEngine implements StateMachine {
 
     @Override
     public void startLeading(long term) {
+        LOGGER.info("shardId={} is led by this node in term={}", context.shardId(), term);
         leader = new Leader(context, () -> directory, term, replica, queue, callStatistics, pipelineStatistics);
         leader.updateCatalog(catalog);
     }
@@ -176,6 +181,7 @@ public final class ShardEngine implements StateMachine {
     @Override
     public void stopLeading(long commitIndex) {
         if (leader != null) {
+            LOGGER.info("shardId={} is no longer led by this node; commitIndex={}", context.shardId(), commitIndex);
             leader.stepDown(commitIndex, createNotLeaderError());
             leader = null;
         }

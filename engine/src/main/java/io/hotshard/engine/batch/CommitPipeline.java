@@ -51,6 +51,7 @@ public final class CommitPipeline {
     private final ArrayDeque<Batch> batchesInFlight = new ArrayDeque<>();
     private final ArrayDeque<Batch> spareBatches = new ArrayDeque<>();
     private Batch openBatch;
+    private long openBatchNumber;
     private long lastLoggedIndex;
     private long nextCloseNs;
 
@@ -77,6 +78,10 @@ public final class CommitPipeline {
     /** Runs action when the open batch is released, and never if this leader is deposed first. */
     public void runAfterCommit(Runnable action) {
         openBatch.actions.add(action);
+    }
+
+    public long getOpenBatchNumber() {
+        return openBatchNumber;
     }
 
     public boolean isOpenBatchFull() {
@@ -115,6 +120,7 @@ public final class CommitPipeline {
         }
         batch.requiredIndex = lastLoggedIndex;
         batchesInFlight.add(batch);
+        openBatchNumber++;
         openBatch = spareBatches.isEmpty() ? new Batch(shardId) : spareBatches.pop();
         long intervalNs = Math.clamp(
                 batch.replies.countDirectConnections() * INTERVAL_PER_CONNECTION_NS,

@@ -12,11 +12,10 @@ import org.jspecify.annotations.Nullable;
  * to its undo log. A hot row that is rewritten at the same length is logged once per batch.
  */
 public final class EffectWriter implements EffectSink {
-    private static final int RECENT_PUT_SLOTS = 256;
+    private static final int RECENT_PUT_SLOTS = 64;
 
     /** The last put of a row in the open batch. */
     private static final class RecentPut {
-        long batchNumber;
         long partitionHash;
         int tableId;
         long firstKey;
@@ -33,8 +32,10 @@ public final class EffectWriter implements EffectSink {
     /** Direct-mapped by key, so every effect on a row replaces or invalidates that row's entry. */
     private final RecentPut[] recentPuts = new RecentPut[RECENT_PUT_SLOTS];
 
+    /** The key hash of each valid element of recentPuts, or else 0. A cold row touches only these few cache lines. */
+    private final int[] recentKeyHashes = new int[RECENT_PUT_SLOTS];
+
     private UndoLog undoLog = new UndoLog();
-    private long batchNumber = 1;
     private @Nullable RangeCopy rangeCopy;
 
     EffectWriter(RowStore rows, ResultStore results) {
@@ -63,8 +64,9 @@ public final class EffectWriter implements EffectSink {
         if (rangeCopy != null && isInRange(rangeCopy.range(), partitionHash, tableId, value, offset)) {
             rangeCopy.sink().putRow(partitionHash, tableId, firstKey, secondKey, value, offset, length);
         }
-        RecentPut recent = getRecentPut(partitionHash, tableId, firstKey, secondKey);
-        if (recent.batchNumber == batchNumber
+        int keyHash = hashKey(partitionHash, tableId, firstKey, secondKey);
+        RecentPut recent = recentPuts[getSlot(keyHash)];
+        if (recentKeyHashes[getSlot(keyHash)] == keyHash
                 && recent.partitionHash == partitionHash
                 && recent.tableId == tableId
                 && recent.firstKey == firstKey
@@ -77,13 +79,17 @@ public final class EffectWriter implements EffectSink {
         int previousLength =
                 rows.put(partitionHash, tableId, firstKey, secondKey, value, offset, length, undoLog.getValueOutput());
         undoLog.addRow(partitionHash, tableId, firstKey, secondKey, previousLength);
-        recent.batchNumber = batchNumber;
+        batch.putRow(partitionHash, tableId, firstKey, secondKey, value, offset, length);
+        if (previousLength == RowStore.ABSENT) {
+            // A new row is unlikely to be hot, and has no entry.
+            return;
+        }
+        recentKeyHashes[getSlot(keyHash)] = keyHash;
         recent.partitionHash = partitionHash;
         recent.tableId = tableId;
         recent.firstKey = firstKey;
         recent.secondKey = secondKey;
         recent.length = length;
-        batch.putRow(partitionHash, tableId, firstKey, secondKey, value, offset, length);
         recent.valueOffset = batch.getLength() - length;
     }
 
@@ -96,7 +102,10 @@ public final class EffectWriter implements EffectSink {
             return;
         }
         undoLog.addRow(partitionHash, tableId, firstKey, secondKey, previousLength);
-        getRecentPut(partitionHash, tableId, firstKey, secondKey).batchNumber = 0;
+        int keyHash = hashKey(partitionHash, tableId, firstKey, secondKey);
+        if (recentKeyHashes[getSlot(keyHash)] == keyHash) {
+            recentKeyHashes[getSlot(keyHash)] = 0;
+        }
         batch.deleteRow(partitionHash, tableId, firstKey, secondKey);
         if (rangeCopy != null
                 && isInRange(rangeCopy.range(), partitionHash, tableId, previousValues.getArray(), previousOffset)) {
@@ -141,7 +150,7 @@ public final class EffectWriter implements EffectSink {
 
     /** Returns the open batch's effects and starts the next batch. */
     byte[] takeBatch() {
-        batchNumber++;
+        Arrays.fill(recentKeyHashes, 0);
         return batch.takeBatch();
     }
 
@@ -152,8 +161,13 @@ public final class EffectWriter implements EffectSink {
         return filledLog;
     }
 
-    private RecentPut getRecentPut(long partitionHash, int tableId, long firstKey, long secondKey) {
-        return recentPuts[RowKey.hashKey(partitionHash, tableId, firstKey, secondKey) & (RECENT_PUT_SLOTS - 1)];
+    /** Never returns 0. */
+    private static int hashKey(long partitionHash, int tableId, long firstKey, long secondKey) {
+        return RowKey.hashKey(partitionHash, tableId, firstKey, secondKey) | Integer.MIN_VALUE;
+    }
+
+    private static int getSlot(int keyHash) {
+        return keyHash & (RECENT_PUT_SLOTS - 1);
     }
 
     /** Of the system rows, only scheduled calls belong to a partition. */

@@ -1,5 +1,6 @@
 package io.hotshard.engine.link;
 
+import org.jspecify.annotations.Nullable;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
@@ -14,7 +15,7 @@ import io.hotshard.protocol.Frames;
  */
 public final class ShardLink {
     private static final long PROBE_INTERVAL_NS = 30_000_000;
-    private static final int FULL_FRAME_BYTES = 256 * 1024;
+    static final int FULL_FRAME_BYTES = 256 * 1024;
     private static final long NOT_WAITING = Long.MAX_VALUE;
 
     private final ShardLinks links;
@@ -23,6 +24,9 @@ public final class ShardLink {
     private int leaderNodeId;
     private long term;
     private long waitingSinceNs = NOT_WAITING;
+
+    /** The latest messages that wait for a commit. */
+    ShardLinks.@Nullable HeldMessages heldMessages;
 
     ShardLink(ShardLinks links, int shardId) {
         this.links = links;
@@ -43,6 +47,16 @@ public final class ShardLink {
     public void sendMessage(LinkMessage message) {
         openFrame();
         message.encode(frame);
+        flushIfFull();
+    }
+
+    void sendEncodedMessages(ByteWriter messages) {
+        openFrame();
+        frame.writeBytes(messages.getArray(), 0, messages.getLength());
+        flushIfFull();
+    }
+
+    private void flushIfFull() {
         if (frame.getLength() >= FULL_FRAME_BYTES) {
             flushFrame();
         }

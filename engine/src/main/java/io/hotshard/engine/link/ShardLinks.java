@@ -1,5 +1,6 @@
 package io.hotshard.engine.link;
 
+import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.protocol.Directory;
@@ -85,12 +86,14 @@ public final class ShardLinks {
 
     /** Sends message once the open batch has committed. Batches are already paced, so an urgent one then waits no longer. */
     public void sendAfterCommit(ShardLink link, LinkMessage message) {
-        pipeline.runAfterCommit(() -> {
-            link.sendMessage(message);
-            if (message.isUrgent()) {
-                nextFlushNs = 0;
-            }
-        });
+        HeldMessages held = link.heldMessages;
+        if (held == null || held.batchNumber != pipeline.getOpenBatchNumber() || held.isFull()) {
+            held = new HeldMessages(link, pipeline.getOpenBatchNumber());
+            link.heldMessages = held;
+            pipeline.runAfterCommit(held);
+        }
+        message.encode(held.bytes);
+        held.urgent |= message.isUrgent();
     }
 
     /** Flushes if that is due, and returns when it next is. */
@@ -125,5 +128,30 @@ public final class ShardLinks {
 
     void scheduleFlush(ShardLink link) {
         unflushedLinks.add(link);
+    }
+
+    /** One batch's messages for one link. They are encoded at once, while they are still in the processor's cache. */
+    final class HeldMessages implements Runnable {
+        private final ShardLink link;
+        private final long batchNumber;
+        private final ByteWriter bytes = new ByteWriter(256);
+        private boolean urgent;
+
+        private HeldMessages(ShardLink link, long batchNumber) {
+            this.link = link;
+            this.batchNumber = batchNumber;
+        }
+
+        private boolean isFull() {
+            return bytes.getLength() >= ShardLink.FULL_FRAME_BYTES;
+        }
+
+        @Override
+        public void run() {
+            link.sendEncodedMessages(bytes);
+            if (urgent) {
+                nextFlushNs = 0;
+            }
+        }
     }
 }

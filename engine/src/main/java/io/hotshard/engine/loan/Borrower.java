@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Borrower {
     private static final long RESEND_INTERVAL_NS = 250_000_000;
 
-    private static final int RECENT_ACQUIRE_SLOTS = 2048;
+    private static final int RECENT_ACQUIRE_SLOTS = 512;
 
     /** What this shard has requested from and holds of one owner. */
     private static final class Owner {
