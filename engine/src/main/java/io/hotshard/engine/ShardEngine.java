@@ -1,7 +1,5 @@
 package io.hotshard.engine;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
@@ -28,6 +26,8 @@ import io.hotshard.storage.results.ResultStore;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One replica's state machine. As a follower it applies committed effects and never runs a function. As the leader

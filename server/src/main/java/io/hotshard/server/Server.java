@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class Server implements AutoCloseable {
     static {
         Prefaulter.startPrefaulting(Executors.newSingleThreadExecutor(
-                Thread.ofPlatform().name("prefaulter").daemon().factory()));
+                Thread.ofPlatform().name("prefaulter").daemon().factory())::execute);
     }
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);

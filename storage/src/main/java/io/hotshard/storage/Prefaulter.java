@@ -6,7 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
-import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,19 +25,19 @@ public final class Prefaulter {
                     Linker.nativeLinker().defaultLookup().findOrThrow("madvise"),
                     FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
 
-    private static volatile @Nullable Executor executor;
+    private static volatile @Nullable Consumer<Runnable> executor;
 
     private Prefaulter() {}
 
     /** Makes all stores of this process prefault on backgroundExecutor. Until then, none does. */
-    public static void startPrefaulting(Executor backgroundExecutor) {
+    public static void startPrefaulting(Consumer<Runnable> backgroundExecutor) {
         executor = backgroundExecutor;
     }
 
     public static void prefaultMemory(long address, long byteCount) {
-        Executor current = executor;
+        Consumer<Runnable> current = executor;
         if (current != null && byteCount >= HUGE_PAGE_BYTES) {
-            current.execute(() -> mapPages(address & -PAGE_BYTES, address + byteCount));
+            current.accept(() -> mapPages(address & -PAGE_BYTES, address + byteCount));
         }
     }
 

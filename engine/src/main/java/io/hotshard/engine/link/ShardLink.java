@@ -1,9 +1,9 @@
 package io.hotshard.engine.link;
 
-import org.jspecify.annotations.Nullable;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries messages to the leader of one other shard, and finds that leader by probing its replicas when an expected

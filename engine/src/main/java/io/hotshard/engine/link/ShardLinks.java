@@ -1,7 +1,7 @@
 package io.hotshard.engine.link;
 
-import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.PeerNetwork;
