@@ -19,6 +19,7 @@ public final class ShardMetadata {
     private long lastId;
     private long catalogVersion;
     private long loggedTimeMs;
+    private long loggedFloorMs;
     private boolean loggingRequired;
     private long floorUpdatedMs;
 
@@ -35,6 +36,7 @@ public final class ShardMetadata {
             catalogVersion = reader.readLong();
         }
         loggedTimeMs = timeMs;
+        loggedFloorMs = expiryFloorMs;
         floorUpdatedMs = nowNs / NANOS_PER_MILLI;
     }
 
@@ -90,6 +92,13 @@ public final class ShardMetadata {
         return expiryFloorMs;
     }
 
+    /** Returns whether timestampMs is below the floor. That floor is then logged, so that every later leader agrees. */
+    public boolean observeExpiry(long timestampMs) {
+        boolean expired = timestampMs < expiryFloorMs;
+        loggingRequired |= expired && timestampMs >= loggedFloorMs;
+        return expired;
+    }
+
     /** Returns the next ID for a transaction, a scheduled call or a loan. An ID that commits is never reused. */
     public long allocateId() {
         return ++lastId;
@@ -120,6 +129,7 @@ public final class ShardMetadata {
         encoded.writeLong(catalogVersion);
         effects.putSystemRow(SystemTables.METADATA, 0, 0, encoded);
         loggedTimeMs = timeMs;
+        loggedFloorMs = expiryFloorMs;
         loggingRequired = false;
     }
 }

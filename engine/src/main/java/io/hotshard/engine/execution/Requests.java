@@ -77,7 +77,7 @@ final class Requests {
     /** Returns whether the request may execute now, and otherwise answers it. The floor advances while calls wait. */
     boolean checkTimestamp(ClientCall call) {
         long timestampMs = RequestId.getTimestampMs(call.requestIdHigh);
-        if (timestampMs < metadata.getExpiryFloorMs()) {
+        if (metadata.observeExpiry(timestampMs)) {
             String message = "the request ID's timestampMs=" + timestampMs + " is below the expiry floor "
                     + metadata.getExpiryFloorMs();
             failCall(call, new CallError(ErrorCode.REQUEST_EXPIRED, Outcome.UNKNOWN, message));
