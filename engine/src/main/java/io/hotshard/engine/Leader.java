@@ -136,6 +136,10 @@ final class Leader {
     }
 
     void receiveLinkFrame(int senderNodeId, byte[] frame) {
+        if (pipeline.isOpenBatchOversized()) {
+            // Returns and chunks add to the batch without waiting for a turn. Their senders repeat them.
+            return;
+        }
         long nowNs = clock.getMonotonicNs();
         loans.setTime(nowNs);
         ByteReader reader = Frames.readBody(frame);

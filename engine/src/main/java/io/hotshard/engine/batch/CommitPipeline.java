@@ -2,6 +2,7 @@ package io.hotshard.engine.batch;
 
 import io.hotshard.engine.ClientConnection;
 import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.Frames;
 import io.hotshard.replication.Replica;
 import io.hotshard.storage.checkpoint.ShardStore;
 import java.util.ArrayDeque;
@@ -27,6 +28,9 @@ public final class CommitPipeline {
 
     private static final int MAX_PACED_BATCHES_IN_FLIGHT = 4;
     private static final int MAX_BATCHES_IN_FLIGHT = 32;
+
+    /** Leaves space in a frame for the effects of one more link frame and one more call. */
+    private static final int OVERSIZED_BATCH_BYTES = Frames.MAX_NODE_FRAME_BYTES / 4;
 
     private static final class Batch {
         final ReplyBuffer replies;
@@ -86,6 +90,11 @@ public final class CommitPipeline {
 
     public boolean isOpenBatchFull() {
         return effects.getLength() + openBatch.replies.getReplyBytes() >= FULL_BATCH_BYTES;
+    }
+
+    /** Returns whether more effects could make the open batch too large for a frame. */
+    public boolean isOpenBatchOversized() {
+        return effects.getLength() >= OVERSIZED_BATCH_BYTES;
     }
 
     /** Returns whether memory reflects only closed batches, as a checkpoint requires. */
