@@ -24,6 +24,7 @@ import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.Supplier;
 
 /**
@@ -170,7 +171,7 @@ public final class Executor {
             schedulerEpoch = ownership.getEpoch();
             scheduler.rewind();
         }
-        return scheduler.hasDueCalls() && writeLimits.getLogRefusal() == null;
+        return scheduler.hasDueCalls() && parkedCalls.hasCapacityForDueCalls() && writeLimits.getLogRefusal() == null;
     }
 
     /** Queues up to maxCallCount scheduled calls whose time has come, for {@link #resumeCall}. */
@@ -248,8 +249,9 @@ public final class Executor {
     }
 
     private void parkClientCall(ClientCall call, RowKey missingKey) {
-        if (call.reservation == null && !parkedCalls.hasCapacityFor(missingKey)) {
-            refuseCall(call, "too many calls are waiting for rows from shard " + loans.getHoldingShardId(missingKey));
+        OptionalInt fullShardId = parkedCalls.findShardWithoutCapacity(call, transaction.getLendableAccesses());
+        if (fullShardId.isPresent()) {
+            refuseCall(call, "too many calls are waiting for rows from shard " + fullShardId.getAsInt());
             return;
         }
         requests.markWaiting(call);

@@ -8,6 +8,7 @@ import io.hotshard.engine.loan.Reservation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The lendable rows that the running function has touched, and where each of them is. Reusable. */
@@ -44,6 +45,10 @@ final class LendableAccesses {
     @Nullable
     RowKey getFirstMissingKey() {
         return firstMissingKey;
+    }
+
+    Stream<RowKey> streamMissingKeys() {
+        return accesses.stream().filter(Access::missing).map(Access::key);
     }
 
     RowKey[] getSortedKeys() {

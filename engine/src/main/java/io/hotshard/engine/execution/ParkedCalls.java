@@ -6,12 +6,16 @@ import io.hotshard.engine.loan.Reservation;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import org.agrona.collections.Int2IntCounterMap;
 
 /** The calls that wait for lendable rows. They have a limit per shard, so a dead shard delays only its own calls. */
 final class ParkedCalls {
     private static final int MAX_BYTES_PER_SHARD = 8 * 1024 * 1024;
     private static final long MAX_BYTES = 64 * 1024 * 1024;
+
+    /** Scheduled calls cannot be refused. Above this, those that are due stay in their rows. */
+    private static final long MAX_DUE_CALL_BYTES = 16 * 1024 * 1024;
 
     private final Loans loans;
     /** Each call is at its parkedIndex. */
@@ -20,6 +24,7 @@ final class ParkedCalls {
     private final ArrayDeque<Call> awakenedCalls = new ArrayDeque<>();
     private final Int2IntCounterMap parkedBytesByShardId = new Int2IntCounterMap(0);
     private long parkedBytes;
+    private long dueCallBytes;
 
     ParkedCalls(Loans loans) {
         this.loans = loans;
@@ -29,9 +34,21 @@ final class ParkedCalls {
         return calls;
     }
 
-    boolean hasCapacityFor(RowKey missingKey) {
-        return parkedBytes < MAX_BYTES
-                && parkedBytesByShardId.get(loans.getHoldingShardId(missingKey)) < MAX_BYTES_PER_SHARD;
+    /** Returns a shard for which call would wait and is not allowed to. A parked call keeps the share that it has. */
+    OptionalInt findShardWithoutCapacity(ClientCall call, LendableAccesses accesses) {
+        if (parkedBytes < MAX_BYTES_PER_SHARD) {
+            return OptionalInt.empty();
+        }
+        return accesses.streamMissingKeys()
+                .mapToInt(loans::getHoldingShardId)
+                .filter(shardId -> call.reservation == null
+                        ? parkedBytes >= MAX_BYTES || isShardFull(shardId)
+                        : shardId != call.blockingShardId && isShardFull(shardId))
+                .findFirst();
+    }
+
+    boolean hasCapacityForDueCalls() {
+        return dueCallBytes < MAX_DUE_CALL_BYTES;
     }
 
     /** Parks call, for the first time or again, until it holds sortedKeys, of which missingKey is not here. */
@@ -40,15 +57,12 @@ final class ParkedCalls {
             call.reservation = new Reservation(() -> awakenedCalls.add(call));
             call.parkedIndex = calls.size();
             calls.add(call);
-            // Scheduled calls cannot be refused, so they do not use up the clients' share.
-            if (!(call instanceof DueCall)) {
-                call.blockingShardId = loans.getHoldingShardId(missingKey);
-                addParkedBytes(call, call.getParkedBytes());
-            }
+            addParkedBytes(call, call.getParkedBytes());
         }
         if (loans.reserveRows(call.reservation, sortedKeys)) {
             throw new IllegalStateException("missingKey=" + missingKey + " was reserved without a wait");
         }
+        chargeAwaitedShard(call, call.reservation);
     }
 
     /** Queues a call that waits for nothing but its turn. */
@@ -66,7 +80,11 @@ final class ParkedCalls {
 
     /** Returns whether an awakened call has all its rows. If not, it waits for the next. */
     boolean acquireRows(Call call) {
-        return call.reservation == null || loans.continueReservation(call.reservation);
+        if (call.reservation == null || loans.continueReservation(call.reservation)) {
+            return true;
+        }
+        chargeAwaitedShard(call, call.reservation);
+        return false;
     }
 
     /** Releases the rows of a call that has ended, if it was ever parked. */
@@ -76,9 +94,7 @@ final class ParkedCalls {
         }
         loans.releaseReservation(call.reservation);
         call.reservation = null;
-        if (!(call instanceof DueCall)) {
-            addParkedBytes(call, -call.getParkedBytes());
-        }
+        addParkedBytes(call, -call.getParkedBytes());
         Call lastCall = calls.removeLast();
         if (lastCall != call) {
             lastCall.parkedIndex = call.parkedIndex;
@@ -86,8 +102,26 @@ final class ParkedCalls {
         }
     }
 
+    private boolean isShardFull(int shardId) {
+        return parkedBytesByShardId.get(shardId) >= MAX_BYTES_PER_SHARD;
+    }
+
+    /** A call that has its rows from one shard and waits for another must not use up the first one's share. */
+    private void chargeAwaitedShard(Call call, Reservation reservation) {
+        int shardId = loans.getHoldingShardId(reservation.getAwaitedKey());
+        if (shardId != call.blockingShardId) {
+            addParkedBytes(call, -call.getParkedBytes());
+            call.blockingShardId = shardId;
+            addParkedBytes(call, call.getParkedBytes());
+        }
+    }
+
     private void addParkedBytes(Call call, int byteCount) {
-        parkedBytes += byteCount;
-        parkedBytesByShardId.addAndGet(call.blockingShardId, byteCount);
+        if (call instanceof DueCall) {
+            dueCallBytes += byteCount;
+        } else {
+            parkedBytes += byteCount;
+            parkedBytesByShardId.addAndGet(call.blockingShardId, byteCount);
+        }
     }
 }

@@ -138,6 +138,7 @@ final class Scheduler {
     }
 
     void recordFailure(ScheduledCall key, String message) {
+        deleteOldestFailureIfExpired();
         scratch.clear();
         scratch.writeString(message);
         readRow(key);
@@ -148,6 +149,24 @@ final class Scheduler {
         if (Long.bitCount(failureCount) == 1) {
             LOGGER.warn("{} failed, failureCount={}: {}", key, failureCount, message);
         }
+    }
+
+    /** Each new record replaces an expired one, so the table is bounded by the failures of one retention period. */
+    private void deleteOldestFailureIfExpired() {
+        List<ScheduledCall> expiredKeys = new ArrayList<>(1);
+        effects.getRows()
+                .scanPartition(
+                        SystemTables.PARTITION_HASH,
+                        SystemTables.FAILED_CALLS,
+                        Long.MIN_VALUE,
+                        0,
+                        (_, _, timeMs, callId, _, _) -> {
+                            if (timeMs < metadata.getExpiryFloorMs()) {
+                                expiredKeys.add(new ScheduledCall(timeMs, callId));
+                            }
+                            return false;
+                        });
+        expiredKeys.forEach(key -> effects.deleteSystemRow(SystemTables.FAILED_CALLS, key.timeMs(), key.callId()));
     }
 
     private int readRow(ScheduledCall key) {

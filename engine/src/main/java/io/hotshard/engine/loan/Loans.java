@@ -134,6 +134,7 @@ public final class Loans implements ShardLinks.LeaderListener {
     }
 
     private void waitForKey(Reservation reservation, int index) {
+        reservation.setAwaitedIndex(index);
         RowKey[] keys = reservation.getKeys();
         int ownerShardId = ownership.findRemoteShardId(keys[index].partitionHash());
         if (isOwned(keys[index].partitionHash())) {

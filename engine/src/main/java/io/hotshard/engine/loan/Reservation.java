@@ -15,10 +15,20 @@ public final class Reservation {
     private final List<Pin> pins = new ArrayList<>(2);
     private RowKey[] keys = {};
     private long pinTimeoutNs = INITIAL_PIN_TIMEOUT_NS;
+    private int awaitedIndex;
 
     /** onRowArrived must only queue the call; the executor later passes this to {@link Loans#continueReservation}. */
     public Reservation(Runnable onRowArrived) {
         this.onRowArrived = onRowArrived;
+    }
+
+    /** Returns the key of the current wait. */
+    public RowKey getAwaitedKey() {
+        return keys[awaitedIndex];
+    }
+
+    void setAwaitedIndex(int index) {
+        awaitedIndex = index;
     }
 
     /** Returns the keys in ascending order. */
