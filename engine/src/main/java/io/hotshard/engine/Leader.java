@@ -88,7 +88,7 @@ final class Leader {
         this.prefetcher = new PartitionPrefetcher(effects.getRows());
         this.links = new ShardLinks(shardId, term, directory, context.network(), pipeline);
         this.ownership = new Ownership(shardId, moveTable, context.foundingDirectory(), directory.get());
-        this.loans = new Loans(ownership, links, effects, metadata);
+        this.loans = new Loans(ownership, links, effects, metadata, () -> limits.getGrowthRefusal() == null);
         this.moves = new Moves(new MoveContext(
                 moveTable,
                 ownership,

@@ -237,8 +237,8 @@ public final class Executor {
             return;
         }
         if (status == Status.OK) {
-            refusal = writeLimits.getGrowthRefusal();
-            if (refusal != null && transaction.growsRows()) {
+            refusal = transaction.findGrowthRefusal(writeLimits.getGrowthRefusal());
+            if (refusal != null) {
                 refuseCall(call, refusal);
                 return;
             }

@@ -87,8 +87,26 @@ final class Transaction implements TransactionContext {
         loans.writeOutbox();
     }
 
-    /** Returns whether the write set would add to this shard's rows. */
-    boolean growsRows() {
+    /** Returns why the write set is refused if it would add to the rows of a shard that is out of memory, or null. */
+    @Nullable
+    String findGrowthRefusal(@Nullable String localRefusal) {
+        if (localRefusal != null && growsLocalRows()) {
+            return localRefusal;
+        }
+        long growthBytes = 0;
+        int fullShardId = 0;
+        for (int index = 0; index < writeSet.getWriteCount(); index++) {
+            Write write = writeSet.getWrite(index);
+            if (write.borrowedRow != null && !write.borrowedRow.canGrow()) {
+                byte[] value = write.borrowedRow.getValue();
+                growthBytes += getRowBytes(write.length) - getRowBytes(value == null ? RowStore.ABSENT : value.length);
+                fullShardId = write.borrowedRow.getOwnerShardId();
+            }
+        }
+        return growthBytes > 0 ? "shard " + fullShardId + " is out of memory, so the rows that it lends cannot grow" : null;
+    }
+
+    private boolean growsLocalRows() {
         long growthBytes = 0;
         for (int index = 0; index < writeSet.getWriteCount(); index++) {
             Write write = writeSet.getWrite(index);

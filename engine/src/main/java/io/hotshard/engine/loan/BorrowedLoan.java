@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class BorrowedLoan implements Pin {
     final int ownerShardId;
     final long loanId;
+    final boolean canGrow;
     /** The acquire's keys, of which the first rows.length were granted. */
     final RowKey[] keys;
 
@@ -23,6 +24,7 @@ final class BorrowedLoan implements Pin {
         this.borrower = borrower;
         this.ownerShardId = ownerShardId;
         this.loanId = grant.loanId();
+        this.canGrow = grant.canGrow();
         this.keys = keys;
         this.rows = new BorrowedRow[grant.values().length];
         for (int index = 0; index < rows.length; index++) {

@@ -13,6 +13,15 @@ public final class BorrowedRow {
         this.value = value;
     }
 
+    public int getOwnerShardId() {
+        return loan.ownerShardId;
+    }
+
+    /** Returns false if the owner was out of memory when it lent the row. */
+    public boolean canGrow() {
+        return loan.canGrow;
+    }
+
     /** Returns null if the row is absent. */
     public byte @Nullable [] getValue() {
         return value;

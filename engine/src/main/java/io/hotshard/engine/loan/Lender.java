@@ -19,6 +19,7 @@ import io.hotshard.engine.move.Ownership;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.rows.RowStore;
 import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -33,17 +34,19 @@ final class Lender {
     private final Ownership ownership;
     private final EffectWriter effects;
     private final ShardMetadata metadata;
+    private final BooleanSupplier canGrow;
     private final OwnedRows ownedRows = new OwnedRows();
     private final Long2ObjectHashMap<Loan> loansById = new Long2ObjectHashMap<>();
     private final ByteWriter scratch = new ByteWriter();
     private long nowNs;
 
     /** Loads the loans of earlier terms. Their grants may be lost, so they are due for a recall. */
-    Lender(ShardLinks links, Ownership ownership, EffectWriter effects, ShardMetadata metadata) {
+    Lender(ShardLinks links, Ownership ownership, EffectWriter effects, ShardMetadata metadata, BooleanSupplier canGrow) {
         this.links = links;
         this.ownership = ownership;
         this.effects = effects;
         this.metadata = metadata;
+        this.canGrow = canGrow;
         effects.getRows()
                 .scanPartition(
                         SystemTables.PARTITION_HASH, SystemTables.LOANS, 0, 0, (_, _, loanId, _, value, length) -> {
@@ -185,7 +188,7 @@ final class Lender {
         scratch.clear();
         loan.encode(scratch);
         effects.putSystemRow(SystemTables.LOANS, loan.loanId, 0, scratch);
-        links.sendAfterCommit(link, new Grant(loan.loanId, loan.borrowerTerm, loan.acquireNumber, values));
+        links.sendAfterCommit(link, new Grant(loan.loanId, loan.borrowerTerm, loan.acquireNumber, canGrow.getAsBoolean(), values));
     }
 
     private byte @Nullable [] readRow(RowKey key) {

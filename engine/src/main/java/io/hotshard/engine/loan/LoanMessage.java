@@ -30,8 +30,12 @@ public sealed interface LoanMessage extends LinkMessage {
         }
     }
 
-    /** Owner to borrower: the values of a prefix of the acquire's keys. An absent row is null. */
-    record Grant(long loanId, long borrowerTerm, long acquireNumber, byte[] @Nullable [] values)
+    /**
+     * Owner to borrower: the values of a prefix of the acquire's keys. An absent row is null.
+     *
+     * @param canGrow whether the owner has memory for larger rows; it cannot refuse a return
+     */
+    record Grant(long loanId, long borrowerTerm, long acquireNumber, boolean canGrow, byte[] @Nullable [] values)
             implements LoanMessage {
         @Override
         public void encode(ByteWriter writer) {
@@ -39,6 +43,7 @@ public sealed interface LoanMessage extends LinkMessage {
             writer.writeVarLong(loanId);
             writer.writeVarLong(borrowerTerm);
             writer.writeVarLong(acquireNumber);
+            writer.writeBoolean(canGrow);
             writer.writeVarLong(values.length);
             for (byte[] value : values) {
                 writeValue(writer, value);
@@ -107,7 +112,7 @@ public sealed interface LoanMessage extends LinkMessage {
         long id = reader.readVarLong();
         return switch (type) {
             case ACQUIRE -> new Acquire(id, readKeys(reader));
-            case GRANT -> new Grant(id, reader.readVarLong(), reader.readVarLong(), readValues(reader));
+            case GRANT -> new Grant(id, reader.readVarLong(), reader.readVarLong(), reader.readBoolean(), readValues(reader));
             case RETURN -> new Return(id, reader.readSizedBytes());
             case RETURN_ACK -> new ReturnAck(id);
             case RECALL -> new Recall(id, reader.readVarLong(), reader.readVarLong());

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,9 +32,10 @@ public final class Loans implements ShardLinks.LeaderListener {
 
     private long nowNs;
 
-    public Loans(Ownership ownership, ShardLinks links, EffectWriter effects, ShardMetadata metadata) {
+    /** canGrow returns whether this shard has memory for larger rows. */
+    public Loans(Ownership ownership, ShardLinks links, EffectWriter effects, ShardMetadata metadata, BooleanSupplier canGrow) {
         this.ownership = ownership;
-        this.lender = new Lender(links, ownership, effects, metadata);
+        this.lender = new Lender(links, ownership, effects, metadata, canGrow);
         this.borrower = new Borrower(links, effects);
     }
 
