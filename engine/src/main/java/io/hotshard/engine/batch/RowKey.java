@@ -21,6 +21,11 @@ public record RowKey(long partitionHash, int tableId, long firstKey, long second
         return partitionHash == otherPartitionHash && tableId == otherTableId;
     }
 
+    /** Returns the lowest key of this key's table in its partition. */
+    public RowKey getTableStart() {
+        return new RowKey(partitionHash, tableId, Long.MIN_VALUE, Long.MIN_VALUE);
+    }
+
     public void encode(ByteWriter writer) {
         writer.writeLong(partitionHash);
         writer.writeByte(tableId);

@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The lendable rows that the running function has touched, and where each of them is. Reusable. */
 final class LendableAccesses {
-    /** A scan waits for this many lent rows at a time. */
-    private static final int MAX_SCANNED_KEYS = 16;
-
     /** A row is either stored on this shard, or borrowed, or missing. */
     record Access(RowKey key, @Nullable BorrowedRow borrowedRow, boolean missing) {}
 
@@ -74,17 +71,25 @@ final class LendableAccesses {
         return addAccess(new RowKey(partitionHash, tableId, firstKey, secondKey));
     }
 
-    /** Notes a scan of one owned partition's table from firstKey through lastKey. */
+    /**
+     * Notes a scan of one owned partition's table from firstKey through lastKey. If the call is parked, its pin on the
+     * table's start stops further loans, so it need wait for only one lent row at a time.
+     */
     void accessRange(RowKey firstKey, RowKey lastKey) {
-        for (RowKey key : loans.findContendedKeys(firstKey.partitionHash(), firstKey.tableId())) {
-            boolean isRelevant = scannedKeyCount < MAX_SCANNED_KEYS || (firstMissingKey == null && loans.isLent(key));
-            if (isRelevant
-                    && key.compareTo(firstKey) >= 0
-                    && key.compareTo(lastKey) <= 0
-                    && accesses.stream().noneMatch(access -> access.key().equals(key))) {
-                addAccess(key);
-                scannedKeyCount++;
-            }
+        List<RowKey> contendedKeys = loans.findContendedKeys(firstKey.partitionHash(), firstKey.tableId());
+        if (!contendedKeys.isEmpty()) {
+            addScannedKey(firstKey.getTableStart());
+            contendedKeys.stream()
+                    .filter(key -> key.compareTo(firstKey) >= 0 && key.compareTo(lastKey) <= 0 && loans.isLent(key))
+                    .max(RowKey::compareTo)
+                    .ifPresent(this::addScannedKey);
+        }
+    }
+
+    private void addScannedKey(RowKey key) {
+        if (accesses.stream().noneMatch(access -> access.key().equals(key))) {
+            addAccess(key);
+            scannedKeyCount++;
         }
     }
 

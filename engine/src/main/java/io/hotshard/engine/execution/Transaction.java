@@ -103,7 +103,9 @@ final class Transaction implements TransactionContext {
                 fullShardId = write.borrowedRow.getOwnerShardId();
             }
         }
-        return growthBytes > 0 ? "shard " + fullShardId + " is out of memory, so the rows that it lends cannot grow" : null;
+        return growthBytes > 0
+                ? "shard " + fullShardId + " is out of memory, so the rows that it lends cannot grow"
+                : null;
     }
 
     private boolean growsLocalRows() {

@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * The owner's side of loans. It serves the waiters on a row, local and remote, in arrival order. It never reclaims a
  * row by itself, because the borrower may have committed a change: a late loan is recalled until it is returned.
+ *
+ * <p>A parked scan pins the start key of its table. No row of that table and partition is lent meanwhile, because the
+ * scan would starve if a new row left before each lent one returned.
  */
 final class Lender {
     private static final long RECALL_INTERVAL_NS = 250_000_000;
@@ -41,7 +44,12 @@ final class Lender {
     private long nowNs;
 
     /** Loads the loans of earlier terms. Their grants may be lost, so they are due for a recall. */
-    Lender(ShardLinks links, Ownership ownership, EffectWriter effects, ShardMetadata metadata, BooleanSupplier canGrow) {
+    Lender(
+            ShardLinks links,
+            Ownership ownership,
+            EffectWriter effects,
+            ShardMetadata metadata,
+            BooleanSupplier canGrow) {
         this.links = links;
         this.ownership = ownership;
         this.effects = effects;
@@ -88,7 +96,13 @@ final class Lender {
         OwnedRow row = ownedRows.findRow(acquire.keys()[0]);
         if (row == null) {
             grantLoan(link, acquire);
-        } else if (!row.hasAcquire(link.getShardId(), link.getTerm(), acquire.acquireNumber())) {
+        } else {
+            addRemoteWaiter(row, link, acquire);
+        }
+    }
+
+    private static void addRemoteWaiter(OwnedRow row, ShardLink link, Acquire acquire) {
+        if (!row.hasAcquire(link.getShardId(), link.getTerm(), acquire.acquireNumber())) {
             row.waiters.add(new RemoteWaiter(link, link.getTerm(), acquire));
         }
     }
@@ -124,7 +138,7 @@ final class Lender {
                         return;
                     }
                     if (remote.borrowerTerm() == remote.link().getTerm()) {
-                        grantLoan(remote.link(), remote.acquire());
+                        resumeAcquire(row, remote);
                     }
                 }
             }
@@ -133,6 +147,21 @@ final class Lender {
         if (row.loan == null && row.pinCount == 0) {
             ownedRows.removeRow(row);
         }
+    }
+
+    private void resumeAcquire(OwnedRow awaitedRow, RemoteWaiter waiter) {
+        if (waiter.acquire().keys()[0].equals(awaitedRow.key)) {
+            grantLoan(waiter.link(), waiter.acquire());
+        } else {
+            // It waited for a scan, and has yet to ask for its row.
+            handleAcquire(waiter.link(), waiter.acquire());
+        }
+    }
+
+    /** Returns the start row of key's table if a scan pins it, or null. */
+    private @Nullable OwnedRow findScanPin(RowKey key) {
+        OwnedRow row = ownedRows.hasRows(key.partitionHash()) ? ownedRows.findRow(key.getTableStart()) : null;
+        return row != null && row.pinCount > 0 ? row : null;
     }
 
     /** Recalls the loans that the link's shard took under an earlier leader. */
@@ -167,9 +196,15 @@ final class Lender {
             links.sendAfterCommit(link, new LoanMessage.Redirect(acquire.acquireNumber(), link.getTerm(), range));
             return;
         }
+        OwnedRow scanPin = findScanPin(keys[0]);
+        if (scanPin != null) {
+            addRemoteWaiter(scanPin, link, acquire);
+            return;
+        }
         int freeCount = 1;
         while (freeCount < keys.length
                 && ownedRows.findRow(keys[freeCount]) == null
+                && findScanPin(keys[freeCount]) == null
                 && ownership.isServed(keys[freeCount].partitionHash())) {
             freeCount++;
         }
@@ -188,7 +223,8 @@ final class Lender {
         scratch.clear();
         loan.encode(scratch);
         effects.putSystemRow(SystemTables.LOANS, loan.loanId, 0, scratch);
-        links.sendAfterCommit(link, new Grant(loan.loanId, loan.borrowerTerm, loan.acquireNumber, canGrow.getAsBoolean(), values));
+        links.sendAfterCommit(
+                link, new Grant(loan.loanId, loan.borrowerTerm, loan.acquireNumber, canGrow.getAsBoolean(), values));
     }
 
     private byte @Nullable [] readRow(RowKey key) {

@@ -112,7 +112,8 @@ public sealed interface LoanMessage extends LinkMessage {
         long id = reader.readVarLong();
         return switch (type) {
             case ACQUIRE -> new Acquire(id, readKeys(reader));
-            case GRANT -> new Grant(id, reader.readVarLong(), reader.readVarLong(), reader.readBoolean(), readValues(reader));
+            case GRANT ->
+                new Grant(id, reader.readVarLong(), reader.readVarLong(), reader.readBoolean(), readValues(reader));
             case RETURN -> new Return(id, reader.readSizedBytes());
             case RETURN_ACK -> new ReturnAck(id);
             case RECALL -> new Recall(id, reader.readVarLong(), reader.readVarLong());

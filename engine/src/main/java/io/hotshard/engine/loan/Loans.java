@@ -33,7 +33,12 @@ public final class Loans implements ShardLinks.LeaderListener {
     private long nowNs;
 
     /** canGrow returns whether this shard has memory for larger rows. */
-    public Loans(Ownership ownership, ShardLinks links, EffectWriter effects, ShardMetadata metadata, BooleanSupplier canGrow) {
+    public Loans(
+            Ownership ownership,
+            ShardLinks links,
+            EffectWriter effects,
+            ShardMetadata metadata,
+            BooleanSupplier canGrow) {
         this.ownership = ownership;
         this.lender = new Lender(links, ownership, effects, metadata, canGrow);
         this.borrower = new Borrower(links, effects);
@@ -74,7 +79,6 @@ public final class Loans implements ShardLinks.LeaderListener {
                 .streamPartition(partitionHash)
                 .map(row -> row.key)
                 .filter(key -> key.tableId() == tableId)
-                .sorted()
                 .toList();
     }
 
