@@ -1,6 +1,7 @@
 package io.hotshard.testkit;
 
 import io.hotshard.client.core.Connector;
+import io.hotshard.protocol.Frames;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -11,6 +12,12 @@ final class SimulatedNetwork {
     /** The probabilities with which a frame between nodes is lost, sent twice, and delayed past later frames. */
     record FrameFaults(double lossRate, double duplicationRate, double delayRate) {
         static final FrameFaults NONE = new FrameFaults(0, 0, 0);
+    }
+
+    /** Lets a scripted scenario see each frame between nodes. */
+    interface FrameFilter {
+        /** Returns whether the network carries frame. */
+        boolean admitFrame(int senderNodeId, int receiverNodeId, byte[] frame);
     }
 
     private static final int MAX_FAULT_DELAY_MS = 2000;
@@ -24,6 +31,7 @@ final class SimulatedNetwork {
     private final BitSet blockedLinks = new BitSet();
     private final List<SimulatedConnection> connections = new ArrayList<>();
     private FrameFaults frameFaults = FrameFaults.NONE;
+    private FrameFilter frameFilter = (_, _, _) -> true;
 
     SimulatedNetwork(EventQueue events, RandomGenerator random, List<SimulatedNode> nodes, ClusterOptions options) {
         this.events = events;
@@ -40,6 +48,10 @@ final class SimulatedNetwork {
 
     void setFrameFaults(FrameFaults faults) {
         frameFaults = faults;
+    }
+
+    void setFrameFilter(FrameFilter filter) {
+        frameFilter = filter;
     }
 
     void blockLink(int sender, int receiver) {
@@ -60,7 +72,11 @@ final class SimulatedNetwork {
 
     void sendPeerFrame(SimulatedNode sender, SimulatedNode receiver, byte[] frame) {
         events.addToDigest(frame);
-        if (random.nextDouble() >= frameFaults.lossRate) {
+        if (frame.length > Frames.MAX_NODE_FRAME_BYTES) {
+            throw new AssertionError(sender + " sent frameBytes=" + frame.length + ", which no node accepts");
+        }
+        if (frameFilter.admitFrame(sender.getNodeId(), receiver.getNodeId(), frame)
+                && random.nextDouble() >= frameFaults.lossRate) {
             Runnable delivery = () -> receiver.receivePeerFrame(sender.getNodeId(), frame);
             transmit(sender, receiver, delivery);
             if (random.nextDouble() < frameFaults.duplicationRate) {

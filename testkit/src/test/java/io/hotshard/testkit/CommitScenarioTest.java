@@ -1,0 +1,128 @@
+package io.hotshard.testkit;
+
+import static io.hotshard.testkit.CounterApplication.INCREMENT;
+import static io.hotshard.testkit.CounterApplication.READ;
+import static io.hotshard.testkit.Scenario.HOME;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Outcome;
+import io.hotshard.testkit.CounterApplication.CounterId;
+import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
+import io.hotshard.testkit.ScriptedNetwork.PeerFrame;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** What a leader reveals, undoes and checkpoints when it has executed ahead of its commit. */
+final class CommitScenarioTest {
+    private static final int ROW_BYTES = 20_000;
+
+    @AutoClose
+    private final Scenario scenario = Scenario.startWithFrequentCheckpoints();
+
+    private final CounterId counter = scenario.getCounterId(HOME, 0);
+    private final CounterId otherCounter = scenario.getCounterId(HOME, 1);
+    private final ReplicaHost firstLeader = scenario.getLeader(HOME);
+
+    @Test
+    void answersNoReadAsDeposedLeader() {
+        scenario.isolateHomeLeader();
+        scenario.waitForSuccessor(firstLeader);
+        scenario.sendCall(INCREMENT, HOME, counter).awaitResult();
+        assertTrue(firstLeader.findStatus().serving());
+
+        DirectCall read = scenario.createCall(READ, HOME, counter).sendTo(firstLeader);
+        assertEquals(ErrorCode.UNAVAILABLE, read.awaitError().code());
+    }
+
+    @Test
+    void answersNoReadOrRetryBeforeFollowersSyncTheWrite() {
+        List<ReplicaHost> followers = scenario.getHosts(HOME).subList(1, 3);
+        followers.forEach(host -> host.setDiskSlowdown(10_000));
+        DirectCall increment = scenario.sendCall(INCREMENT, HOME, counter);
+        scenario.cluster.runFor(2);
+        // The followers answer confirmation rounds meanwhile.
+        List<DirectCall> calls =
+                List.of(increment, increment.sendTo(firstLeader), scenario.sendCall(READ, HOME, counter));
+        scenario.runForRoundTrip();
+        assertTrue(calls.stream().noneMatch(DirectCall::isAnswered));
+
+        assertEquals(
+                List.of(1L, 1L, 1L), calls.stream().map(DirectCall::awaitCount).toList());
+    }
+
+    @Test
+    void undoesRowsAndResultsOfUncommittedBatches() {
+        HeldFrames partition = scenario.isolateHomeLeader();
+        DirectCall lostCall = scenario.sendCall(INCREMENT, HOME, counter, otherCounter);
+        scenario.waitForSuccessor(firstLeader);
+        scenario.sendCall(INCREMENT, HOME, counter).awaitResult();
+        healPartition(partition);
+        assertEquals(Outcome.UNKNOWN, lostCall.awaitError().outcome());
+        scenario.checkConvergence();
+        scenario.waitUntil(() -> scenario.getLeader(HOME) == firstLeader);
+
+        assertEquals(List.of(2L, 1L), lostCall.sendTo(firstLeader).awaitCounts());
+    }
+
+    @Test
+    void discardsCheckpointThatCopiedUndoneRows() {
+        HeldFrames partition = scenario.isolateHomeLeader();
+        for (int batchCount = 0; batchCount < 4; batchCount++) {
+            scenario.createPaddedCall(INCREMENT, HOME, List.of(counter), ROW_BYTES)
+                    .sendTo(firstLeader);
+            scenario.cluster.runFor(100);
+        }
+        scenario.cluster.runFor(1000);
+        assertTrue(firstLeader.getFiles().copyFiles().keySet().stream().anyMatch(name -> name.startsWith("rows-")));
+        // The successor commits other entries at the indexes that the checkpoint waits for.
+        for (int batchCount = 0; batchCount < 8; batchCount++) {
+            scenario.sendCall(INCREMENT, HOME, otherCounter).awaitResult();
+        }
+        healPartition(partition);
+        scenario.cluster.runFor(200);
+        firstLeader.closeReplica();
+
+        scenario.checkConvergence();
+        assertEquals(
+                List.of(0L, 8L),
+                scenario.sendCall(READ, HOME, counter, otherCounter).awaitCounts());
+    }
+
+    @Test
+    void repeatsCheckpointTransferThatWasCorruptedOnTheNetwork() {
+        scenario.sendPaddedCall(INCREMENT, HOME, List.of(counter), ROW_BYTES).awaitResult();
+        ReplicaHost follower = scenario.getHosts(HOME).getLast();
+        follower.closeReplica();
+        follower.getFiles().restoreFiles(Map.of());
+        for (int batchCount = 0; batchCount < 40; batchCount++) {
+            scenario.sendPaddedCall(INCREMENT, HOME, List.of(otherCounter), ROW_BYTES)
+                    .awaitResult();
+            scenario.runForRoundTrip();
+        }
+        scenario.cluster.runFor(1000);
+        // The log has been compacted, so the first padding that the follower can use is in a checkpoint.
+        follower.openReplica();
+        HeldFrames chunks = scenario.network.holdFrames(
+                frame -> frame.receiverNodeId() == follower.getNode().getNodeId() && findPadding(frame) >= 0);
+        chunks.waitForFrames(1);
+        PeerFrame chunk = chunks.getFrames().getFirst();
+        chunk.bytes()[findPadding(chunk)] ^= 1;
+        chunks.releaseFrames();
+
+        scenario.checkConvergence();
+    }
+
+    private void healPartition(HeldFrames partition) {
+        partition.dropFrames();
+        firstLeader.getNode().setClockSlowdown(1);
+    }
+
+    private static int findPadding(PeerFrame frame) {
+        return new String(frame.bytes(), StandardCharsets.ISO_8859_1).indexOf("x".repeat(100));
+    }
+}

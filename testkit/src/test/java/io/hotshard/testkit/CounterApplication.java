@@ -1,0 +1,115 @@
+package io.hotshard.testkit;
+
+import io.hotshard.api.Application;
+import io.hotshard.api.Key;
+import io.hotshard.api.PartitionId;
+import io.hotshard.api.PartitionKind;
+import io.hotshard.api.Result;
+import io.hotshard.api.Table;
+import io.hotshard.api.TransactionContext;
+import io.hotshard.api.TransactionFunction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The lendable counters of scripted scenarios. A count shows how often, and in which order, calls took effect. */
+final class CounterApplication implements Application {
+    record Counter(@PartitionId long partitionId, @Key long key, long count, String padding) {}
+
+    record CounterId(long partitionId, long key) {}
+
+    /** An increment stores padding in each counter, which sets the size of its row. */
+    record Command(long homeId, List<CounterId> counterIds, String padding) {}
+
+    record Counts(List<Long> values) {}
+
+    enum Rejection {
+        ABSENT
+    }
+
+    /** How long after its parent a scheduled call is due. */
+    static final int DELAY_MS = 1000;
+
+    static final PartitionKind PARTITION = PartitionKind.define("partition");
+    static final Table<Counter> COUNTERS = Table.defineLendable(1, "counters", PARTITION, Counter.class);
+
+    static final TransactionFunction<Command, Counts> READ = defineFunction("read")
+            .reads((context, command) ->
+                    returnCounts(command.counterIds().stream().map(id -> readCount(context, id))));
+
+    static final TransactionFunction<Command, Counts> SCAN = defineFunction("scan")
+            .reads((context, command) -> returnCounts(
+                    context.scan(COUNTERS, command.homeId(), 0, 1000).stream().map(Counter::count)));
+
+    static final TransactionFunction<Command, Counts> GET_TIME =
+            defineFunction("getTime").reads((context, _) -> returnCounts(Stream.of(context.getTimeMs())));
+
+    static final TransactionFunction<Command, Counts> INCREMENT =
+            defineFunction("increment").writes(CounterApplication::incrementCounters);
+
+    /** Touches the other counters only once it has seen that the first exists. */
+    static final TransactionFunction<Command, Counts> REQUIRE_COUNTER = defineFunction("requireCounter")
+            .writes((context, command) ->
+                    readCount(context, command.counterIds().getFirst()) == 0
+                            ? Result.reject(Rejection.ABSENT)
+                            : incrementCounters(context, command));
+
+    static final TransactionFunction<Command, Counts> INCREMENT_AND_THROW = defineFunction("incrementAndThrow")
+            .writes((context, command) -> {
+                incrementCounters(context, command);
+                throw new IllegalStateException("incrementAndThrow always throws");
+            });
+
+    /** Schedules one increment for each counter. */
+    static final TransactionFunction<Command, Counts> INCREMENT_LATER =
+            defineFunction("incrementLater").writes((context, command) -> scheduleCalls(context, INCREMENT, command));
+
+    static final TransactionFunction<Command, Counts> THROW_LATER = defineFunction("throwLater")
+            .writes((context, command) -> scheduleCalls(context, INCREMENT_AND_THROW, command));
+
+    @Override
+    public List<Table<?>> getTables() {
+        return List.of(COUNTERS);
+    }
+
+    @Override
+    public List<TransactionFunction<?, ?>> getFunctions() {
+        return List.of(
+                READ, SCAN, GET_TIME, INCREMENT, REQUIRE_COUNTER, INCREMENT_AND_THROW, INCREMENT_LATER, THROW_LATER);
+    }
+
+    private static TransactionFunction.Builder<Command, Counts> defineFunction(String name) {
+        return TransactionFunction.define(name, Command.class, Counts.class)
+                .homeIn(PARTITION, Command::homeId)
+                .rejectWith(Rejection.class);
+    }
+
+    private static Result<Counts> incrementCounters(TransactionContext context, Command command) {
+        List<Long> counts = new ArrayList<>();
+        for (CounterId id : command.counterIds()) {
+            counts.add(readCount(context, id) + 1);
+            context.put(COUNTERS, new Counter(id.partitionId(), id.key(), counts.getLast(), command.padding()));
+        }
+        return Result.ok(new Counts(counts));
+    }
+
+    private static Result<Counts> scheduleCalls(
+            TransactionContext context, TransactionFunction<Command, Counts> function, Command command) {
+        for (CounterId id : command.counterIds()) {
+            context.schedule(
+                    context.getTimeMs() + DELAY_MS,
+                    function,
+                    new Command(command.homeId(), List.of(id), command.padding()));
+        }
+        return returnCounts(Stream.empty());
+    }
+
+    private static long readCount(TransactionContext context, CounterId id) {
+        Counter counter = context.get(COUNTERS, id.partitionId(), id.key());
+        return counter == null ? 0 : counter.count();
+    }
+
+    private static Result<Counts> returnCounts(Stream<Long> counts) {
+        return Result.ok(new Counts(counts.toList()));
+    }
+}

@@ -1,0 +1,108 @@
+package io.hotshard.testkit;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import io.hotshard.api.RequestId;
+import io.hotshard.api.Result;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.ClientConnection;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.ReplyFrame;
+import io.hotshard.testkit.CounterApplication.Command;
+import io.hotshard.testkit.CounterApplication.Counts;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One attempt on its own connection to one replica. Unlike a client, it never retries and never times out. */
+final class DirectCall implements ClientConnection {
+    private final SimulatedCluster cluster;
+    private final TransactionFunction<Command, Counts> function;
+    private final Command command;
+    private final RequestId requestId;
+    private @Nullable Result<Counts> result;
+    private @Nullable CallError error;
+
+    DirectCall(
+            SimulatedCluster cluster,
+            TransactionFunction<Command, Counts> function,
+            Command command,
+            RequestId requestId) {
+        this.cluster = cluster;
+        this.function = function;
+        this.command = command;
+        this.requestId = requestId;
+    }
+
+    /** Sends a new attempt of this call's request to host. */
+    DirectCall sendTo(ReplicaHost host) {
+        DirectCall attempt = new DirectCall(cluster, function, command, requestId);
+        ByteWriter arguments = new ByteWriter();
+        function.getArgumentCodec().encode(command, arguments);
+        ByteWriter frame = new ByteWriter();
+        CallFrame.writeHeader(frame, host.getShardId(), function.getPriority(), Scenario.TIMEOUT_MS);
+        CallFrame.writeCall(
+                frame,
+                1,
+                function.getId(),
+                function.hashHomePartition(command),
+                requestId.highBits(),
+                requestId.lowBits(),
+                arguments.toByteArray());
+        host.deliverInput(replica -> replica.receiveClientFrame(attempt, frame.toByteArray()));
+        return attempt;
+    }
+
+    RequestId getRequestId() {
+        return requestId;
+    }
+
+    boolean isAnswered() {
+        return result != null || error != null;
+    }
+
+    Result<Counts> awaitResult() {
+        awaitReply();
+        assertNull(error, function + " has no result");
+        return result;
+    }
+
+    List<Long> awaitCounts() {
+        return awaitResult().getValue().values();
+    }
+
+    /** Returns the first count. */
+    long awaitCount() {
+        return awaitCounts().getFirst();
+    }
+
+    CallError awaitError() {
+        awaitReply();
+        assertNull(result, function + " has no error");
+        return error;
+    }
+
+    @Override
+    public void sendFrame(byte[] frame) {
+        assertFalse(isAnswered(), function + " was answered twice");
+        ReplyFrame replies = new ReplyFrame(frame);
+        replies.readNextReply();
+        error = replies.getError();
+        result = error == null ? function.getResultCodec().decode(replies.getBody()) : null;
+    }
+
+    @Override
+    public boolean isWritable() {
+        return true;
+    }
+
+    private void awaitReply() {
+        cluster.getEvents()
+                .runUntil(
+                        this::isAnswered,
+                        Scenario.TIMEOUT_MS,
+                        () -> function + " has no reply:" + cluster.describeShards());
+    }
+}

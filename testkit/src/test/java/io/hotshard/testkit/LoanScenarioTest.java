@@ -1,0 +1,306 @@
+package io.hotshard.testkit;
+
+import static io.hotshard.testkit.CounterApplication.COUNTERS;
+import static io.hotshard.testkit.CounterApplication.INCREMENT;
+import static io.hotshard.testkit.CounterApplication.READ;
+import static io.hotshard.testkit.CounterApplication.REQUIRE_COUNTER;
+import static io.hotshard.testkit.CounterApplication.SCAN;
+import static io.hotshard.testkit.Scenario.HOME;
+import static io.hotshard.testkit.Scenario.OWNER;
+import static io.hotshard.testkit.Scenario.THIRD;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.engine.loan.LoanMessage;
+import io.hotshard.engine.loan.LoanMessage.Grant;
+import io.hotshard.engine.loan.LoanMessage.Recall;
+import io.hotshard.engine.loan.LoanMessage.Return;
+import io.hotshard.testkit.CounterApplication.Counter;
+import io.hotshard.testkit.CounterApplication.CounterId;
+import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
+import io.hotshard.testkit.ScriptedNetwork.PeerFrame;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** HOME borrows a counter of OWNER. A lost update shows as a count that is too low. */
+final class LoanScenarioTest {
+    @AutoClose
+    private final Scenario scenario = Scenario.startCluster();
+
+    private final ScriptedNetwork network = scenario.network;
+    private final CounterId counter = scenario.getCounterId(OWNER, 0);
+    private final CounterId higherCounter = scenario.getCounterId(THIRD, 0);
+
+    @Test
+    void reclaimsNoRowOnTimeout() {
+        HeldFrames returns = network.holdMessages(Return.class);
+        scenario.sendCall(INCREMENT, HOME, counter).awaitResult();
+        DirectCall read = scenario.sendCall(READ, OWNER, counter);
+        DirectCall scan = scenario.sendCall(SCAN, OWNER);
+        scenario.cluster.runFor(30_000);
+        assertFalse(read.isAnswered() || scan.isAnswered());
+
+        returns.dropFrames();
+        assertEquals(1, read.awaitCount());
+        assertEquals(List.of(1L), scan.awaitCounts());
+        scenario.checkConvergence();
+    }
+
+    @Test
+    void grantsOnlyCommittedLoan() {
+        HeldFrames replication = network.holdReplication(OWNER);
+        DirectCall increment = scenario.sendCall(INCREMENT, HOME, counter);
+        scenario.runForRoundTrip();
+        assertEquals(1, scenario.getStatistics(OWNER).lentRowCount());
+        scenario.crashLeader(OWNER);
+        replication.dropFrames();
+
+        assertEquals(1, increment.awaitCount());
+        assertEquals(1, readAtOwner());
+    }
+
+    @Test
+    void returnsOnlyCommittedValue() {
+        HeldFrames replication = network.holdReplication(HOME);
+        DirectCall increment = scenario.sendCall(INCREMENT, HOME, counter);
+        scenario.runForRoundTrip();
+        assertEquals(1, scenario.getStatistics(HOME).unacknowledgedReturnCount());
+        scenario.crashLeader(HOME);
+        replication.dropFrames();
+
+        assertEquals(0, readAtOwner());
+        assertFalse(increment.isAnswered());
+    }
+
+    @Test
+    void keepsOutboxRowUntilOwnerCommitsReturn() {
+        HeldFrames returns = network.holdMessages(Return.class);
+        scenario.sendCall(INCREMENT, HOME, counter).awaitResult();
+        returns.waitForFrames(1);
+        HeldFrames replication = network.holdReplication(OWNER);
+        returns.releaseFrames();
+        scenario.runForRoundTrip();
+        scenario.crashLeader(OWNER);
+        replication.dropFrames();
+
+        assertEquals(1, readAtOwner());
+    }
+
+    @Test
+    void answersNoRecallAsDeposedLeader() {
+        ReplicaHost staleLeader = scenario.getLeader(HOME);
+        int staleNodeId = staleLeader.getNode().getNodeId();
+        scenario.isolateHomeLeader();
+        scenario.waitForSuccessor(staleLeader);
+        HeldFrames returns = network.holdMessages(Return.class);
+        scenario.sendCall(INCREMENT, HOME, counter).awaitResult();
+
+        // The owner's next leader hears only the stale leader, which knows nothing of the loan.
+        HeldFrames successorFrames = network.holdFrames(
+                frame -> frame.isFromShardToShard(HOME, OWNER) && frame.senderNodeId() != staleNodeId);
+        returns.dropFrames();
+        scenario.crashLeader(OWNER);
+        DirectCall read = scenario.sendCall(READ, OWNER, counter);
+        scenario.cluster.runFor(1000);
+        assertTrue(staleLeader.findStatus().serving());
+        assertTrue(
+                network.findSentFrames(Recall.class).stream().anyMatch(frame -> frame.receiverNodeId() == staleNodeId));
+
+        successorFrames.dropFrames();
+        assertEquals(1, read.awaitCount());
+    }
+
+    @Test
+    void ignoresGrantThatArrivesAfterItsRecall() {
+        HeldFrames grants = network.holdMessages(Grant.class);
+        DirectCall increment = scenario.sendCall(INCREMENT, HOME, counter);
+        grants.waitForFrames(1);
+        assertEquals(1, scenario.sendCall(INCREMENT, OWNER, counter).awaitCount());
+        grants.releaseFrames();
+
+        assertEquals(2, increment.awaitCount());
+        assertEquals(2, readAtOwner());
+    }
+
+    @Test
+    void ignoresGrantOfEarlierTermWithSameAcquireNumber() {
+        HeldFrames grants = network.holdMessages(Grant.class);
+        scenario.sendCall(INCREMENT, HOME, counter);
+        grants.waitForFrames(1);
+        scenario.crashLeader(HOME);
+        assertEquals(1, scenario.sendCall(INCREMENT, OWNER, counter).awaitCount());
+        DirectCall increment = scenario.sendCall(INCREMENT, HOME, counter);
+        grants.waitForFrames(2);
+        network.deliverFrame(
+                grants.getFrames().getFirst(),
+                scenario.getLeader(HOME).getNode().getNodeId());
+        grants.releaseFrames();
+
+        assertEquals(2, increment.awaitCount());
+    }
+
+    @Test
+    void acceptsRepeatedGrantOnce() {
+        scenario.sendCall(INCREMENT, HOME, counter).awaitResult();
+        assertEquals(1, readAtOwner());
+        HeldFrames grants = network.holdMessages(Grant.class);
+        DirectCall increment = scenario.sendCall(INCREMENT, HOME, counter);
+        grants.waitForFrames(1);
+        repeatFirstFrame(Grant.class);
+        grants.releaseFrames();
+
+        assertEquals(2, increment.awaitCount());
+    }
+
+    @Test
+    void appliesRepeatedReturnOnce() {
+        scenario.sendCall(INCREMENT, HOME, counter).awaitResult();
+        assertEquals(2, scenario.sendCall(INCREMENT, OWNER, counter).awaitCount());
+        repeatFirstFrame(Return.class);
+        HeldFrames returns = network.holdMessages(Return.class);
+        assertEquals(3, scenario.sendCall(INCREMENT, HOME, counter).awaitCount());
+        repeatFirstFrame(Return.class);
+        returns.dropFrames();
+
+        assertEquals(3, readAtOwner());
+    }
+
+    @Test
+    void recallsAtOnceWhenBorrowerHasNewTerm() {
+        HeldFrames grants = network.holdMessages(Grant.class);
+        scenario.sendCall(INCREMENT, HOME, counter);
+        grants.waitForFrames(1);
+        grants.dropFrames();
+        scenario.crashLeader(HOME);
+        DirectCall increment = scenario.sendCall(INCREMENT, HOME, counter);
+        scenario.runForRoundTrip();
+
+        assertTrue(increment.isAnswered());
+        assertEquals(1, increment.awaitCount());
+    }
+
+    @Test
+    void sharesOneLoanAmongParkedCalls() {
+        HeldFrames grants = network.holdMessages(Grant.class);
+        List<DirectCall> calls = Stream.generate(() -> scenario.sendCall(INCREMENT, HOME, counter))
+                .limit(10)
+                .toList();
+        scenario.runForRoundTrip();
+        grants.releaseFrames();
+
+        assertEquals(
+                LongStream.rangeClosed(1, 10).boxed().toList(),
+                calls.stream().map(DirectCall::awaitCount).sorted().toList());
+        assertEquals(1, network.findSentFrames(Grant.class).size());
+        assertEquals(10, readAtOwner());
+    }
+
+    @Test
+    void closesOpenLoanAtItsCommittedValueInNewTerm() {
+        // The second call waits for THIRD, which keeps the shared loan open.
+        network.holdFrames(frame -> frame.isFromShardToShard(HOME, THIRD));
+        DirectCall increment = scenario.sendCall(INCREMENT, HOME, counter);
+        scenario.sendCall(INCREMENT, HOME, counter, higherCounter);
+        assertEquals(1, increment.awaitCount());
+        scenario.runForRoundTrip();
+        assertEquals(1, scenario.getStatistics(HOME).borrowedRowCount());
+        assertEquals(List.of(), network.findSentFrames(Return.class));
+        scenario.crashLeader(HOME);
+
+        assertEquals(1, readAtOwner());
+    }
+
+    @Test
+    void answersNoRecallOfOpenLoan() {
+        HeldFrames recalls = network.holdMessages(Recall.class);
+        HeldFrames grants = network.holdMessages(Grant.class);
+        DirectCall increment = scenario.sendCall(INCREMENT, HOME, counter);
+        recalls.waitForFrames(1);
+        scenario.getLeader(HOME).deliverInput(replica -> replica.stallExecutor(100));
+        grants.releaseFrames();
+        recalls.releaseFrames();
+
+        assertEquals(1, increment.awaitCount());
+        assertEquals(1, readAtOwner());
+    }
+
+    @Test
+    void completesOpposingCallsWithoutTimeout() {
+        DirectCall ascending = scenario.sendCall(INCREMENT, OWNER, counter, higherCounter);
+        DirectCall descending = scenario.sendCall(INCREMENT, THIRD, higherCounter, counter);
+        scenario.runForRoundTrip();
+
+        assertTrue(ascending.isAnswered() && descending.isAnswered());
+        assertEquals(
+                List.of(2L, 2L),
+                scenario.sendCall(READ, HOME, counter, higherCounter).awaitCounts());
+    }
+
+    @Test
+    void returnsHigherRowBeforeWaitingForLowerRow() {
+        scenario.sendCall(INCREMENT, THIRD, higherCounter).awaitResult();
+        HeldFrames acquires = network.holdFrames(frame -> frame.isFromShardToShard(HOME, OWNER));
+        DirectCall increment = scenario.sendCall(REQUIRE_COUNTER, HOME, higherCounter, counter);
+        acquires.waitForFrames(1);
+        scenario.runForRoundTrip();
+        assertEquals(0, scenario.getStatistics(THIRD).lentRowCount());
+
+        acquires.releaseFrames();
+        assertEquals(List.of(2L, 1L), increment.awaitCounts());
+    }
+
+    @Test
+    void returnsUnusedRowWhileAnotherOwnerIsUnreachable() {
+        HeldFrames acquires = network.holdFrames(frame -> frame.isFromShardToShard(HOME, THIRD));
+        DirectCall blockedIncrement = scenario.sendCall(INCREMENT, HOME, counter, higherCounter);
+        acquires.waitForFrames(1);
+        assertEquals(1, scenario.sendCall(INCREMENT, OWNER, counter).awaitCount());
+
+        acquires.dropFrames();
+        assertEquals(List.of(2L, 1L), blockedIncrement.awaitCounts());
+    }
+
+    @Test
+    void servesLocalAndRemoteWaitersInArrivalOrder() {
+        HeldFrames returns = network.holdMessages(Return.class);
+        List<DirectCall> calls = new ArrayList<>();
+        for (int homeShardId : List.of(HOME, THIRD, OWNER, HOME, OWNER)) {
+            calls.add(scenario.sendCall(INCREMENT, homeShardId, counter));
+            scenario.runForRoundTrip();
+        }
+        returns.releaseFrames();
+
+        assertEquals(
+                List.of(1L, 2L, 3L, 4L, 5L),
+                calls.stream().map(DirectCall::awaitCount).toList());
+    }
+
+    @Test
+    void exportsLentRowOnlyAfterItsReturn() {
+        scenario.sendCall(INCREMENT, OWNER, scenario.getCounterId(OWNER, -1), scenario.getCounterId(OWNER, 1))
+                .awaitResult();
+        HeldFrames returns = network.holdMessages(Return.class);
+        scenario.sendCall(INCREMENT, HOME, counter).awaitResult();
+        scenario.cluster.getEvents().schedule(500 * EventQueue.MS, returns::releaseFrames);
+
+        assertEquals(
+                List.of(-1L, 0L, 1L),
+                scenario.cluster.getRequests().exportTable(COUNTERS).stream()
+                        .map(Counter::key)
+                        .toList());
+    }
+
+    private long readAtOwner() {
+        return scenario.sendCall(READ, OWNER, counter).awaitCount();
+    }
+
+    private void repeatFirstFrame(Class<? extends LoanMessage> type) {
+        PeerFrame frame = network.findSentFrames(type).getFirst();
+        network.deliverFrame(frame, frame.receiverNodeId());
+    }
+}

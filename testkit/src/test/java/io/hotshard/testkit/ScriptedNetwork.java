@@ -1,0 +1,127 @@
+package io.hotshard.testkit;
+
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.engine.link.LinkMessage;
+import io.hotshard.engine.loan.LoanMessage;
+import io.hotshard.engine.move.MoveMessage;
+import io.hotshard.protocol.FrameType;
+import io.hotshard.protocol.Frames;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Records the frames between nodes, and holds back those that a scenario selects. */
+final class ScriptedNetwork implements SimulatedNetwork.FrameFilter {
+    /** A frame from the replica of senderShardId. Only a frame between two shards has messages. */
+    record PeerFrame(
+            int senderNodeId, int receiverNodeId, int senderShardId, List<LinkMessage> messages, byte[] bytes) {
+        boolean isReplicationOf(int shardId) {
+            return senderShardId == shardId && Frames.getType(bytes) == FrameType.REPLICATION;
+        }
+
+        boolean isFromShardToShard(int shardId, int receiverShardId) {
+            return senderShardId == shardId && Frames.getShardId(bytes) == receiverShardId;
+        }
+
+        boolean hasMessage(Class<? extends LinkMessage> type) {
+            return messages.stream().anyMatch(type::isInstance);
+        }
+    }
+
+    /** The frames that have matched one condition. */
+    final class HeldFrames {
+        private final Predicate<PeerFrame> condition;
+        private final List<PeerFrame> frames = new ArrayList<>();
+
+        private HeldFrames(Predicate<PeerFrame> condition) {
+            this.condition = condition;
+        }
+
+        List<PeerFrame> getFrames() {
+            return frames;
+        }
+
+        void waitForFrames(int frameCount) {
+            cluster.getEvents()
+                    .runUntil(
+                            () -> frames.size() >= frameCount,
+                            Scenario.TIMEOUT_MS,
+                            () -> "heldFrameCount=" + frames.size() + " is below " + frameCount);
+        }
+
+        /** Loses the held frames, and holds no more. */
+        void dropFrames() {
+            holds.remove(this);
+        }
+
+        /** Delivers the held frames at once, in order, and holds no more. */
+        void releaseFrames() {
+            holds.remove(this);
+            frames.forEach(frame -> deliverFrame(frame, frame.receiverNodeId()));
+        }
+    }
+
+    private final SimulatedCluster cluster;
+    private final List<HeldFrames> holds = new ArrayList<>();
+    private final List<PeerFrame> linkFrames = new ArrayList<>();
+
+    ScriptedNetwork(SimulatedCluster cluster) {
+        this.cluster = cluster;
+    }
+
+    HeldFrames holdFrames(Predicate<PeerFrame> condition) {
+        holds.add(new HeldFrames(condition));
+        return holds.getLast();
+    }
+
+    HeldFrames holdMessages(Class<? extends LinkMessage> type) {
+        return holdFrames(frame -> frame.hasMessage(type));
+    }
+
+    /** Keeps the shard from committing. Its leader steps down after an election timeout. */
+    HeldFrames holdReplication(int shardId) {
+        return holdFrames(frame -> frame.isReplicationOf(shardId));
+    }
+
+    /** Returns the frames sent so far, held ones included, that have a message of type. */
+    List<PeerFrame> findSentFrames(Class<? extends LinkMessage> type) {
+        return linkFrames.stream().filter(frame -> frame.hasMessage(type)).toList();
+    }
+
+    void deliverFrame(PeerFrame frame, int receiverNodeId) {
+        cluster.getNodes().get(receiverNodeId).receivePeerFrame(frame.senderNodeId(), frame.bytes());
+    }
+
+    @Override
+    public boolean admitFrame(int senderNodeId, int receiverNodeId, byte[] bytes) {
+        PeerFrame frame = Frames.getType(bytes) == FrameType.LOANS
+                ? decodeLinkFrame(senderNodeId, receiverNodeId, bytes)
+                : new PeerFrame(senderNodeId, receiverNodeId, Frames.getShardId(bytes), List.of(), bytes);
+        if (!frame.messages().isEmpty()) {
+            linkFrames.add(frame);
+        }
+        for (HeldFrames hold : holds) {
+            if (hold.condition.test(frame)) {
+                hold.frames.add(frame);
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static PeerFrame decodeLinkFrame(int senderNodeId, int receiverNodeId, byte[] bytes) {
+        ByteReader reader = Frames.readBody(bytes);
+        int senderShardId = reader.readVarInt();
+        reader.readVarLong(); // senderTerm
+        reader.readBoolean(); // isProbe
+        List<LinkMessage> messages = new ArrayList<>();
+        while (reader.hasRemaining()) {
+            int type = reader.readByte();
+            messages.add(
+                    type < LinkMessage.FIRST_MOVE_TYPE
+                            ? LoanMessage.decode(type, reader)
+                            : MoveMessage.decode(type, reader));
+        }
+        return new PeerFrame(senderNodeId, receiverNodeId, senderShardId, messages, bytes);
+    }
+}
