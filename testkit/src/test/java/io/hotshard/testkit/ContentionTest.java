@@ -161,15 +161,16 @@ final class ContentionTest {
 
     /** Retries the refused purchases once, with their request IDs. Returns the seats of all. */
     private static BitSet finishPurchases(TicketingScenario scenario, List<DelayedPurchase> purchases) {
-        purchases.forEach(purchase -> purchase.call().get());
+        List<CallOutcome<Purchase>> outcomes = purchases.stream().map(purchase -> purchase.call().get()).toList();
         BitSet soldSeats = new BitSet();
-        purchases.stream()
-                .map(purchase -> purchase.call().get().error() == null
-                        ? purchase.call()
-                        : scenario.requests.submitCall(
-                                Functions.PURCHASE_SEATS, purchase.arguments(), purchase.requestId()))
-                .toList()
-                .forEach(call -> soldSeats.set(requireOk(call.get()).seats()[0]));
+        List<Supplier<CallOutcome<Purchase>>> calls = new ArrayList<>();
+        for (int index = 0; index < purchases.size(); index++) {
+            DelayedPurchase purchase = purchases.get(index);
+            calls.add(outcomes.get(index).error() == null
+                    ? purchase.call()
+                    : scenario.requests.submitCall(Functions.PURCHASE_SEATS, purchase.arguments(), purchase.requestId()));
+        }
+        calls.forEach(call -> soldSeats.set(requireOk(call.get()).seats()[0]));
         return soldSeats;
     }
 }

@@ -19,7 +19,7 @@ public final class StatusReport {
 
     public static String formatStatus(ClusterStatus status) {
         List<String> lines = new ArrayList<>();
-        lines.add(status.healthy() ? "The cluster is healthy." : "The cluster is NOT healthy.");
+        lines.add(formatVerdict(status));
         for (ShardSummary shard : status.listAllShards()) {
             if (shard.problem() != null) {
                 lines.add("  " + formatShardName(shard.shardId()) + ": " + shard.problem());
@@ -56,6 +56,18 @@ public final class StatusReport {
 
     public static String formatShardName(int shardId) {
         return "shard " + shardId + (shardId == DirectoryShard.SHARD_ID ? " (the directory)" : "");
+    }
+
+    private static String formatVerdict(ClusterStatus status) {
+        if (status.nodes().stream().noneMatch(NodeSummary::reachable)) {
+            return "The cluster's state is unknown: no node gave its status.";
+        }
+        if (!status.healthy()) {
+            return "The cluster is NOT healthy.";
+        }
+        return status.shards().stream().allMatch(shard -> shard.problem() == null)
+                ? "The cluster is healthy."
+                : "All replicas are up to date, but a shard needs attention.";
     }
 
     private static String formatNode(NodeSummary node) {
