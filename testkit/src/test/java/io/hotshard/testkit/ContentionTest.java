@@ -161,14 +161,17 @@ final class ContentionTest {
 
     /** Retries the refused purchases once, with their request IDs. Returns the seats of all. */
     private static BitSet finishPurchases(TicketingScenario scenario, List<DelayedPurchase> purchases) {
-        List<CallOutcome<Purchase>> outcomes = purchases.stream().map(purchase -> purchase.call().get()).toList();
+        List<CallOutcome<Purchase>> outcomes =
+                purchases.stream().map(purchase -> purchase.call().get()).toList();
         BitSet soldSeats = new BitSet();
         List<Supplier<CallOutcome<Purchase>>> calls = new ArrayList<>();
         for (int index = 0; index < purchases.size(); index++) {
             DelayedPurchase purchase = purchases.get(index);
-            calls.add(outcomes.get(index).error() == null
-                    ? purchase.call()
-                    : scenario.requests.submitCall(Functions.PURCHASE_SEATS, purchase.arguments(), purchase.requestId()));
+            calls.add(
+                    outcomes.get(index).error() == null
+                            ? purchase.call()
+                            : scenario.requests.submitCall(
+                                    Functions.PURCHASE_SEATS, purchase.arguments(), purchase.requestId()));
         }
         calls.forEach(call -> soldSeats.set(requireOk(call.get()).seats()[0]));
         return soldSeats;
