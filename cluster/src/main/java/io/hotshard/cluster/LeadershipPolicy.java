@@ -3,6 +3,7 @@ package io.hotshard.cluster;
 import io.hotshard.engine.ShardEngine;
 import io.hotshard.protocol.Frames;
 import io.hotshard.replication.Replica;
+import java.util.function.BooleanSupplier;
 
 /** Hands leadership away before a shutdown, from a full disk or from an outdated application, and back to the preferred replica in a quiet period. */
 final class LeadershipPolicy {
@@ -20,6 +21,7 @@ final class LeadershipPolicy {
     private final ResourceMonitor resources;
     private int preferredNodeId;
     private long reorderDeadlineNs = Long.MIN_VALUE;
+    private BooleanSupplier warmingUp = () -> false;
     private boolean draining;
     private long nextCheckNs;
     private long lastBatchCount;
@@ -30,6 +32,10 @@ final class LeadershipPolicy {
         this.replica = engine.getReplica();
         this.resources = resources;
         this.preferredNodeId = replica.getPreferredLeaderNodeId();
+    }
+
+    void watchWarmUp(BooleanSupplier warmingUp) {
+        this.warmingUp = warmingUp;
     }
 
     void startDraining() {
@@ -46,6 +52,7 @@ final class LeadershipPolicy {
         lastBatchCount = engine.getLoggedBatchCount();
         boolean electable = !draining && !engine.isCatalogStale();
         replica.setElectable(electable);
+        replica.setLastResort(warmingUp.getAsBoolean());
         updatePreferredLeader(nowNs);
         if (!engine.isServing() || replica.isTransferringLeadership()) {
             servingSinceNs = nowNs;

@@ -19,6 +19,7 @@ import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.log.SegmentedLog;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
 
 /**
@@ -186,6 +187,11 @@ public final class ShardReplica implements AutoCloseable {
      */
     public void updateCatalog(Catalog catalog) {
         engine.updateCatalog(catalog);
+    }
+
+    /** Leaves leadership to other replicas, if any can take it, for as long as warmingUp returns true. */
+    public void watchWarmUp(BooleanSupplier warmingUp) {
+        leadership.watchWarmUp(warmingUp);
     }
 
     /** Hands leadership to another replica and stops standing for election, in preparation for a shutdown. */

@@ -94,6 +94,10 @@ final class Follower implements Role {
         int ownRank = context.membership.getOwnRank();
         int leaderRank = context.membership.getRank(leaderNodeId);
         int precedingCount = leaderRank < ownRank ? ownRank - 1 : ownRank;
+        if (context.isLastResort()) {
+            precedingCount +=
+                    context.membership.getConfiguration().voterNodeIds().size();
+        }
         return precedingCount * context.electionTimeoutNs / divisor;
     }
 
@@ -225,7 +229,7 @@ final class Follower implements Role {
                 rejectionHint,
                 checkpointReceiver == null ? TransferProgress.NONE : checkpointReceiver.getProgress(),
                 context.clock.getWallTimeMs(),
-                context.canStandForElection());
+                context.canStandForElection() && !context.isLastResort());
     }
 
     @Override

@@ -342,6 +342,11 @@ public final class RaftReplica implements Replica {
     }
 
     @Override
+    public void setLastResort(boolean lastResort) {
+        context.setLastResort(lastResort);
+    }
+
+    @Override
     public void forceVerification() {
         prepareForInput();
         if (!context.isVerified()) {

@@ -72,6 +72,9 @@ public interface Replica {
     /** While false, this replica does not stand for election. It still votes. */
     void setElectable(boolean electable);
 
+    /** While true, this replica stands for election only after all others had their turn, and takes no transfer. */
+    void setLastResort(boolean lastResort);
+
     /** Lets this replica count as verified without proof. Acknowledged batches can be lost. */
     void forceVerification();
 

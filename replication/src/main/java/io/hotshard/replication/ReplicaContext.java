@@ -35,6 +35,7 @@ final class ReplicaContext {
     private int pendingVoteCount;
     private Trust trust;
     private boolean electable = true;
+    private boolean lastResort;
     private boolean installingCheckpoint;
     private long lastSequence;
 
@@ -180,6 +181,14 @@ final class ReplicaContext {
 
     void setElectable(boolean electable) {
         this.electable = electable;
+    }
+
+    void setLastResort(boolean lastResort) {
+        this.lastResort = lastResort;
+    }
+
+    boolean isLastResort() {
+        return lastResort;
     }
 
     /** A replica whose log lacks its checkpoint's end could never make its rows consistent as leader. */

@@ -188,6 +188,23 @@ final class ElectionTest {
         assertEquals(2, cluster.waitForLeader().nodeId);
     }
 
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void electsLastResortOnlyIfNoOtherReplicaStands(long seed) {
+        TestCluster cluster = TestCluster.startCluster(seed, 3);
+        cluster.getNode(1).replica.setLastResort(true);
+        cluster.runForMs(100);
+        assertFalse(cluster.getNode(0).replica.transferLeadership(1));
+        cluster.getNode(0).crashProcess();
+        assertEquals(2, cluster.waitForLeader().nodeId);
+
+        cluster.getNode(0).startProcess();
+        cluster.runForMs(1_000);
+        cluster.getNode(0).replica.setElectable(false);
+        cluster.getNode(2).crashProcess();
+        assertEquals(1, cluster.waitForLeader().nodeId);
+    }
+
     @Test
     void transfersLeadershipAwayFromStalledDisk() {
         TestCluster cluster = TestCluster.startCluster(1, 3);

@@ -15,10 +15,12 @@ import io.hotshard.server.node.NodeTls;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,22 +32,49 @@ final class ScratchCluster implements AutoCloseable {
     private static final long MAX_LOOP_COUNT = 3;
 
     private final Path directory;
+    private final Catalog catalog;
+    private final long loopCount;
     private final ClusterConfig cluster;
     private final Credentials credentials = Credentials.generateCredentials();
     private final @Nullable NodeTls tls;
     private final List<DataDirectory> dataDirectories = new ArrayList<>();
-    private final List<Node> nodes = new ArrayList<>();
+    private final Queue<Node> nodes = new ArrayDeque<>();
+    private int restartCount;
 
-    ScratchCluster(Path directory, @Nullable NodeTls tls) throws IOException {
+    /** The nodes hand frames between threads just as a node with loopCount loops does. */
+    ScratchCluster(Path directory, Catalog catalog, long loopCount, @Nullable NodeTls tls) throws IOException {
         this.directory = directory;
+        this.catalog = catalog;
+        this.loopCount = loopCount;
         this.tls = tls;
         List<NodeAddress> addresses = LoopbackPorts.findScratchAddresses(NODE_COUNT);
         this.cluster = ClusterConfig.createCluster(
                 addresses, NODE_COUNT, NODE_COUNT, tls == null ? Transport.LOOPBACK : Transport.TLS);
     }
 
-    /** Starts nodes that hand frames between threads just as a node with loopCount loops does. */
-    void startNodes(Catalog catalog, long loopCount) throws IOException {
+    void startNodes() throws IOException {
+        Files.createDirectories(directory);
+        for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+            NodeConfig config = createConfig(nodeId);
+            Path marker = Files.createFile(directory.resolve("first-start"));
+            dataDirectories.add(DataDirectory.openDirectory(directory.resolve(config.dataDirectory()), config, marker));
+            startNode(nodeId);
+        }
+    }
+
+    /** Stops the node that has run longest, without a handover, and starts it again. */
+    void restartNextNode() throws IOException {
+        nodes.remove().close();
+        startNode(restartCount++ % NODE_COUNT);
+    }
+
+    private void startNode(int nodeId) throws IOException {
+        NodeConfig config = createConfig(nodeId);
+        nodes.add(
+                Node.startNode(config.dataDirectory(), config, catalog, dataDirectories.get(nodeId), tls, () -> false));
+    }
+
+    private NodeConfig createConfig(int nodeId) {
         // Small limits make segment rollovers, checkpoints and result spills happen within seconds.
         Map<String, Long> settings = Map.of(
                 Setting.EVENT_LOOP_COUNT.getKey(),
@@ -56,15 +85,8 @@ final class ScratchCluster implements AutoCloseable {
                 2 * MIB,
                 Setting.RESULT_MEMORY_BYTES.getKey(),
                 4 * MIB);
-        Files.createDirectories(directory);
-        for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
-            String name = "warm-up." + nodeId;
-            NodeConfig config =
-                    new NodeConfig(NodeConfig.VERSION, nodeId, name, null, null, settings, credentials, cluster, null);
-            Path marker = Files.createFile(directory.resolve("first-start"));
-            dataDirectories.add(DataDirectory.openDirectory(directory.resolve(name), config, marker));
-            nodes.add(Node.startNode(name, config, catalog, dataDirectories.getLast(), tls));
-        }
+        return new NodeConfig(
+                NodeConfig.VERSION, nodeId, "warm-up." + nodeId, null, null, settings, credentials, cluster, null);
     }
 
     ClusterFile getClusterFile() {

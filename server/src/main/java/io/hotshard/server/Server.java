@@ -36,6 +36,7 @@ public final class Server implements AutoCloseable {
 
     private final DataDirectory data;
     private final ApplicationHost applications;
+    private final WarmUp warmUp;
     private final Node node;
     private final ConsoleRoutes console;
     /** One for each loop that serves HTTP, so that a forwarded call stays on its thread. */
@@ -51,19 +52,21 @@ public final class Server implements AutoCloseable {
         this.data = data;
         this.console = new ConsoleRoutes(cluster, config.nodeId());
         this.applications = applications;
+        this.warmUp = new WarmUp(config, applications.getEngineApplication(), tls);
         this.node = Node.startNode(
                 "node-" + config.nodeId(),
                 config,
                 applications.getEngineApplication().catalog(),
                 data,
-                tls);
+                tls,
+                warmUp::isPending);
         applications.followDeployments(node);
         this.forwardingClients = node.getClientEventLoops().stream()
                 .map(loop -> HotshardClient.create(cluster, ClientOptions.DEFAULT, loop))
                 .toList();
     }
 
-    /** Checks the configuration, warms up, and returns once the node listens on both ports. */
+    /** Checks the configuration, and returns once the node listens on both ports. It then warms up. */
     public static Server startServer(NodeDirectory directory) throws IOException {
         NodeConfig config = directory.readConfig();
         LoadedApplication foundingApplication = loadApplication(directory, config);
@@ -75,10 +78,9 @@ public final class Server implements AutoCloseable {
         try {
             ApplicationHost applications = new ApplicationHost(
                     foundingApplication, data.getPath().resolve("application"), cluster, config.nodeId());
-            new WarmUp(config, applications.getEngineApplication(), tls)
-                    .runOnScratchCluster(data.getPath().resolve("warm-up"));
             server = new Server(config, cluster, applications, data, tls);
             server.serveHttp(config.credentials());
+            server.warmUp.startInBackground(data.getPath().resolve("warm-up"));
         } catch (IOException | RuntimeException e) {
             if (server != null) {
                 server.close();
@@ -101,6 +103,7 @@ public final class Server implements AutoCloseable {
 
     @Override
     public void close() throws IOException {
+        warmUp.cancelAndWait();
         forwardingClients.forEach(HotshardClient::close);
         applications.close();
         node.close();

@@ -1,122 +1,124 @@
 package io.hotshard.server;
 
-import io.hotshard.api.Application;
-import io.hotshard.api.Call;
-import io.hotshard.api.Catalog;
-import io.hotshard.client.HotshardClient;
-import io.hotshard.client.core.ClientOptions;
 import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.Setting;
 import io.hotshard.server.node.NodeTls;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.List;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the application's typical calls through a scratch cluster, so that the JIT has compiled the paths of leaders,
- * followers and loans before the first real request. See journal/warm-up.md.
+ * Runs the application's typical calls through a scratch cluster, beside the real node and at the lowest priority,
+ * until the JIT has compiled the paths of leaders, followers, loans and failovers. See journal/warm-up.md.
  */
 final class WarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
-    private static final int CONCURRENT_ROUND_COUNT = 8;
-    private static final int SHORT_RUN_DIVISOR = 50;
+    private static final long COMPILER_SAMPLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MAX_IDLE_COMPILATION_MS = 150;
+    /** Each wave is a burst of rounds. Light and heavy ones alternate, since they take different branches. */
+    private static final int[] WAVE_ROUND_COUNTS = {1, 2, 8, 1, 4, 16};
+    /** Early failovers put their branches in the profiles before C2 compiles. Later ones would only discard code. */
+    private static final int FAILOVER_COUNT = 3;
 
-    private final Application application;
-    private final Catalog catalog;
+    private final LoadedApplication application;
     private final @Nullable NodeTls tls;
-    private final Duration duration;
-    private final long callCount;
+    private final long timeoutNs;
+    private final long minCallCount;
     private final long loopCount;
-    private final LongAdder resultCount = new LongAdder();
+    private final CompletableFuture<Boolean> stopSignal = new CompletableFuture<>();
+    private volatile boolean pending;
+    private volatile @Nullable Thread thread;
+    private long nextSampleNs = System.nanoTime();
+    private long sampledCompilationMs;
 
-    WarmUp(NodeConfig config, LoadedApplication loaded, @Nullable NodeTls tls) {
-        this.application = loaded.application();
-        this.catalog = loaded.catalog();
+    WarmUp(NodeConfig config, LoadedApplication application, @Nullable NodeTls tls) {
+        this.application = application;
         this.tls = tls;
-        this.duration = Duration.ofMillis(config.getSetting(Setting.WARM_UP_MS));
-        this.callCount = config.getSetting(Setting.WARM_UP_CALLS);
+        this.timeoutNs = TimeUnit.MILLISECONDS.toNanos(config.getSetting(Setting.WARM_UP_MS));
+        this.minCallCount = config.getSetting(Setting.WARM_UP_CALLS);
         this.loopCount = config.getSetting(Setting.EVENT_LOOP_COUNT);
+        this.pending = timeoutNs > 0;
+    }
+
+    boolean isPending() {
+        return pending;
+    }
+
+    void startInBackground(Path directory) {
+        thread = Thread.ofPlatform().name("warm-up").daemon().start(() -> {
+            ThreadPriority.lowerCurrentThread();
+            runOnScratchCluster(directory);
+        });
+    }
+
+    /** Returns when the scratch cluster has stopped using its directory. */
+    void cancelAndWait() {
+        stopSignal.complete(true);
+        Thread started = thread;
+        try {
+            if (started != null) {
+                started.join();
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        }
     }
 
     /** Returns the number of calls that had a result. A failure costs only speed, so it is logged and not thrown. */
     long runOnScratchCluster(Path directory) {
-        long startNs = System.nanoTime();
         try {
             // A node that was killed while warming up has left its files.
             ScratchCluster.deleteRecursively(directory);
-            if (duration.isPositive() && !application.createWarmUpCalls(0).isEmpty()) {
-                // Starting and stopping take branches that steady load never does. Code that is compiled without them
-                // would be discarded just as the real node starts, so a short run puts them in the profiles first.
-                runCluster(directory, callCount / SHORT_RUN_DIVISOR, startNs + duration.toNanos() / 4);
-                runCluster(directory, callCount, startNs + duration.toNanos());
-                long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
-                LOGGER.info("Warmed up with {} calls in {} ms", resultCount.sum(), elapsedMs);
-            }
+            return pending && !application.application().createWarmUpCalls(0).isEmpty() ? runCluster(directory) : 0;
         } catch (IOException | RuntimeException e) {
             LOGGER.warn("The warm-up failed, so the first requests will be slow", e);
+            return 0;
+        } finally {
+            pending = false;
         }
-        return resultCount.sum();
     }
 
-    private void runCluster(Path directory, long endResultCount, long endNs) throws IOException {
-        if (hasEnded(endResultCount, endNs)) {
-            return;
-        }
-        try (ScratchCluster cluster = new ScratchCluster(directory, tls)) {
-            cluster.startNodes(catalog, loopCount);
-            try (HotshardClient client = HotshardClient.connect(cluster.getClusterFile(), ClientOptions.DEFAULT)) {
-                runRounds(client, endResultCount, endNs);
+    private long runCluster(Path directory) throws IOException {
+        long startNs = System.nanoTime();
+        var _ = stopSignal.completeOnTimeout(true, timeoutNs, TimeUnit.NANOSECONDS);
+        try (ScratchCluster cluster = new ScratchCluster(directory, application.catalog(), loopCount, tls)) {
+            cluster.startNodes();
+            try (WarmUpClients clients = new WarmUpClients(cluster.getClusterFile(), application.application())) {
+                runWaves(cluster, clients);
+                long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
+                LOGGER.info("Warmed up with {} calls in {} ms", clients.getResultCount(), elapsedMs);
+                return clients.getResultCount();
             }
         }
     }
 
-    private void runRounds(HotshardClient client, long endResultCount, long endNs) {
-        Queue<CompletableFuture<?>> rounds = new ArrayDeque<>();
-        for (int round = 0; !hasEnded(endResultCount, endNs); round++) {
-            List<Call<?, ?>> calls = application.createWarmUpCalls(round);
-            if (calls.isEmpty()) {
-                break;
+    private void runWaves(ScratchCluster cluster, WarmUpClients clients) throws IOException {
+        // Wave 0 is round 0, which creates the data that the others use.
+        for (int wave = 0; !stopSignal.isDone() && clients.hasMoreRounds(); wave++) {
+            CompletableFuture<?> results = clients.submitRounds(WAVE_ROUND_COUNTS[wave % WAVE_ROUND_COUNTS.length]);
+            if (wave % 2 == 0 && wave > 0 && wave <= 2 * FAILOVER_COUNT) {
+                cluster.restartNextNode();
             }
-            rounds.add(submitCalls(client, calls));
-            // Round 0 creates the data that the others use.
-            if (round == 0 || rounds.size() == CONCURRENT_ROUND_COUNT) {
-                awaitRound(rounds.remove(), endNs);
+            CompletableFuture.anyOf(results, stopSignal).join();
+            if (hasCompilerBecomeIdle() && clients.getResultCount() >= minCallCount) {
+                return;
             }
         }
-        rounds.forEach(round -> awaitRound(round, endNs));
     }
 
-    private boolean hasEnded(long endResultCount, long endNs) {
-        return resultCount.sum() >= endResultCount || System.nanoTime() - endNs >= 0;
-    }
-
-    private CompletableFuture<?> submitCalls(HotshardClient client, List<Call<?, ?>> calls) {
-        return CompletableFuture.allOf(
-                calls.stream().map(call -> submitCall(client, call)).toArray(CompletableFuture<?>[]::new));
-    }
-
-    private <A extends Record, V extends Record> CompletableFuture<?> submitCall(
-            HotshardClient client, Call<A, V> call) {
-        return client.callAsync(call.function(), call.arguments()).thenCompose(result -> {
-            resultCount.increment();
-            return submitCalls(client, call.followUps().apply(result));
-        });
-    }
-
-    /** Waits for round, at most until endNs. A call may end in an error, since that path needs compiling too. */
-    private static void awaitRound(CompletableFuture<?> round, long endNs) {
-        round.orTimeout(endNs - System.nanoTime(), TimeUnit.NANOSECONDS)
-                .exceptionally(_ -> null)
-                .join();
+    private boolean hasCompilerBecomeIdle() {
+        if (System.nanoTime() - nextSampleNs < 0) {
+            return false;
+        }
+        nextSampleNs = System.nanoTime() + COMPILER_SAMPLE_INTERVAL_NS;
+        long previousMs = sampledCompilationMs;
+        sampledCompilationMs = ManagementFactory.getCompilationMXBean().getTotalCompilationTime();
+        return sampledCompilationMs - previousMs <= MAX_IDLE_COMPILATION_MS;
     }
 }

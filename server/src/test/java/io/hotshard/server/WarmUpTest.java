@@ -2,6 +2,7 @@ package io.hotshard.server;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.Application;
 import io.hotshard.api.Call;
@@ -65,8 +66,9 @@ final class WarmUpTest {
                 node.readConfig(),
                 new LoadedApplication(application, new Catalog(application)),
                 NodeTls.loadCertificates(node));
-        int callsPerCluster = 1 + 2 * (ROUND_COUNT - 1);
-        assertEquals(2L * callsPerCluster, warmUp.runOnScratchCluster(scratchDirectory));
+        assertTrue(warmUp.isPending());
+        assertEquals(1 + 2L * (ROUND_COUNT - 1), warmUp.runOnScratchCluster(scratchDirectory));
+        assertFalse(warmUp.isPending());
         assertFalse(Files.exists(scratchDirectory));
     }
 }

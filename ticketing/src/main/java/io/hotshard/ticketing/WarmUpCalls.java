@@ -27,8 +27,8 @@ import java.util.stream.IntStream;
 
 /**
  * The calls of one warm-up round. They take every branch that an on-sale takes, because compiled code is deoptimized
- * at the first branch that the warm-up missed. Every order is refunded, so a round adds only its refunded orders and
- * one small event.
+ * at the first branch that the warm-up missed. The stadium's orders are refunded, so it never sells out, while a
+ * series of other events sells out to new fans.
  */
 final class WarmUpCalls {
     private static final long STADIUM_ID = 1;
@@ -37,13 +37,18 @@ final class WarmUpCalls {
     private static final long UNKNOWN_ID = -1;
     private static final long FIRST_TEMPORARY_EVENT_ID = 1_000;
 
+    /** Real IDs are often this large. */
+    static final long FIRST_SALE_EVENT_ID = 1L << 50;
+
     private static final int FAN_COUNT = 256;
     /** Fan IDs are spread out, so that they have variable-width encodings of several lengths. */
     private static final long FAN_ID_STRIDE = 7_919;
 
     private static final long POOR_FAN_ID = -2;
     private static final long DEPOSIT_CENTS = 1_000_000_000;
-    private static final int PURCHASES_PER_ROUND = 128;
+    private static final int PURCHASES_PER_ROUND = 64;
+    private static final int NEW_FANS_PER_ROUND = 64;
+    private static final int ROUNDS_PER_SALE = 32;
     private static final int PERMANENT_SEAT_COUNT = 200;
 
     private static final List<SectionSpec> STADIUM_SECTIONS = List.of(
@@ -52,6 +57,7 @@ final class WarmUpCalls {
             new SectionSpec("upper", 2, 1_500, 4_000));
     private static final int STADIUM_SEAT_COUNT =
             STADIUM_SECTIONS.stream().mapToInt(SectionSpec::getSeatCount).sum();
+    private static final SectionSpec SALE_SECTION = new SectionSpec("arena", 60, 50, 5_000);
     private static final SectionSpec SMALL_SECTION = new SectionSpec("hall", 2, 4, 2_500);
 
     private final SplittableRandom random;
@@ -67,6 +73,7 @@ final class WarmUpCalls {
             builder.addSetUpCalls();
         } else {
             builder.addPurchases();
+            builder.addSale(round - 1);
             builder.addHolds();
             builder.addRejections();
             builder.addWalletCallsAndReads();
@@ -105,6 +112,39 @@ final class WarmUpCalls {
                     request,
                     i % 32 == 0 ? purchase -> createOrderLifecycle(request, purchase) : WarmUpCalls::createRefund));
         }
+    }
+
+    /** Adds one round of a sale: each fan is new, buys once and keeps the order, and the last ones find no seat. */
+    private void addSale(int saleRound) {
+        long eventId = FIRST_SALE_EVENT_ID + saleRound / ROUNDS_PER_SALE;
+        if (saleRound % ROUNDS_PER_SALE == 0) {
+            calls.add(new Call<>(CREATE_EVENT, new CreateEventRequest(eventId, List.of(SALE_SECTION))));
+        }
+        for (int i = 0; i < NEW_FANS_PER_ROUND; i++) {
+            long fanId = random.nextLong(Long.MAX_VALUE >> 8);
+            int quantity = 1 + random.nextInt(4);
+            int seat = random.nextInt(SALE_SECTION.getSeatCount() - quantity);
+            SeatRequest request = random.nextBoolean()
+                    ? SeatRequest.ofQuantity(eventId, fanId, quantity)
+                    : SeatRequest.ofSeats(
+                            eventId,
+                            fanId,
+                            IntStream.range(seat, seat + quantity).toArray());
+            List<Call<?, ?>> afterDeposit = i % 4 == 0
+                    ? List.of(createChain(PURCHASE_SEATS, request, purchase -> createSaleReads(request, purchase)))
+                    : List.of(new Call<>(PURCHASE_SEATS, request));
+            long amountCents = i % 16 == 1 ? 1 : DEPOSIT_CENTS;
+            calls.add(createChain(DEPOSIT_FUNDS, new DepositRequest(fanId, amountCents), balance -> afterDeposit));
+        }
+    }
+
+    private static List<Call<?, ?>> createSaleReads(SeatRequest request, Purchase purchase) {
+        return List.of(
+                new Call<>(GET_ORDER, new OrderRequest(request.eventId(), purchase.orderId())),
+                new Call<>(LIST_ORDERS, new ListOrdersRequest(request.fanId())),
+                new Call<>(GET_WALLET, new WalletRequest(request.fanId())),
+                new Call<>(GET_AVAILABILITY, new EventRequest(request.eventId())),
+                new Call<>(GET_SEAT_MAP, new SeatMapRequest(request.eventId(), null, null)));
     }
 
     private SeatRequest createStadiumRequest(long fanId) {

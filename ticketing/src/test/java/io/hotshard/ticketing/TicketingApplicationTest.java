@@ -13,10 +13,10 @@ import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
 import java.util.ArrayDeque;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Queue;
 import java.util.ServiceLoader;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 class TicketingApplicationTest {
@@ -55,7 +55,9 @@ class TicketingApplicationTest {
         for (Rejection rejection : Rejection.values()) {
             assertTrue(outcomes.stream().anyMatch(outcome -> outcome.endsWith(":" + rejection)), rejection.name());
         }
-        assertEquals(List.of(), database.exportTable(FAN_ORDERS));
-        assertTrue(database.getRowCount() < 160 * roundCount, "rowCount=" + database.getRowCount());
+        Set<Long> eventIdsWithOrders =
+                database.exportTable(FAN_ORDERS).stream().map(FanOrder::eventId).collect(Collectors.toSet());
+        assertEquals(Set.of(WarmUpCalls.FIRST_SALE_EVENT_ID, WarmUpCalls.FIRST_SALE_EVENT_ID + 1), eventIdsWithOrders);
+        assertTrue(database.getRowCount() < 300 * roundCount, "rowCount=" + database.getRowCount());
     }
 }

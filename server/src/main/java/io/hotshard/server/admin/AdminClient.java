@@ -88,6 +88,7 @@ public final class AdminClient {
                             node.address(),
                             false,
                             false,
+                            false,
                             errors.getOrDefault(node.id(), e.getMessage()),
                             false,
                             List.of()))

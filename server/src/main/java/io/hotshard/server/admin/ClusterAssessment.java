@@ -22,6 +22,7 @@ final class ClusterAssessment {
     private static final int MAX_HOT_PARTITIONS = 10;
 
     private final ClusterState state;
+    private final Map<Integer, NodeStatus> reportsByNodeId;
     private final Map<Integer, String> errorsByNodeId;
     private final SortedMap<Integer, ShardAssessment> shardsById = new TreeMap<>();
 
@@ -29,6 +30,7 @@ final class ClusterAssessment {
     ClusterAssessment(
             ClusterState state, Map<Integer, NodeStatus> reportsByNodeId, Map<Integer, String> errorsByNodeId) {
         this.state = state;
+        this.reportsByNodeId = reportsByNodeId;
         this.errorsByNodeId = errorsByNodeId;
         state.getShards()
                 .forEach(shard -> shardsById.put(shard.shardId(), new ShardAssessment(shard, reportsByNodeId)));
@@ -63,11 +65,13 @@ final class ClusterAssessment {
                         !Objects.requireNonNull(shardsById.get(shardId)).survivesRestart(node.nodeId()))
                 .toList();
         String error = errorsByNodeId.get(node.nodeId());
+        NodeStatus report = reportsByNodeId.get(node.nodeId());
         return new NodeSummary(
                 node.nodeId(),
                 node.address(),
                 node.reserved(),
                 error == null,
+                report != null && report.warmingUp(),
                 error,
                 dependentShardIds.isEmpty(),
                 dependentShardIds);

@@ -23,6 +23,10 @@ public record ClusterStatus(
         List<IsolationSummary> isolations,
         List<String> operations,
         List<HotPartition> hotPartitions) {
+    public boolean hasWarmingNode() {
+        return nodes.stream().anyMatch(NodeSummary::warmingUp);
+    }
+
     /** Returns the data shards, followed by the directory shard. */
     public List<ShardSummary> listAllShards() {
         return Stream.concat(shards.stream(), Stream.ofNullable(directory)).toList();
@@ -31,6 +35,7 @@ public record ClusterStatus(
     /**
      * One node.
      *
+     * @param warmingUp whether the JIT is still compiling the request path, so that the node would be a slow leader
      * @param error why the node gave no report, or null
      * @param restartSafe whether every shard of the node has a majority of verified replicas on other nodes
      * @param dependentShardIds the shards that have no such majority
@@ -40,6 +45,7 @@ public record ClusterStatus(
             String address,
             boolean reserved,
             boolean reachable,
+            boolean warmingUp,
             @Nullable String error,
             boolean restartSafe,
             List<Integer> dependentShardIds) {}

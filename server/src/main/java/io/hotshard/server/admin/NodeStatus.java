@@ -15,6 +15,7 @@ import java.util.Optional;
 public record NodeStatus(
         int nodeId,
         long directoryVersion,
+        boolean warmingUp,
         int clientConnectionCount,
         List<Integer> relayNodeIds,
         List<String> partitionKinds,

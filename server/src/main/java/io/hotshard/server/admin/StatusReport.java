@@ -77,7 +77,8 @@ public final class StatusReport {
         String restart = node.restartSafe()
                 ? "safe"
                 : "NOT safe: shards " + node.dependentShardIds() + " have no verified majority without it";
-        return NODE_ROW.formatted(node.nodeId(), node.address(), node.reserved() ? "up, reserved" : "up", restart);
+        String state = node.warmingUp() ? "warming up" : node.reserved() ? "up, reserved" : "up";
+        return NODE_ROW.formatted(node.nodeId(), node.address(), state, restart);
     }
 
     private static String formatShard(ShardSummary shard) {

@@ -134,14 +134,16 @@ public final class LocalCluster implements AutoCloseable {
         stopNodes(getNodes(getNodeIds()));
     }
 
-    /** Starts the stopped nodes and returns when the cluster is healthy. If one of them exits, stops them again. */
+    /** Starts the stopped nodes and returns when all are healthy and warm. If one exits, stops them again. */
     public void startAllNodes() throws IOException {
         List<Integer> stoppedNodeIds = findStoppedNodeIds();
         try {
             for (int nodeId : stoppedNodeIds) {
                 startNode(nodeId);
             }
-            adminClient.waitForStatus(status -> !findStoppedNodeIds().isEmpty() || status.healthy(), START_TIMEOUT);
+            adminClient.waitForStatus(
+                    status -> !findStoppedNodeIds().isEmpty() || (status.healthy() && !status.hasWarmingNode()),
+                    START_TIMEOUT);
             List<Integer> exitedNodeIds = findStoppedNodeIds();
             if (!exitedNodeIds.isEmpty()) {
                 int nodeId = exitedNodeIds.getFirst();

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,7 @@ final class AgentHost implements NodeHost {
     private final int nodeId;
     private final DataDirectory data;
     private final NodeLoops loops;
+    private final BooleanSupplier warmingUp;
     private final FrameRouter router;
     private final PeerLinks peers;
     private final Supplier<ReplicaFactory> replicaFactory;
@@ -60,12 +62,14 @@ final class AgentHost implements NodeHost {
             DataDirectory data,
             NodeLoops loops,
             @Nullable NodeTls tls,
-            Supplier<Catalog> catalog)
+            Supplier<Catalog> catalog,
+            BooleanSupplier warmingUp)
             throws IOException {
         this.name = name;
         this.nodeId = config.nodeId();
         this.data = data;
         this.loops = loops;
+        this.warmingUp = warmingUp;
         ClusterState foundingState = config.cluster().createFoundingState();
         long foundingReplicaCount = foundingState.getShardsOnNode(nodeId).stream()
                 .filter(ShardRecord::isGeneral)
@@ -155,7 +159,9 @@ final class AgentHost implements NodeHost {
         loopIndexesByShardId.put(shardId, loopIndex);
         ReplicaHost.Opener opener = replicaDisk -> {
             data.openShardFiles(shardId);
-            return replicaFactory.get().openReplica(shardId, state, createEnvironment(replicaDisk));
+            ShardReplica opened = replicaFactory.get().openReplica(shardId, state, createEnvironment(replicaDisk));
+            opened.watchWarmUp(warmingUp);
+            return opened;
         };
         ReplicaHost replica =
                 new ReplicaHost(shardId, name, loops.getReplicaLoop(loopIndex), data.getShardFiles(shardId), opener);

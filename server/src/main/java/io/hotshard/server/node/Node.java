@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,17 +43,24 @@ public final class Node implements AutoCloseable {
     private final PeerLinks peers;
     private final Authenticator authenticator;
     private final Listeners listeners;
+    private final BooleanSupplier warmingUp;
     private volatile Catalog catalog;
     private volatile boolean draining;
 
-    private Node(String name, NodeConfig config, Catalog catalog, DataDirectory data, @Nullable NodeTls tls)
+    private Node(
+            String name,
+            NodeConfig config,
+            Catalog catalog,
+            DataDirectory data,
+            @Nullable NodeTls tls,
+            BooleanSupplier warmingUp)
             throws IOException {
         this.config = config;
         this.catalog = catalog;
-
+        this.warmingUp = warmingUp;
         this.loops = new NodeLoops(name, config.getIntSetting(Setting.EVENT_LOOP_COUNT));
         try {
-            this.agent = new AgentHost(name, config, data, loops, tls, () -> this.catalog);
+            this.agent = new AgentHost(name, config, data, loops, tls, () -> this.catalog, warmingUp);
         } catch (IOException | RuntimeException e) {
             loops.stopLoops();
             throw e;
@@ -65,9 +73,14 @@ public final class Node implements AutoCloseable {
 
     /** Returns once the node listens; its replicas load in the background. name prefixes the names of its threads. */
     public static Node startNode(
-            String name, NodeConfig config, Catalog catalog, DataDirectory data, @Nullable NodeTls tls)
+            String name,
+            NodeConfig config,
+            Catalog catalog,
+            DataDirectory data,
+            @Nullable NodeTls tls,
+            BooleanSupplier warmingUp)
             throws IOException {
-        Node node = new Node(name, config, catalog, data, tls);
+        Node node = new Node(name, config, catalog, data, tls, warmingUp);
         try {
             node.listeners.bindPort(config.getAddress().port(), node.authenticator::acceptChannel);
         } catch (RuntimeException e) {
@@ -197,6 +210,7 @@ public final class Node implements AutoCloseable {
         return new NodeStatus(
                 config.nodeId(),
                 state.getVersion(),
+                warmingUp.getAsBoolean(),
                 authenticator.getClientCount(),
                 peers.getRelay().getLeafNodeIds(),
                 partitionKinds,

@@ -1,0 +1,122 @@
+package io.hotshard.server;
+
+import io.hotshard.api.Application;
+import io.hotshard.api.Call;
+import io.hotshard.api.RequestId;
+import io.hotshard.api.Result;
+import io.hotshard.client.ClusterFile;
+import io.hotshard.client.HotshardClient;
+import io.hotshard.client.core.CallCallback;
+import io.hotshard.client.core.CallException;
+import io.hotshard.client.core.ClientOptions;
+import io.hotshard.client.net.Transports;
+import io.netty.channel.EventLoopGroup;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+
+/** Sends an application's warm-up calls as a crowd does: over many connections, in frames of all sizes, some twice. */
+final class WarmUpClients implements AutoCloseable {
+    private static final int CLIENT_COUNT = 12;
+    private static final int CALLS_PER_DUPLICATE = 64;
+
+    private final Application application;
+    private final EventLoopGroup loop = Transports.createEventLoopGroup(1, "warm-up-clients");
+    private final List<HotshardClient> clients;
+    private final AtomicLong resultCount = new AtomicLong();
+    private int nextRound;
+    private boolean hasMoreRounds = true;
+
+    WarmUpClients(ClusterFile cluster, Application application) {
+        this.application = application;
+        this.clients = Stream.generate(() -> HotshardClient.create(cluster, ClientOptions.DEFAULT, loop))
+                .limit(CLIENT_COUNT)
+                .toList();
+    }
+
+    /** Submits the next rounds. The future completes when their calls and all follow-ups have ended. */
+    CompletableFuture<?> submitRounds(int roundCount) {
+        Wave wave = new Wave(new SplittableRandom(nextRound));
+        List<List<Call<?, ?>>> rounds = Stream.generate(() -> application.createWarmUpCalls(nextRound++))
+                .limit(roundCount)
+                .takeWhile(calls -> !calls.isEmpty())
+                .toList();
+        hasMoreRounds = rounds.size() == roundCount;
+        loop.execute(() -> {
+            rounds.forEach(wave::submitCalls);
+            wave.endCall();
+        });
+        return wave.completion;
+    }
+
+    boolean hasMoreRounds() {
+        return hasMoreRounds;
+    }
+
+    /** Returns the number of distinct calls that had a result. */
+    long getResultCount() {
+        return resultCount.get();
+    }
+
+    @Override
+    public void close() {
+        clients.forEach(HotshardClient::close);
+        loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    /** Loop thread only. */
+    private final class Wave {
+        private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
+        private final SplittableRandom random;
+        /** The submission itself counts as one call. */
+        private int pendingCount = 1;
+
+        Wave(SplittableRandom random) {
+            this.random = random;
+        }
+
+        void submitCalls(List<Call<?, ?>> calls) {
+            for (Call<?, ?> call : calls) {
+                RequestId requestId = RequestId.create(System.currentTimeMillis(), random);
+                submitCall(call, requestId, false);
+                if (random.nextInt(CALLS_PER_DUPLICATE) == 0) {
+                    submitCall(call, requestId, true);
+                }
+            }
+        }
+
+        void endCall() {
+            if (--pendingCount == 0) {
+                completion.complete(true);
+            }
+        }
+
+        private <A extends Record, V extends Record> void submitCall(
+                Call<A, V> call, RequestId requestId, boolean duplicate) {
+            pendingCount++;
+            // The first client gets half of the calls, and the last ones hardly any.
+            int clientIndex = Math.min(Integer.numberOfTrailingZeros(random.nextInt()), CLIENT_COUNT - 1);
+            clients.get(clientIndex).submitCall(call.function(), call.arguments(), requestId, new CallCallback<>() {
+                @Override
+                public void handleResult(Result<V> result) {
+                    try {
+                        if (!duplicate) {
+                            resultCount.incrementAndGet();
+                            submitCalls(call.followUps().apply(result));
+                        }
+                    } finally {
+                        endCall();
+                    }
+                }
+
+                @Override
+                public void handleError(CallException error) {
+                    endCall();
+                }
+            });
+        }
+    }
+}
