@@ -89,7 +89,7 @@ final class ShardAssessment {
             return "unavailable: the replicas on nodes " + rejoiningNodeIds + " lost their data, and are a majority;"
                     + " restore their directories, or see 'hotshard recover'";
         }
-        return "electing a leader";
+        return "electing a leader; if this lasts, check that its nodes can reach each other";
     }
 
     private String describeDegradedReplica(ReplicaSummary replica) {

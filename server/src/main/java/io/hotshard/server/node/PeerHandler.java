@@ -44,7 +44,12 @@ final class PeerHandler extends FrameHandler {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        closeReason = cause.toString();
+        // A failed TLS handshake gives its reason, such as a certificate that is not valid yet, only in the root cause.
+        Throwable rootCause = cause;
+        while (rootCause.getCause() != null) {
+            rootCause = rootCause.getCause();
+        }
+        closeReason = rootCause.toString();
         // A peer's failure must be known at once, so the connection does not linger.
         connection.closeForException(cause);
         connection.closeNow();
