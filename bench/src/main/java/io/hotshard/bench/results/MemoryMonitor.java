@@ -5,6 +5,7 @@ import io.hotshard.server.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -12,6 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 
 /** Tracks the peak memory of a local cluster's nodes, both as they report it and as the kernel does. */
 final class MemoryMonitor implements AutoCloseable {
@@ -19,7 +21,11 @@ final class MemoryMonitor implements AutoCloseable {
     /** The largest Java heap, plus the JVM's code, stacks and buffers. */
     private static final long MAX_OTHER_BYTES = 1536 * MIB;
 
+    /** A shard refuses writes only once it is over its budget, so the batches in flight can add this much. */
+    private static final long MAX_TRANSIENT_EXCESS_BYTES = 8 * MIB;
+
     private static final int SAMPLE_INTERVAL_MS = 250;
+    private static final Duration SETTLE_TIMEOUT = Duration.ofSeconds(30);
 
     private final LocalCluster cluster;
     private final long budgetBytes;
@@ -47,7 +53,7 @@ final class MemoryMonitor implements AutoCloseable {
         if (peakResultBytes.get() == 0 || peakResidentBytes.get() == 0) {
             violations.add("no node's memory could be sampled");
         }
-        if (peakResultBytes.get() > budgetBytes) {
+        if (peakResultBytes.get() > budgetBytes + MAX_TRANSIENT_EXCESS_BYTES) {
             violations.add("results used " + peakResultBytes + " bytes of resultMemoryBytes=" + budgetBytes);
         }
         if (peakResidentBytes.get() > budgetBytes + MAX_OTHER_BYTES) {
@@ -55,6 +61,20 @@ final class MemoryMonitor implements AutoCloseable {
                     + " plus " + MAX_OTHER_BYTES);
         }
         return violations;
+    }
+
+    /** Returns whether every node, all of which must run, comes to be within the budget itself. */
+    boolean waitUntilWithinBudget() throws IOException {
+        long deadlineNs = System.nanoTime() + SETTLE_TIMEOUT.toNanos();
+        for (int nodeId = 0; nodeId < cluster.getNodeCount(); nodeId++) {
+            while (readResultBytes(nodeId) > budgetBytes) {
+                if (System.nanoTime() - deadlineNs > 0) {
+                    return false;
+                }
+                LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(SAMPLE_INTERVAL_MS));
+            }
+        }
+        return true;
     }
 
     @Override
@@ -68,15 +88,19 @@ final class MemoryMonitor implements AutoCloseable {
                 Optional<ProcessHandle> process = cluster.findProcess(nodeId);
                 if (process.isPresent()) {
                     peakResidentBytes.accumulateAndGet(readPeakResidentBytes(process.get()), Math::max);
-                    for (ShardStatus shard :
-                            cluster.getAdminClient().getNodeStatus(nodeId).shards()) {
-                        peakResultBytes.accumulateAndGet(shard.resultMemoryBytes(), Math::max);
-                    }
+                    peakResultBytes.accumulateAndGet(readResultBytes(nodeId), Math::max);
                 }
             } catch (IOException _) {
                 // The check kills and restarts nodes.
             }
         }
+    }
+
+    private long readResultBytes(int nodeId) throws IOException {
+        return cluster.getAdminClient().getNodeStatus(nodeId).shards().stream()
+                .mapToLong(ShardStatus::resultMemoryBytes)
+                .max()
+                .orElse(0);
     }
 
     private static long readPeakResidentBytes(ProcessHandle process) throws IOException {

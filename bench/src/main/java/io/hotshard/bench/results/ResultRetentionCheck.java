@@ -53,6 +53,9 @@ public final class ResultRetentionCheck {
         try (HotshardClient client = HotshardClient.connect(cluster.getClusterFile());
                 MemoryMonitor _ = memory.startSampling()) {
             storeResults(client);
+            if (!memory.waitUntilWithinBudget()) {
+                violations.add("results stay above their budget after the writes have ended");
+            }
             int leaderNodeId = Objects.requireNonNull(
                     cluster.getAdminClient()
                             .getClusterStatus()
