@@ -5,8 +5,9 @@
 A typical node has 2 cores and three replicas, one of them leading. Such a machine keeps a low tail only up to a few
 thousand round trips a second, so wake-ups, system calls and packets limit it before instructions do.
 
-The choices below were **reasoned about, not compared by measurement**, except where a figure is given. The one
-attempt to compare collectors and loop counts ran on a machine at a load of 40 to 50 on 32 cores, and was abandoned.
+The first choices below were reasoned about, except where a figure is given. The first full-size run then changed two
+of them (hot-path.md): two cores get two loops, one for the clients' sockets and one for peers and replicas, and the
+serial collector replaced ZGC.
 
 ## The loop
 

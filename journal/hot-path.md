@@ -1,0 +1,55 @@
+# The hot leader's CPU
+
+## The first full-size run collapsed
+`churn` on 8 nodes of 2 cores made 3,400 to 4,700 paid orders/s at a p99 of 2 s (three runs on an otherwise idle
+machine), against a target of 50,000.
+
+My first guess was an engine bug: `listOrders` searched all lent rows of the shard. That was real, and is fixed, but it was
+not the cause. My second guess was that other jobs disturbed the measurement; an idle machine gave the same figures.
+
+The profile showed 60% of the only event loop in socket calls, and 13% in the executor. Each pass read 64 sockets and
+wrote 64, and then gave the executor a slice of 200 us. A backlog therefore got ever less of the thread, and refusals
+added packets.
+
+## What these machines are like
+All figures here are from virtual machines on a busy host, whose speed varied two- to threefold from minute to minute.
+
+| Operation | Measured |
+|---|---|
+| A loop of 7 independent integer operations | 0.51 to 0.82 ns, about half the speed of an unshared core |
+| A dependent load within 2 MB; within 32 MB; within 512 MB | 14-18 ns; 190-230 ns; 250-440 ns |
+| A `send` on loopback, including the receiver's TCP processing and its wake-up | about 15 us |
+| First touch of a 4 KiB page | 2 to 3 us; up to 11 us inside a huge page that the host had not backed |
+
+There is in effect no level 3 cache, and the level 2 cache is shared with another tenant: a 32 KB table that was touched
+at random every 2 ms missed on most accesses. So a transaction costs its cache misses, and a packet costs two
+transactions.
+
+## Changes
+Where the conditions differ from row to row, compare only within a row.
+
+| Change | Before | After | Conditions |
+|---|---|---|---|
+| Slice of 1 ms, batch interval by connection count, clients follow it | 3,376 to 4,652 paid/s | 8,927 to 9,650 | `churn`, overloaded, three alternating runs |
+| Client sockets on a second loop, serial collector, huge pages, 1 ms batches, 5 ms slices (together) | 8,158 paid/s | 24,243 | `churn`, overloaded, one run each |
+| Group prefetch of partitions, prefaulting, fixed-width bitmaps (together) | 206,000 paid/s | 235,000 | `sales` on one shard, saturated, one run each |
+| of which the wallet lookup, as a share of the loop | 25% | 15% | profile |
+| of which page faults on the loop | 7,900/s | 38/s | `/proc` |
+| Rings and a direct-mapped table in place of four hash maps per loan | 12% of the loop | about 6% | profiles |
+| Encoding returns at once; a filter in front of the recent puts | 3.6 to 4.6 us per call | 3.6 to 3.7 | in process, best of a run; within the noise |
+
+## What failed
+- **A cache of decoded hot rows** (built in 54f1524, removed in d4bc5d0). Decoding and looking up the event's rows was a
+  quarter of a paid order. Records hold arrays, so the cache had to copy them in and out, and the copy allocates nearly as
+  much as decoding; its own table then missed the processor's cache. Best of a run, two runs each, in process: `churn`
+  3.6-3.8 us per call against 3.8-4.1 without, `sales` 2.7-3.2 against 2.5-3.6, rejections 0.38-0.43 against 0.54-0.61.
+- **A 4 MB eden**, to keep allocation in the cache: the loop fell from 89% to 80% of a core, and the collector rose to 10%.
+- **Allocation prefetch flags**: no change beyond the noise.
+- **Disabling uncommon traps**, to avoid recompilation at the start of a sale: the first seconds' p99 fell from 370 to
+  150 ms, and the steady state's rose from 15 to 35 ms (one run each).
+
+## Not built
+- **Pushed loans.** They would save the first execution of a purchase, 3 to 6% of the loop, and two network hops. They would
+  also borrow for every rejection, which is most of an on-sale.
+- **One outbox row per batch** in place of one per loan: about 5% of the loop, but a loan that spans batches then has
+  several rows, and a resend must merge them.

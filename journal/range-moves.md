@@ -1,0 +1,32 @@
+# Moving a hash range
+
+## Problem
+Splitting, balancing and isolating all move a range of partitions to another shard, with its request results and
+scheduled calls, while pausing it for under 100 ms and surviving a crash at any step.
+
+## Options (reasoned; only the chosen one was built)
+- **Fork in place, then move the replicas**, as range-partitioned stores usually do. Every replica would have to split
+  its memory and its result files at one log index without a pause, and merging back needs a second mechanism.
+- **Send a checkpoint.** Checkpoints cover a whole shard, and the destination may already hold other ranges.
+- **Chosen: stream through both logs.** The source sends a scan of the range, and every change to it, as one ordered
+  stream in the batch format. The destination executes the chunks as ordinary batches. Split, merge, isolate and its
+  reverse are then one operation, and replication knows nothing of them. The cost is that moved data passes through the
+  destination's log, and its deletion through the source's.
+
+## Lent rows are drained, not moved
+The starting design moved a loan with its row, which needs returns to be forwarded and loan IDs to outlive their owner.
+A loan lasts a few milliseconds, so the range instead stops granting and waits for them. If a borrower is down, the
+range resumes after 60 ms and tries again later. The price: a range cannot move while a shard that holds one of its
+rows is unavailable.
+
+## Holes found while writing it
+- A parked call skips the result lookup when it runs again, because retries attach to it. If its partition moves away
+  and back meanwhile, a retry can have run elsewhere. Any call that waited across a change of ownership now starts over.
+- A delayed `Begin` and `Activate` of a finished move would make the destination own the range a second time. It keeps
+  each source's last move ID.
+- Scheduled calls of two shards could have the same key. A call ID now ends in its shard's ID.
+- If the directory went down between the handoff and its publication, nobody could find the range. Redirects carry the
+  range and its new shard, and clients and borrowers patch their own routes.
+
+The first 3,400 simulated seeds with random moves, in which the directory was never told, found nothing more; 3,000 of
+them completed 606 handoffs.
