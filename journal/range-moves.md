@@ -30,3 +30,9 @@ rows is unavailable.
 
 The first 3,400 simulated seeds with random moves, in which the directory was never told, found nothing more; 3,000 of
 them completed 606 handoffs.
+
+## Results multiplied
+The simulator checks answers, not sizes, so it missed this one; the check on real machines found it. A source keeps a
+moved range's results until they expire, and sent every copy that it had. After 20 moves of one partition there and back,
+its two shards had up to 1,900 result files against 30 elsewhere. Deduplicating at the destination would need a disk read
+per result. Instead each result begins with the epoch of its range's arrival, and a move sends only the current epoch.

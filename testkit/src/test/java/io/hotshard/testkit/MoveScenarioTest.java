@@ -24,6 +24,7 @@ import io.hotshard.testkit.CounterApplication.Counter;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -185,6 +186,32 @@ final class MoveScenarioTest {
             assertTrue(expectedRows.equals(scenario.cluster.getRequests().exportTable(COUNTERS)));
         } while (getRanges(HOME).outgoing() != null || getRanges(HOME).cleaning());
         assertTrue(isMoved());
+    }
+
+    @Test
+    void sendsEachResultOnceHoweverOftenItsRangeMoves() {
+        List<DirectCall> calls = Stream.generate(() -> scenario.sendCall(INCREMENT, HOME, counter))
+                .limit(200)
+                .toList();
+        calls.forEach(DirectCall::awaitResult);
+        long firstMoveBytes = moveThereAndBack();
+        moveThereAndBack();
+        long thirdMoveBytes = moveThereAndBack();
+
+        assertTrue(thirdMoveBytes < 1.5 * firstMoveBytes, "first=" + firstMoveBytes + ", third=" + thirdMoveBytes);
+        assertEquals(1, calls.getFirst().sendTo(scenario.getLeader(HOME)).awaitCount());
+    }
+
+    /** Returns the bytes that the destination logged. */
+    private long moveThereAndBack() {
+        long initialBytes = scenario.getLeader(THIRD).findStatus().engine().batchBytes();
+        moveRange();
+        scenario.cluster.runFor(100);
+        ShardRange returningRange = range.withShardId(HOME);
+        scenario.getLeader(THIRD).deliverInput(replica -> replica.startMove(returningRange));
+        scenario.waitUntil(() -> getRanges(HOME).owned().contains(returningRange));
+        scenario.cluster.runFor(100);
+        return scenario.getLeader(THIRD).findStatus().engine().batchBytes() - initialBytes;
     }
 
     private void startMove() {

@@ -225,6 +225,7 @@ public final class Executor {
             return;
         }
         result.clear();
+        result.writeByte(ownership.getResultEpochs().getEpoch(call.partitionHash));
         result.writeInt(call.fingerprint);
         Status status = runner.runFunction(call, transaction, result);
         RowKey missingKey = transaction.getLendableAccesses().getFirstMissingKey();

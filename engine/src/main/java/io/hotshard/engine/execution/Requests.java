@@ -20,11 +20,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes each request take effect at most once, and gives all its attempts the same reply.
  *
- * <p>A stored result is {@code fingerprint:4 reply}. While an attempt waits, for rows or for the disk, it is the
+ * <p>A stored result is {@code epoch:1 fingerprint:4 reply}. While an attempt waits, for rows or for the disk, it is the
  * request's only candidate: later attempts attach to it.
  */
 final class Requests {
-    static final int FINGERPRINT_BYTES = Integer.BYTES;
+    private static final int HEADER_BYTES = 1 + Integer.BYTES;
     private static final long MAX_ID_LEAD_MS = 60_000;
     private static final int MAX_ATTACHED_RETRIES = 16;
     private static final int MAX_DISK_LOOKUPS = 4096;
@@ -130,7 +130,7 @@ final class Requests {
                             0,
                             result.getLength());
         }
-        sendReply(call, result.getArray(), FINGERPRINT_BYTES, result.getLength() - FINGERPRINT_BYTES);
+        sendReply(call, result.getArray(), HEADER_BYTES, result.getLength() - HEADER_BYTES);
     }
 
     /** Answers call without storing a result. */
@@ -179,8 +179,8 @@ final class Requests {
     }
 
     private void replyWithStored(ClientCall call, byte[] result, int length) {
-        if (new ByteReader(result).readInt() == call.fingerprint) {
-            sendReply(call, result, FINGERPRINT_BYTES, length - FINGERPRINT_BYTES);
+        if (new ByteReader(result, 1, Integer.BYTES).readInt() == call.fingerprint) {
+            sendReply(call, result, HEADER_BYTES, length - HEADER_BYTES);
         } else {
             String message = "the request ID was used with another function or other arguments";
             failCall(call, new CallError(ErrorCode.REQUEST_ID_CONFLICT, Outcome.NOT_APPLIED, message));

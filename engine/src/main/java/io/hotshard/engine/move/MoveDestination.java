@@ -55,6 +55,7 @@ final class MoveDestination {
                 && (lastMove == null || lastMove.moveId() < begin.moveId())
                 && !overlapsOwnedRange(begin.range())) {
             context.table().writeRecord(LastMove.class, link.getShardId(), new LastMove(begin.moveId()));
+            context.ownership().getResultEpochs().startEpoch(begin.range());
             setIncoming(new Incoming(begin.moveId(), begin.range().withShardId(link.getShardId()), 0));
         }
         reportProgress(link, begin.moveId());
@@ -65,7 +66,8 @@ final class MoveDestination {
         if (move != null
                 && chunk.sequence() == move.nextSequence()
                 && context.canGrow().getAsBoolean()) {
-            BatchFormat.applyBatch(chunk.effects(), context.effects());
+            BatchFormat.applyBatch(
+                    chunk.effects(), context.ownership().getResultEpochs().createImportSink(context.effects()));
             setIncoming(new Incoming(move.moveId(), move.range(), move.nextSequence() + 1));
         }
         reportProgress(link, chunk.moveId());

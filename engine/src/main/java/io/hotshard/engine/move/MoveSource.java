@@ -1,6 +1,5 @@
 package io.hotshard.engine.move;
 
-import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.link.ShardLink;
 import io.hotshard.engine.link.ShardLinks;
@@ -8,7 +7,6 @@ import io.hotshard.engine.move.MoveMessage.Abort;
 import io.hotshard.engine.move.MoveMessage.Activate;
 import io.hotshard.engine.move.MoveTable.Handoff;
 import io.hotshard.protocol.ShardRange;
-import io.hotshard.storage.results.ResultStore;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +27,7 @@ final class MoveSource {
     private final MoveTable table;
     private final Ownership ownership;
     private final ShardLinks links;
-    private final EffectWriter effects;
-    private final ResultStore results;
+    private final MoveContext context;
     private final ShardMetadata metadata;
     private final RangeCleaner cleaner;
     private final Predicate<ShardRange> hasLentRows;
@@ -45,8 +42,7 @@ final class MoveSource {
         this.table = context.table();
         this.ownership = context.ownership();
         this.links = context.links();
-        this.effects = context.effects();
-        this.results = context.results();
+        this.context = context;
         this.metadata = context.metadata();
         this.hasLentRows = context.hasLentRows();
         this.cleaner = cleaner;
@@ -60,7 +56,7 @@ final class MoveSource {
 
     boolean startMove(ShardRange range, long nowNs) {
         if (getRange() == null && range.shardId() != links.getLocalShardId() && ownership.ownsRange(range)) {
-            copy = new RangeCopy(metadata.allocateLoggedId(), range, links, effects, results, nowNs);
+            copy = new RangeCopy(metadata.allocateLoggedId(), range, context, nowNs);
             freezeAttemptCount = 0;
             deadlineNs = 0;
         }

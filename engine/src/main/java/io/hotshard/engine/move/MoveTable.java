@@ -27,9 +27,12 @@ public final class MoveTable {
     /** Ranges that this shard does not own but still has rows of. */
     record Garbage(List<ShardRange> ranges) {}
 
+    /** The result epoch of each range, in place of its shard ID. See {@link ResultEpochs}. */
+    record Epochs(List<ShardRange> ranges, int lastEpoch) {}
+
     /** A record type's index is its row's first key. */
     private static final List<Class<?>> RECORD_TYPES =
-            List.of(Ranges.class, Handoff.class, Incoming.class, LastMove.class, Garbage.class);
+            List.of(Ranges.class, Handoff.class, Incoming.class, LastMove.class, Garbage.class, Epochs.class);
 
     private final EffectWriter effects;
 

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Ownership {
     private final int shardId;
     private final MoveTable table;
+    private final ResultEpochs resultEpochs;
     private RangeMap localRanges;
     /** The directory's ranges, corrected by the redirects received since. */
     private RangeMap routes;
@@ -26,6 +27,7 @@ public final class Ownership {
     public Ownership(int shardId, MoveTable table, Directory foundingDirectory, Directory directory) {
         this.shardId = shardId;
         this.table = table;
+        this.resultEpochs = new ResultEpochs(table);
         this.routes = directory.getRangeMap();
         Ranges stored = table.readRecord(Ranges.class);
         localRanges = stored != null ? new RangeMap(stored.ranges()) : RangeMap.UNASSIGNED;
@@ -34,6 +36,10 @@ public final class Ownership {
                 localRanges = localRanges.withRange(range);
             }
         }
+    }
+
+    public ResultEpochs getResultEpochs() {
+        return resultEpochs;
     }
 
     public boolean isServed(long partitionHash) {

@@ -28,6 +28,7 @@ final class RangeCopy {
     private final ShardLink link;
     private final EffectWriter effects;
     private final ResultStore results;
+    private final ResultEpochs resultEpochs;
     private final RangeScan rowScan;
     private final BatchFormat stream = new BatchFormat();
     private final ArrayDeque<Chunk> unacknowledgedChunks = new ArrayDeque<>();
@@ -39,13 +40,14 @@ final class RangeCopy {
     private long lastProgressNs;
     private long nextResendNs;
 
-    RangeCopy(long moveId, ShardRange range, ShardLinks links, EffectWriter effects, ResultStore results, long nowNs) {
+    RangeCopy(long moveId, ShardRange range, MoveContext context, long nowNs) {
         this.moveId = moveId;
         this.range = range;
-        this.links = links;
+        this.links = context.links();
         this.link = links.getLink(range.shardId());
-        this.effects = effects;
-        this.results = results;
+        this.effects = context.effects();
+        this.results = context.results();
+        this.resultEpochs = context.ownership().getResultEpochs();
         this.rowScan = new RangeScan(effects.getRows(), range);
         this.lastProgressNs = nowNs;
     }
@@ -111,7 +113,11 @@ final class RangeCopy {
                 return true;
             });
         } else {
-            openResultScan.visitNextResults(stream::addResult);
+            openResultScan.visitNextResults((partitionHash, requestIdHigh, requestIdLow, result, offset, length) -> {
+                if (result[offset] == resultEpochs.getEpoch(partitionHash)) {
+                    stream.addResult(partitionHash, requestIdHigh, requestIdLow, result, offset, length);
+                }
+            });
         }
     }
 
