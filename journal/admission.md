@@ -71,3 +71,11 @@ more during them.
 - A follower does not slow down when its result files are behind, so only its disk bounds its excess over the budget.
 - Time in socket buffers and in the hand-off to the shard's thread does not count toward a call's delay.
 - Turns are counted in calls, so a partition with expensive calls gets more than half of the executor's time.
+
+## A new leader's first backlog
+
+An on-sale on fresh nodes shed 400,000 calls because its first second was slow, and a new leader on real machines shed
+121,000. Raising the threshold of a large backlog from 10,000 to 80,000 calls would have covered both, but let any
+overload build up 1.8 s of delay, which the queue's own test forbids; it was not kept. The slow start belongs to a new
+leader, so only a new leader's first 3 s of backlog are exempt. Refusals now leave in bursts every 10 ms, and a backlog
+lengthens the batch interval, both to save packets; their separate gains were lost in the host's noise.

@@ -31,7 +31,7 @@ public record ShardOptions(
                 24 * 3_600_000L,
                 maxRowMemoryBytes,
                 128 * MIB,
-                8 * MIB,
+                48 * MIB,
                 256 * MIB,
                 16 * MIB,
                 128 * MIB,

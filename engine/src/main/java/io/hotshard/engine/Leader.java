@@ -195,7 +195,7 @@ final class Leader {
         }
         executor.clearOverrun();
         if (!replica.isTransferringLeadership() && pipeline.getCloseDeadlineNs() <= nowNs) {
-            pipeline.closeBatch(nowNs);
+            pipeline.closeBatch(nowNs, !queue.isEmpty());
         }
     }
 

@@ -6,6 +6,7 @@ import io.hotshard.api.Outcome;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.admission.AdmissionQueue;
 import io.hotshard.engine.admission.HeldProbes;
+import io.hotshard.engine.admission.RefusalPacer;
 import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.engine.batch.PartitionPrefetcher;
 import io.hotshard.engine.batch.PipelineStatistics;
@@ -36,7 +37,16 @@ import org.slf4j.LoggerFactory;
 public final class ShardEngine implements StateMachine {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardEngine.class);
 
+    /**
+     * A new leader's first backlog is served, not shed, for this long. It consists of a failover's retries or the start
+     * of a sale, and meets cold caches and code, so the rate at which it is first served is not the shard's capacity.
+     */
+    private static final long BACKLOG_GRACE_NS = 3_000_000_000L;
+
+    private static final int MIN_BACKLOG_CALLS = 1000;
+
     private final EngineContext context;
+    private final RefusalPacer refusals = new RefusalPacer();
     private final AdmissionQueue queue;
     private final HeldProbes heldProbes = new HeldProbes();
     private final BiConsumer<ClientConnection, byte[]> probeHandler = this::dispatchClientFrame;
@@ -48,12 +58,14 @@ public final class ShardEngine implements StateMachine {
     private Catalog catalog;
     private @Nullable Leader leader;
     private long stalledUntilNs;
+    private long remainingGraceNs;
+    private long lastPollNs;
 
     public ShardEngine(EngineContext context, Function<StateMachine, Replica> replicaFactory) {
         this.context = context;
         this.catalog = context.catalog();
         this.directory = context.foundingDirectory();
-        this.queue = new AdmissionQueue(context.shardId(), context.maxQueuedBytes());
+        this.queue = new AdmissionQueue(context.shardId(), context.maxQueuedBytes(), refusals::addRefusal);
         this.replica = replicaFactory.apply(this);
     }
 
@@ -145,19 +157,18 @@ public final class ShardEngine implements StateMachine {
     public long poll() {
         long nowNs = context.clock().getMonotonicNs();
         callStatistics.advanceWindow(nowNs);
-        queue.advanceTime(nowNs);
+        detectOverload(nowNs);
         if (leader != null) {
             leader.runSlice(canExecute(leader, nowNs));
         }
         long deadlineNs = replica.poll();
         deadlineNs = Math.min(deadlineNs, heldProbes.releaseProbes(isElected() ? Long.MAX_VALUE : nowNs, probeHandler));
         if (leader != null) {
-            return Math.min(deadlineNs, leader.finishSlice(canExecute(leader, nowNs)));
-        }
-        if (!queue.isEmpty() && !isElected()) {
+            deadlineNs = Math.min(deadlineNs, leader.finishSlice(canExecute(leader, nowNs)));
+        } else if (!queue.isEmpty() && !isElected()) {
             queue.refuseAll(createNotLeaderError());
         }
-        return deadlineNs;
+        return Math.min(deadlineNs, refusals.sendRefusals(nowNs));
     }
 
     @Override
@@ -173,6 +184,7 @@ public final class ShardEngine implements StateMachine {
 
     @Override
     public void startLeading(long term) {
+        remainingGraceNs = BACKLOG_GRACE_NS;
         LOGGER.info("shardId={} is led by this node in term={}", context.shardId(), term);
         leader = new Leader(context, () -> directory, term, replica, queue, callStatistics, pipelineStatistics);
         leader.updateCatalog(catalog);
@@ -206,6 +218,15 @@ public final class ShardEngine implements StateMachine {
                 callStatistics.getReplyCounts(),
                 pipelineStatistics.getLatencyBucketCounts(),
                 callStatistics.getHotPartitions());
+    }
+
+    private void detectOverload(long nowNs) {
+        if (remainingGraceNs > 0 && queue.getQueuedCallCount() >= MIN_BACKLOG_CALLS) {
+            remainingGraceNs -= nowNs - lastPollNs;
+        } else {
+            queue.advanceTime(nowNs);
+        }
+        lastPollNs = nowNs;
     }
 
     /** An elected replica queues calls while it commits its term's first entry. */

@@ -4,6 +4,7 @@ import io.hotshard.api.Priority;
 import io.hotshard.engine.ClientConnection;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
+import java.util.function.BiConsumer;
 
 /**
  * The calls that wait for the executor, in undecoded frames. Turns are divided at three levels: between priorities
@@ -26,8 +27,8 @@ public final class AdmissionQueue {
     private int consecutiveHighPriorityTurns;
     private long intervalStartNs;
 
-    public AdmissionQueue(int shardId, long maxQueuedBytes) {
-        this.totals = new QueueTotals(shardId, maxQueuedBytes);
+    public AdmissionQueue(int shardId, long maxQueuedBytes, BiConsumer<ClientConnection, byte[]> refusalSender) {
+        this.totals = new QueueTotals(shardId, maxQueuedBytes, refusalSender);
         this.highPriority = new PriorityQueues(totals);
         this.normalPriority = new PriorityQueues(totals);
     }

@@ -181,7 +181,7 @@ final class FairQueue {
         ByteWriter replies = new ByteWriter();
         ReplyFrame.writeHeader(replies, totals.shardId);
         ReplyFrame.writeRefusals(replies, frame.calls, refusal);
-        connection.sendFrame(replies.toByteArray());
+        totals.refusalSender.accept(connection, replies.toByteArray());
         totals.refusedCallCount += frame.remainingCallCount;
         return frame.remainingCallCount;
     }

@@ -22,6 +22,9 @@ public final class CommitPipeline {
     /** Each direct connection costs a packet, so a batch that answers many is followed by a longer interval. */
     private static final long INTERVAL_PER_CONNECTION_NS = 40_000;
 
+    /** A backlog lengthens the interval by up to this factor, since fewer packets then mean less delay. */
+    private static final double MAX_INTERVAL_FACTOR = 3;
+
     private static final long MAX_BATCH_INTERVAL_NS = 8_000_000;
     /** A batch of this size closes regardless of the interval. */
     private static final int FULL_BATCH_BYTES = 256 * 1024;
@@ -58,6 +61,7 @@ public final class CommitPipeline {
     private long openBatchNumber;
     private long lastLoggedIndex;
     private long nextCloseNs;
+    private double intervalFactor = 1;
 
     public CommitPipeline(
             int shardId, Replica replica, ShardStore store, ShardMetadata metadata, PipelineStatistics statistics) {
@@ -113,7 +117,8 @@ public final class CommitPipeline {
         return batchesInFlight.size() < MAX_PACED_BATCHES_IN_FLIGHT ? nextCloseNs : Long.MAX_VALUE;
     }
 
-    public void closeBatch(long nowNs) {
+    /** backlogged is whether calls still wait for the executor. */
+    public void closeBatch(long nowNs, boolean backlogged) {
         Batch batch = openBatch;
         batch.logged = !effects.isEmpty() || metadata.needsLogging();
         if (batch.logged) {
@@ -131,8 +136,9 @@ public final class CommitPipeline {
         batchesInFlight.add(batch);
         openBatchNumber++;
         openBatch = spareBatches.isEmpty() ? new Batch(shardId) : spareBatches.pop();
+        intervalFactor = Math.clamp(intervalFactor + (backlogged ? 0.05 : -0.05), 1, MAX_INTERVAL_FACTOR);
         long intervalNs = Math.clamp(
-                batch.replies.countDirectConnections() * INTERVAL_PER_CONNECTION_NS,
+                (long) (batch.replies.countDirectConnections() * INTERVAL_PER_CONNECTION_NS * intervalFactor),
                 MIN_BATCH_INTERVAL_NS,
                 MAX_BATCH_INTERVAL_NS);
         openBatch.replies.setBatchIntervalNs(intervalNs);

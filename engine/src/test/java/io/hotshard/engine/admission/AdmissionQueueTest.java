@@ -63,7 +63,7 @@ final class AdmissionQueueTest {
         }
     }
 
-    private final AdmissionQueue queue = new AdmissionQueue(0, MAX_QUEUED_BYTES);
+    private final AdmissionQueue queue = new AdmissionQueue(0, MAX_QUEUED_BYTES, ClientConnection::sendFrame);
     private final SplittableRandom random = new SplittableRandom(1);
     private final Connection connection = new Connection();
     private final BitSet pendingCallIds = new BitSet();
