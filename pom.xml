@@ -26,6 +26,8 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <slf4j.version>2.0.20</slf4j.version>
+    <!-- Most test JVMs end before C2 repays its CPU time. -->
+    <test.jit.options>-XX:TieredStopAtLevel=1</test.jit.options>
   </properties>
 
   <dependencyManagement>
@@ -193,7 +195,11 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>--enable-native-access=ALL-UNNAMED -XX:-OmitStackTraceInFastThrow</argLine>
+            <argLine>--enable-native-access=ALL-UNNAMED -XX:-OmitStackTraceInFastThrow ${test.jit.options}</argLine>
+            <environmentVariables>
+              <!-- Tests start many short-lived nodes. The tutorial and the TypeScript tests use the default options. -->
+              <HOTSHARD_SERVER_OPTS>-XX:TieredStopAtLevel=1 -XX:-AlwaysPreTouch</HOTSHARD_SERVER_OPTS>
+            </environmentVariables>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           </configuration>
         </plugin>

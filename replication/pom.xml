@@ -9,6 +9,11 @@
   <artifactId>hotshard-replication</artifactId>
   <description>Consensus over opaque batches</description>
 
+  <properties>
+    <!-- The randomized tests run long enough for C2. -->
+    <test.jit.options />
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.hotshard</groupId>

@@ -9,6 +9,11 @@
   <artifactId>hotshard-storage</artifactId>
   <description>Rows, request results, log segments and checkpoints</description>
 
+  <properties>
+    <!-- The randomized tests run long enough for C2. -->
+    <test.jit.options />
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.hotshard</groupId>

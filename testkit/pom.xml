@@ -9,6 +9,11 @@
   <artifactId>hotshard-testkit</artifactId>
   <description>Deterministic simulator and in-process cluster</description>
 
+  <properties>
+    <!-- The randomized tests run long enough for C2. -->
+    <test.jit.options />
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.hotshard</groupId>
