@@ -170,9 +170,13 @@ class HotshardClientTest {
         return tlsNode.createClusterFile(MockNode.TOKEN, null, authority.getCertificatePEM());
     }
 
+    /** The error names the reason only if a handshake ended before the timeout, so the timeout grows until one does. */
     private static void assertConnectFails(String expectedReason, ClusterFile tlsCluster) {
-        ClientOptions options = ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(2));
-        String message = assertFails(ErrorCode.UNAVAILABLE, () -> HotshardClient.connect(tlsCluster, options));
+        String message = "";
+        for (long timeoutMs = 500; timeoutMs <= 16_000 && !message.contains(expectedReason); timeoutMs *= 2) {
+            ClientOptions options = ClientOptions.DEFAULT.withTimeout(Duration.ofMillis(timeoutMs));
+            message = assertFails(ErrorCode.UNAVAILABLE, () -> HotshardClient.connect(tlsCluster, options));
+        }
         assertTrue(message.contains(expectedReason), message);
     }
 

@@ -205,7 +205,7 @@ final class OverloadTest {
     }
 
     private static long readHotBalance(TestCluster cluster) {
-        try (HotshardClient client = HotshardClient.connect(cluster.file)) {
+        try (HotshardClient client = cluster.connectClient()) {
             return client.call(Functions.GET_WALLET, new WalletRequest(HOT_FAN_ID))
                     .getValue()
                     .balanceCents();

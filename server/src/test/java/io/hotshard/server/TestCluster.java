@@ -2,6 +2,7 @@ package io.hotshard.server;
 
 import io.hotshard.client.ClusterFile;
 import io.hotshard.client.HotshardClient;
+import io.hotshard.client.core.ClientOptions;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.ClusterStatus;
 import io.hotshard.server.config.ClusterConfig;
@@ -101,9 +102,13 @@ public final class TestCluster implements AutoCloseable {
         return admin.waitForStatus(status -> !status.shards().isEmpty() && condition.test(status), TIMEOUT);
     }
 
+    public HotshardClient connectClient() {
+        return HotshardClient.connect(file, ClientOptions.DEFAULT.withTimeout(TIMEOUT));
+    }
+
     /** Gives each fan DEPOSIT_CENTS, and passes one cent around all of them, which takes loans between the shards. */
     public void fundWallets() {
-        try (HotshardClient client = HotshardClient.connect(file)) {
+        try (HotshardClient client = connectClient()) {
             for (long fanId = 0; fanId < FAN_COUNT; fanId++) {
                 client.call(Functions.DEPOSIT_FUNDS, new DepositRequest(fanId, DEPOSIT_CENTS))
                         .getValue();
@@ -116,7 +121,7 @@ public final class TestCluster implements AutoCloseable {
     }
 
     public List<Long> readBalances() {
-        try (HotshardClient client = HotshardClient.connect(file)) {
+        try (HotshardClient client = connectClient()) {
             return LongStream.range(0, FAN_COUNT)
                     .mapToObj(fanId -> client.call(Functions.GET_WALLET, new WalletRequest(fanId))
                             .getValue()
