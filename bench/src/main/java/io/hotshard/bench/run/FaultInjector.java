@@ -5,9 +5,9 @@ import io.hotshard.bench.generator.RunClock;
 import io.hotshard.bench.measurement.FaultPeriod;
 import io.hotshard.bench.workload.Fault;
 import io.hotshard.bench.workload.RunPlan;
+import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.ClusterStatus.ReplicaSummary;
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;
-import io.hotshard.server.admin.Location;
 import io.hotshard.server.local.LocalCluster;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -46,13 +47,15 @@ final class FaultInjector {
     void injectFault(RunClock clock) throws IOException, InterruptedException {
         long scheduledUs = (long) (fault.atSeconds() * 1e6);
         clock.sleepUntil(scheduledUs - LOOKUP_LEAD_US);
-        Location hotShard = cluster.getAdminClient().locatePartition("event:" + plan.hotEventId());
-        if (hotShard.leaderNodeId() == null) {
-            throw new IOException("the hot event's shardId=" + hotShard.shardId() + " has no leader before the fault");
-        }
-        int hotLeaderId = hotShard.leaderNodeId();
-        List<ShardSummary> shards = cluster.getAdminClient().getClusterStatus().shards();
-        List<Integer> nodeIds = selectNodes(hotShard.shardId(), hotLeaderId, shards);
+        AdminClient admin = cluster.getAdminClient();
+        int hotShardId = admin.locatePartition("event:" + plan.hotEventId()).shardId();
+        // A busy machine can be in an election at this moment. That delays the fault, whose actual time is reported.
+        Duration runDuration = Duration.ofSeconds(plan.workload().getDurationSeconds());
+        List<ShardSummary> shards = admin.waitForStatus(
+                        status -> findLeaderId(status.shards(), hotShardId).isPresent(), runDuration)
+                .shards();
+        int hotLeaderId = findLeaderId(shards, hotShardId).orElseThrow();
+        List<Integer> nodeIds = selectNodes(hotShardId, hotLeaderId, shards);
         List<ProcessHandle> processes = nodeIds.stream()
                 .flatMap(nodeId -> cluster.findProcess(nodeId).stream())
                 .toList();
@@ -63,7 +66,7 @@ final class FaultInjector {
         long startUs = clock.getNowUs();
         generator.setFaultPeriod(new FaultPeriod(startUs, FaultPeriod.NEVER, 0));
         if (fault.queuedRequestCount() > 0) {
-            stallUntilQueued(hotLeaderId, hotShard.shardId());
+            stallUntilQueued(hotLeaderId, hotShardId, clock);
         }
         long queuedCount = generator.countOutstandingHotCalls();
         FaultPeriod period = new FaultPeriod(startUs, clock.getNowUs(), queuedCount, findPausedShards(shards, nodeIds));
@@ -78,6 +81,13 @@ final class FaultInjector {
         } else {
             pauseProcesses(processes, () -> logFault("Paused", nodeIds, period));
         }
+    }
+
+    private static Optional<Integer> findLeaderId(List<ShardSummary> shards, int shardId) {
+        return shards.stream()
+                .filter(shard -> shard.shardId() == shardId)
+                .findAny()
+                .map(ShardSummary::leaderNodeId);
     }
 
     private List<Integer> selectNodes(int hotShardId, int hotLeaderId, List<ShardSummary> shards) throws IOException {
@@ -121,19 +131,24 @@ final class FaultInjector {
     }
 
     /** Counts at the clients, because calls also queue there and in sockets when the leader's queue is full. */
-    private void stallUntilQueued(int nodeId, int shardId) throws IOException, InterruptedException {
+    private void stallUntilQueued(int nodeId, int shardId, RunClock clock) throws IOException, InterruptedException {
         double expectedSeconds =
                 fault.queuedRequestCount() / Math.max(1, plan.workload().hot().rate());
         Duration stall = Duration.ofMillis((long) (expectedSeconds * 1_000)).plus(STALL_MARGIN);
-        long deadlineNs = System.nanoTime() + stall.toNanos();
-        cluster.getAdminClient().stallExecutor(nodeId, shardId, stall);
-        while (generator.countOutstandingHotCalls() < fault.queuedRequestCount()) {
-            if (System.nanoTime() - deadlineNs > 0) {
+        long renewalUs = 0;
+        do {
+            if (clock.getNowUs() > plan.workload().getDurationSeconds() * 1_000_000L) {
                 throw new IOException("fewer than fault.queuedRequestCount=" + fault.queuedRequestCount()
-                        + " calls were queued after a stall of " + stall.toMillis() + " ms");
+                        + " calls were queued at the end of the run");
+            }
+            // A generator that is late needs a longer stall.
+            if (clock.getNowUs() >= renewalUs) {
+                renewalUs = clock.getNowUs()
+                        + stall.minus(STALL_MARGIN.dividedBy(2)).toNanos() / 1_000;
+                cluster.getAdminClient().stallExecutor(nodeId, shardId, stall);
             }
             Thread.sleep(QUEUE_POLL_INTERVAL);
-        }
+        } while (generator.countOutstandingHotCalls() < fault.queuedRequestCount());
     }
 
     /** The resumption runs in the same shell as the pause, so it also happens if this process ends first. */
