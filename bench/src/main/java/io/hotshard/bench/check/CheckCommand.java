@@ -1,6 +1,7 @@
 package io.hotshard.bench.check;
 
 import io.hotshard.client.ClusterFile;
+import io.hotshard.server.cli.ClusterFileOption;
 import io.hotshard.server.cli.Subcommand;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -56,13 +58,7 @@ public final class CheckCommand implements Subcommand {
             description = "Records a history while you inject faults, and checks it.",
             showDefaultValues = true)
     int runCheck(
-            @Option(
-                            names = "--cluster",
-                            paramLabel = "FILE",
-                            required = true,
-                            defaultValue = "${env:HOTSHARD_CLUSTER}",
-                            description = "The cluster file.")
-                    Path clusterPath,
+            @Mixin ClusterFileOption clusterFile,
             @Option(names = "--history", paramLabel = "FILE", required = true, description = "A new JSON Lines file.")
                     Path historyPath,
             @Option(
@@ -94,7 +90,7 @@ public final class CheckCommand implements Subcommand {
         if (durationSeconds < 1 || concurrency < 1 || recoveryTimeoutSeconds < 1) {
             throw new IllegalArgumentException("--duration, --concurrency and --recovery-timeout must be at least 1");
         }
-        ClusterFile cluster = ClusterFile.readFile(clusterPath);
+        ClusterFile cluster = clusterFile.readFile();
         List<String> livenessViolations;
         try (HistoryFile history = new HistoryFile(historyPath);
                 Recorder recorder = new Recorder(cluster, history);

@@ -1,29 +1,26 @@
 package io.hotshard.bench.cli;
 
 import io.hotshard.client.ClusterFile;
+import io.hotshard.server.cli.ClusterFileOption;
 import io.hotshard.server.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The options of every process that can send load. */
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class GeneratorOptions {
-    @Option(
-            names = "--cluster",
-            paramLabel = "FILE",
-            required = true,
-            defaultValue = "${env:HOTSHARD_CLUSTER}",
-            description = "The cluster.json of 'local start' or 'init'. Default: the variable HOTSHARD_CLUSTER.")
-    private Path clusterFilePath;
+    @Mixin
+    private ClusterFileOption clusterFile;
 
     @Option(names = "--threads", paramLabel = "N", description = "Generator threads. Default: from the rate.")
     private int threadCount;
 
     ClusterFile readClusterFile() throws IOException {
-        return ClusterFile.readFile(clusterFilePath);
+        return clusterFile.readFile();
     }
 
     int getThreadCount() {

@@ -37,10 +37,6 @@ public record LocalClusterOptions(
         return new LocalClusterOptions(nodeCount, shardCount, value, cpuList, applicationJar, settings);
     }
 
-    public LocalClusterOptions withCpuList(@Nullable String value) {
-        return new LocalClusterOptions(nodeCount, shardCount, basePort, value, applicationJar, settings);
-    }
-
     public LocalClusterOptions withApplicationJar(Path value) {
         return new LocalClusterOptions(nodeCount, shardCount, basePort, cpuList, value, settings);
     }
