@@ -7,7 +7,6 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.engine.admission.AdmissionQueue;
 import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.batch.EffectWriter;
-import io.hotshard.engine.batch.PartitionPrefetcher;
 import io.hotshard.engine.batch.PipelineStatistics;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.execution.CallStatistics;
@@ -31,6 +30,7 @@ import io.hotshard.protocol.ExportFrame;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.replication.Replica;
+import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -58,7 +58,7 @@ final class Leader {
     private final Ownership ownership;
     private final Loans loans;
     private final Moves moves;
-    private final PartitionPrefetcher prefetcher;
+    private final RowStore rows;
     private final Executor executor;
     private final AdmissionQueue.CallHandler callHandler = this::startCall;
     private long catalogVersion;
@@ -85,7 +85,7 @@ final class Leader {
         EffectWriter effects = pipeline.getEffects();
         MoveTable moveTable = new MoveTable(effects);
         WriteLimits limits = context.writeLimits();
-        this.prefetcher = new PartitionPrefetcher(effects.getRows());
+        this.rows = effects.getRows();
         this.links = new ShardLinks(shardId, term, directory, context.network(), pipeline);
         this.ownership = new Ownership(shardId, moveTable, context.foundingDirectory(), directory.get());
         this.loans = new Loans(ownership, links, effects, metadata, () -> limits.getGrowthRefusal() == null);
@@ -154,11 +154,11 @@ final class Leader {
                     ? LoanMessage.decode(type, reader)
                     : MoveMessage.decode(type, reader);
             if (message instanceof LoanMessage.Acquire acquire) {
-                prefetcher.addPartition(acquire.keys()[0].partitionHash());
+                rows.queuePrefetch(acquire.keys()[0].partitionHash());
             }
             messages.add(message);
         }
-        prefetcher.prefetchPartitions();
+        rows.runPrefetches();
         for (LinkMessage message : messages) {
             if (message instanceof LoanMessage loanMessage) {
                 loans.handleMessage(link, loanMessage);

@@ -7,8 +7,6 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.admission.AdmissionQueue;
 import io.hotshard.engine.admission.HeldProbes;
 import io.hotshard.engine.admission.RefusalPacer;
-import io.hotshard.engine.batch.BatchFormat;
-import io.hotshard.engine.batch.PartitionPrefetcher;
 import io.hotshard.engine.batch.PipelineStatistics;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.StoreWriter;
@@ -53,6 +51,7 @@ public final class ShardEngine implements StateMachine {
     private final CallStatistics callStatistics = new CallStatistics();
     private final PipelineStatistics pipelineStatistics = new PipelineStatistics();
     private final ByteWriter scratch = new ByteWriter();
+    private final StoreWriter storeWriter = new StoreWriter();
     private final Replica replica;
     private Directory directory;
     private Catalog catalog;
@@ -174,9 +173,7 @@ public final class ShardEngine implements StateMachine {
     @Override
     public void applyBatch(LogPosition position, byte[] batch) {
         ResultStore results = context.store().getResults();
-        BatchFormat.prefetchPartitions(
-                batch, new PartitionPrefetcher(context.store().getRows()));
-        BatchFormat.applyBatch(batch, new StoreWriter(context.store().getRows(), results));
+        storeWriter.applyBatch(batch, context.store().getRows(), results);
         results.closeBatch(position.index());
         results.commitThrough(position.index());
         results.expireBefore(ShardMetadata.readExpiryFloorMs(context.store().getRows(), scratch));

@@ -92,28 +92,6 @@ public final class BatchFormat implements EffectSink {
         }
     }
 
-    public static void prefetchPartitions(byte[] batch, PartitionPrefetcher prefetcher) {
-        applyBatch(batch, new PrefetchingSink(prefetcher));
-        prefetcher.prefetchPartitions();
-    }
-
-    private record PrefetchingSink(PartitionPrefetcher prefetcher) implements EffectSink {
-        @Override
-        public void putRow(
-                long partitionHash, int tableId, long firstKey, long secondKey, byte[] value, int offset, int length) {
-            prefetcher.addPartition(partitionHash);
-        }
-
-        @Override
-        public void deleteRow(long partitionHash, int tableId, long firstKey, long secondKey) {
-            prefetcher.addPartition(partitionHash);
-        }
-
-        @Override
-        public void addResult(
-                long partitionHash, long requestIdHigh, long requestIdLow, byte[] result, int offset, int length) {}
-    }
-
     public static void applyBatch(byte[] batch, EffectSink sink) {
         ByteReader reader = new ByteReader(batch);
         int version = reader.readByte();

@@ -8,7 +8,6 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.ClientConnection;
 import io.hotshard.engine.EngineContext;
 import io.hotshard.engine.batch.CommitPipeline;
-import io.hotshard.engine.batch.PartitionPrefetcher;
 import io.hotshard.engine.batch.ReplyBuffer;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.batch.ShardMetadata;
@@ -20,6 +19,7 @@ import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.ExportFrame;
 import io.hotshard.protocol.Frames;
+import io.hotshard.storage.results.ResultStore;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -36,6 +36,7 @@ public final class Executor {
 
     private final FunctionRunner runner;
     private final RowStore rows;
+    private final ResultStore results;
     private final Loans loans;
     private final WriteLimits writeLimits;
     private final CallStatistics statistics;
@@ -49,7 +50,6 @@ public final class Executor {
     private final ByteWriter result = new ByteWriter();
     private Catalog catalog;
     private final ArrayDeque<ClientCall> decodedCalls = new ArrayDeque<>();
-    private final PartitionPrefetcher prefetcher;
     /** False while calls end in their home partition, as they do once an event has sold out. */
     private boolean hintsAreUseful;
 
@@ -66,7 +66,7 @@ public final class Executor {
         this.catalog = context.catalog();
         this.runner = new FunctionRunner(context.clock());
         this.rows = context.store().getRows();
-        this.prefetcher = new PartitionPrefetcher(rows);
+        this.results = context.store().getResults();
         this.loans = loans;
         this.writeLimits = context.writeLimits();
         this.statistics = statistics;
@@ -99,15 +99,19 @@ public final class Executor {
         ClientCall call = decoder.decodeCall(catalog, new Caller(connection, frame.getCallId(), arrivalNs), frame);
         if (call != null) {
             decodedCalls.add(call);
-            prefetcher.addPartition(call.partitionHash);
+            rows.queuePrefetch(call.partitionHash);
+            if (!call.function.isReadOnly()) {
+                results.queuePrefetch(call.partitionHash, call.requestIdHigh, call.requestIdLow);
+            }
             if (hintsAreUseful && ownership.isServed(call.hintedPartitionHash)) {
-                prefetcher.addPartition(call.hintedPartitionHash);
+                rows.queuePrefetch(call.hintedPartitionHash);
             }
         }
     }
 
     public void prefetchDecodedCalls() {
-        prefetcher.prefetchPartitions();
+        rows.runPrefetches();
+        results.runPrefetches();
         hintsAreUseful &= decodedCalls.isEmpty();
     }
 

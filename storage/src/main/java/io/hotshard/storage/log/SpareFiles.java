@@ -20,13 +20,16 @@ final class SpareFiles {
     private static final int MAX_FILE_COUNT = 12;
 
     /** Bounds the time for which a commit can queue behind zeros in the device. */
-    private static final int STEP_BYTES = 128 * 1024;
+    private static final int STEP_BYTES = 512 * 1024;
+
+    /** The kernel caches a write as one unit, and each later sync of a part of that unit visits all its blocks. */
+    private static final int WRITE_BYTES = 32 * 1024;
 
     /** With larger groups the log is limited by bandwidth, which prewriting would halve. */
     private static final int MAX_GROUP_BYTES_FOR_PREWRITING = 32 * 1024;
 
     private static final int GROUP_AVERAGE_WEIGHT = 16;
-    private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(STEP_BYTES);
+    private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(WRITE_BYTES);
     private static final Comparator<SegmentFile> MOST_WRITTEN_FIRST =
             Comparator.comparingInt(SegmentFile::writtenBytes).reversed();
 
@@ -109,7 +112,7 @@ final class SpareFiles {
         try (OpenFile file = spare.created() ? files.openFile(spare.name()) : files.createFile(spare.name())) {
             if (writtenBytes < targetBytes && files.getUsableBytes() >= 2L * segmentBytes) {
                 while (writtenBytes < targetBytes) {
-                    int length = Math.min(STEP_BYTES, targetBytes - writtenBytes);
+                    int length = Math.min(WRITE_BYTES, targetBytes - writtenBytes);
                     file.write(writtenBytes, ZEROS.slice(0, length));
                     writtenBytes += length;
                 }

@@ -48,6 +48,10 @@ final class Generation {
     private long maxTimestampMs = Long.MIN_VALUE;
     private int pinCount;
 
+    /** Written so that the compiler keeps the prefetching loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
+
     /** slotCount is a power of two, and at least 8. */
     Generation(int slotCount, int arenaBytes) {
         long indexBytes = (long) slotCount * INDEX_BYTES_PER_SLOT;
@@ -80,6 +84,16 @@ final class Generation {
         }
         arena.copyResult(getOffset(slot), output);
         return true;
+    }
+
+    /** Loads the tags and offsets of the home groups of the first count hashes. */
+    void prefetchSlots(long[] keyHashes, int count) {
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            int group = getHomeGroup(keyHashes[index]);
+            sum += tags.get(GROUP, group) + getOffset(group);
+        }
+        prefetchSink = sum;
     }
 
     boolean hasCapacity(int resultLength) {

@@ -11,7 +11,7 @@ import java.util.Arrays;
  */
 final class LaneSelector {
     static final int LANE_COUNT = 4;
-    private static final int PRESENT_LANE = 0;
+    static final int PRESENT_LANE = 0;
     private static final int FUTURE_LANE = 1;
     private static final int RECENT_LANE = 2;
     private static final int OLD_LANE = 3;

@@ -27,6 +27,12 @@ public interface ResultStore {
     /** Adds a result to the open batch, visible to {@link #find} at once. If one is present, it must be equal. */
     void add(long partitionHash, long requestIdHigh, long requestIdLow, byte[] result, int offset, int length);
 
+    /** Announces a {@link #find} or an {@link #add}. A prefetch affects only speed. */
+    void queuePrefetch(long partitionHash, long requestIdHigh, long requestIdLow);
+
+    /** Loads the index slots of the queued requests into the processor's cache, with their cache misses overlapped. */
+    void runPrefetches();
+
     /** Opens a scan of the present results, uncommitted ones included, of the partitions in a range of hashes. */
     ResultScan openScan(long firstHash, long lastHash);
 

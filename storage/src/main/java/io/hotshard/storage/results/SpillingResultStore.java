@@ -29,6 +29,8 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
     /** With this many index slots per sample, the present is estimated about 150 times per generation. */
     private static final int SLOTS_PER_TIMESTAMP_SAMPLE = 8192;
 
+    private static final int MAX_PREFETCH_COUNT = 64;
+
     private record SealedGeneration(Generation generation, ResultFile file) {}
 
     private final Disk disk;
@@ -43,6 +45,8 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
     /** The open generations, and the sealed ones that hold uncommitted results. */
     private final List<Generation> mutableGenerations = new ArrayList<>();
 
+    private final long[] prefetchHashes = new long[MAX_PREFETCH_COUNT];
+    private int prefetchCount;
     private long sealedMaxTimestampMs = Long.MIN_VALUE;
     private long commitIndex;
     private long expiryFloorMs;
@@ -102,6 +106,23 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
             generation = replaceOpenGeneration(lane);
         }
         generation.add(keyHash, partitionHash, requestIdHigh, requestIdLow, result, offset, length);
+    }
+
+    @Override
+    public void queuePrefetch(long partitionHash, long requestIdHigh, long requestIdLow) {
+        prefetchHashes[prefetchCount++] = KeyHash.compute(hashSeed, partitionHash, requestIdHigh, requestIdLow);
+        if (prefetchCount == prefetchHashes.length) {
+            runPrefetches();
+        }
+    }
+
+    @Override
+    public void runPrefetches() {
+        Generation generation = openGenerations[LaneSelector.PRESENT_LANE];
+        if (generation != null) {
+            generation.prefetchSlots(prefetchHashes, prefetchCount);
+        }
+        prefetchCount = 0;
     }
 
     @Override

@@ -23,6 +23,7 @@ final class BlockAllocator implements AutoCloseable {
 
     private static final int GRANULE_BYTES = 16;
     private static final int SLAB_BYTES = 64 * 1024;
+    private static final int MAX_RECENT_COUNT = 8;
     private static final long MIN_CHUNK_BYTES = 4L * SLAB_BYTES;
     private static final long MAX_CHUNK_BYTES = 16L * 1024 * 1024;
 
@@ -40,6 +41,13 @@ final class BlockAllocator implements AutoCloseable {
     /** Between the two named lists, index blockBytes / GRANULE_BYTES lists the partly used slabs of that size. */
     private final long[] listHeads = new long[EMPTY_SLAB_LIST + 1];
 
+    /**
+     * By size class, a stack of freed blocks that their slabs still count as live. Such a block is probably in the
+     * processor's cache, unlike a slab's header: aligned addresses all compete for one cache set.
+     */
+    private final long[] recentBlocks = new long[EMPTY_SLAB_LIST * MAX_RECENT_COUNT];
+
+    private final int[] recentCounts = new int[EMPTY_SLAB_LIST];
     private final LongArrayList chunks = new LongArrayList();
     private long nextSlab;
     private long chunkEnd;
@@ -89,6 +97,9 @@ final class BlockAllocator implements AutoCloseable {
 
     private long allocateSmall(int blockBytes) {
         int listIndex = blockBytes / GRANULE_BYTES;
+        if (recentCounts[listIndex] > 0) {
+            return recentBlocks[listIndex * MAX_RECENT_COUNT + --recentCounts[listIndex]];
+        }
         if (listHeads[listIndex] == NULL) {
             addToList(listIndex, allocateSlab());
         }
@@ -110,6 +121,10 @@ final class BlockAllocator implements AutoCloseable {
 
     private void freeSmall(long block, int blockBytes) {
         int listIndex = blockBytes / GRANULE_BYTES;
+        if (recentCounts[listIndex] < MAX_RECENT_COUNT) {
+            recentBlocks[listIndex * MAX_RECENT_COUNT + recentCounts[listIndex]++] = block;
+            return;
+        }
         long slab = block & -SLAB_BYTES;
         int liveBytes = getInt(slab + LIVE_BYTES_OFFSET);
         setLong(block, getLong(slab + FREE_BLOCK_OFFSET));

@@ -14,6 +14,8 @@ final class LeafIndex extends EntryTree {
     private static final int FIRST_KEY_OFFSET = KEY_OFFSET + 8;
     private static final int SECOND_KEY_OFFSET = KEY_OFFSET + 16;
     private static final int TABLE_ID_BEFORE_ALL = -1;
+    private static final int ENTRIES_PER_CACHE_LINE = 2;
+    private static final int MAX_PREFETCHED_LINES = 16;
 
     private final long[] newEntry = new long[ENTRY_BYTES / Long.BYTES];
 
@@ -39,19 +41,36 @@ final class LeafIndex extends EntryTree {
     long findEntry(long root, int tableId, long firstKey, long secondKey) {
         long node = root;
         while (true) {
-            long entry = getAddress(node);
-            for (int count = getEntryCount(node); count > 1; count -= count >> 1) {
-                long middleEntry = entry + (long) (count >> 1) * ENTRY_BYTES;
-                if (!startsAfter(middleEntry, tableId, firstKey, secondKey)) {
-                    entry = middleEntry;
-                }
-            }
+            long entry = findEntryInNode(node, tableId, firstKey, secondKey);
             recordPath(node, entry);
             if (getHeight(node) == 0) {
                 return entry;
             }
             node = getLong(entry);
         }
+    }
+
+    /** Returns the last entry of node that does not start after the key, or else its first. */
+    static long findEntryInNode(long node, int tableId, long firstKey, long secondKey) {
+        long entry = getAddress(node);
+        for (int count = getEntryCount(node); count > 1; count -= count >> 1) {
+            long middleEntry = entry + (long) (count >> 1) * ENTRY_BYTES;
+            if (!startsAfter(middleEntry, tableId, firstKey, secondKey)) {
+                entry = middleEntry;
+            }
+        }
+        return entry;
+    }
+
+    /** Loads a node's cache lines, or evenly spaced ones of a large node. The caller must store the result. */
+    static int prefetchNode(long node) {
+        int entryCount = getEntryCount(node);
+        int step = Math.max(ENTRIES_PER_CACHE_LINE, entryCount / MAX_PREFETCHED_LINES);
+        int sum = 0;
+        for (int index = 0; index < entryCount; index += step) {
+            sum += getTableId(getAddress(node) + (long) index * ENTRY_BYTES);
+        }
+        return sum;
     }
 
     /** Returns the entry at height 0 that has the same key as entry. */

@@ -3,6 +3,9 @@ package io.hotshard.storage.rows;
 import static io.hotshard.storage.rows.NativeMemory.getLong;
 import static io.hotshard.storage.rows.NativeMemory.setLong;
 
+import io.hotshard.api.Table;
+import java.util.Arrays;
+
 /**
  * Decides the size of leaves: grows, compacts, splits, shrinks and removes the cursor's leaf. A leaf is normally only as
  * large as its rows, so memory use depends little on the insertion order and sparse leaves need no merging.
@@ -15,6 +18,10 @@ final class LeafResizer {
     /** Once appended keys span this many leaves, the next leaf starts at full size, which avoids copies as it grows. */
     private static final int PREALLOCATION_LEAF_COUNT = 4;
 
+    /** Bounds the number of full-size leaves of one engine table that can be nearly empty. */
+    private static final int MAX_QUEUE_ROW_COUNT = 8192;
+
+    private final long[] rowCountsByTable = new long[RowScanner.MAX_TABLE_ID + 1];
     private final BlockAllocator allocator;
     private final LeafIndex leafIndex;
     private final RowCursor cursor;
@@ -23,6 +30,14 @@ final class LeafResizer {
         this.allocator = allocator;
         this.leafIndex = leafIndex;
         this.cursor = cursor;
+    }
+
+    void addToRowCount(int tableId, int delta) {
+        rowCountsByTable[tableId] += delta;
+    }
+
+    long getRowCount() {
+        return Arrays.stream(rowCountsByTable).sum();
     }
 
     /** Returns an empty leaf with at least rowBytes free. */
@@ -45,7 +60,7 @@ final class LeafResizer {
                 requiredBytes += requiredBytes / HEADROOM_DIVISOR;
             }
             if (requiredBytes <= Leaf.MAX_BYTES) {
-                reallocateLeaf(leaf, requiredBytes);
+                reallocateLeaf(leaf, isQueue(tableId) ? Leaf.MAX_BYTES : requiredBytes);
                 break;
             }
             if (index == Leaf.getRowCount(leaf)) {
@@ -63,7 +78,7 @@ final class LeafResizer {
         long leaf = cursor.getLeaf();
         if (Leaf.getRowCount(leaf) > 0) {
             int liveBytes = Leaf.getLiveBytes(leaf);
-            if (liveBytes * SHRINK_DIVISOR <= Leaf.getCapacity(leaf)) {
+            if (liveBytes * SHRINK_DIVISOR <= Leaf.getCapacity(leaf) && !isQueue(tableId)) {
                 reallocateLeaf(leaf, liveBytes);
             }
             return false;
@@ -91,9 +106,15 @@ final class LeafResizer {
         if (Leaf.getSecondKey(lastSlot) == Long.MAX_VALUE) {
             insertLeaf(allocateLeaf(rowBytes), tableId, firstKey, secondKey);
         } else {
-            long newLeaf = allocateLeaf(isLongSequence(tableId, firstKey, secondKey) ? Leaf.MAX_BYTES : rowBytes);
+            long newLeaf = allocateLeaf(
+                    isQueue(tableId) || isLongSequence(tableId, firstKey, secondKey) ? Leaf.MAX_BYTES : rowBytes);
             insertLeaf(newLeaf, Leaf.getTableId(lastSlot), Leaf.getFirstKey(lastSlot), Leaf.getSecondKey(lastSlot) + 1);
         }
+    }
+
+    /** The engine inserts and deletes a row for each loan. While its tables are small, their leaves keep the full size. */
+    private boolean isQueue(int tableId) {
+        return tableId > Table.MAX_ID && rowCountsByTable[tableId] < MAX_QUEUE_ROW_COUNT;
     }
 
     /** Estimates whether the key's table, or its firstKey in a two-part key, starts several leaves earlier. */

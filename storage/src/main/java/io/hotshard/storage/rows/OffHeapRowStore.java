@@ -26,7 +26,7 @@ public final class OffHeapRowStore implements RowStore {
     private final RowCursor cursor = new RowCursor(partitionIndex, leafIndex);
     private final LeafResizer resizer = new LeafResizer(allocator, leafIndex, cursor);
     private final RowScanner scanner = new RowScanner(partitionIndex, leafIndex);
-    private long rowCount;
+    private final RowPrefetcher prefetcher = new RowPrefetcher(partitionIndex, cursor);
     private boolean isClosed;
 
     public OffHeapRowStore() {}
@@ -62,7 +62,7 @@ public final class OffHeapRowStore implements RowStore {
             partitionIndex.insertAfterSearch(
                     partitionHash, createRootWord(tableId, firstKey, secondKey, value, offset, length));
             cursor.invalidatePartitions();
-            rowCount++;
+            resizer.addToRowCount(tableId, 1);
             return ABSENT;
         }
         if (InlineRow.isInline(getLong(rootAddress))) {
@@ -76,7 +76,7 @@ public final class OffHeapRowStore implements RowStore {
         int index = cursor.seekRow(tableId, firstKey, secondKey);
         if (index < 0) {
             insertRow(~index, tableId, firstKey, secondKey, value, offset, length);
-            rowCount++;
+            resizer.addToRowCount(tableId, 1);
             return ABSENT;
         }
         int previousLength = readRow(cursor.getLeaf(), index, previousValue);
@@ -95,7 +95,7 @@ public final class OffHeapRowStore implements RowStore {
         if (InlineRow.isInline(getLong(rootAddress))) {
             int previousLength = readInlineRow(rootAddress, tableId, firstKey, secondKey, previousValue);
             if (previousLength != ABSENT) {
-                rowCount--;
+                resizer.addToRowCount(tableId, -1);
                 removePartition(partitionHash);
             }
             return previousLength;
@@ -108,7 +108,7 @@ public final class OffHeapRowStore implements RowStore {
         int previousLength = readRow(leaf, index, previousValue);
         freeExternalValue(leaf, Leaf.getSlot(leaf, index), previousLength);
         Leaf.removeRow(leaf, index);
-        rowCount--;
+        resizer.addToRowCount(tableId, -1);
         if (resizer.releaseSpace(tableId, firstKey, secondKey)) {
             removePartition(partitionHash);
         }
@@ -116,9 +116,18 @@ public final class OffHeapRowStore implements RowStore {
     }
 
     @Override
-    public void prefetchPartitions(long[] partitionHashes, int count) {
+    public void queuePrefetch(long partitionHash, int tableId, long firstKey, long secondKey) {
+        checkAccess(tableId);
+        // In a recently used partition, a second search costs more than the overlap saves.
+        if (!cursor.isCached(partitionHash)) {
+            prefetcher.addKey(partitionHash, tableId, firstKey, secondKey);
+        }
+    }
+
+    @Override
+    public void runPrefetches() {
         checkAccess(0);
-        partitionIndex.prefetchPartitions(partitionHashes, count);
+        prefetcher.loadLeaves();
     }
 
     @Override
@@ -138,7 +147,7 @@ public final class OffHeapRowStore implements RowStore {
 
     @Override
     public long getRowCount() {
-        return rowCount;
+        return isClosed ? 0 : resizer.getRowCount();
     }
 
     @Override
@@ -149,7 +158,6 @@ public final class OffHeapRowStore implements RowStore {
     @Override
     public void close() {
         isClosed = true;
-        rowCount = 0;
         allocator.close();
     }
 

@@ -14,16 +14,15 @@ import java.util.Arrays;
  */
 final class PartitionIndex extends EntryTree {
     private static final int ENTRY_BYTES = 16;
-    private static final int PREFETCH_GROUP_SIZE = 32;
-    private static final int CACHE_LINE_BYTES = 64;
+    /** About the error of a corrected estimate. */
+    private static final int PREFETCH_RADIUS_BYTES = 2 * ENTRY_BYTES;
 
     private final long[] newEntry = new long[ENTRY_BYTES / Long.BYTES];
-    /** The state of each search of {@link #prefetchPartitions}. */
-    private final long[] groupNodes = new long[PREFETCH_GROUP_SIZE];
+    /** The state of each search of {@link #findFloors}. */
+    private final long[] groupNodes = new long[RowPrefetcher.MAX_KEY_COUNT];
 
-    private final long[] groupEntries = new long[PREFETCH_GROUP_SIZE];
-    private final long[] groupLowHashes = new long[PREFETCH_GROUP_SIZE];
-    private final long[] groupHighHashes = new long[PREFETCH_GROUP_SIZE];
+    private final long[] groupLowHashes = new long[RowPrefetcher.MAX_KEY_COUNT];
+    private final long[] groupHighHashes = new long[RowPrefetcher.MAX_KEY_COUNT];
 
     /** Written so that the compiler keeps the prefetching loads. */
     @SuppressWarnings("UnusedVariable")
@@ -87,32 +86,30 @@ final class PartitionIndex extends EntryTree {
         root = removeAtPath(root);
     }
 
-    void prefetchPartitions(long[] partitionHashes, int count) {
-        for (int offset = 0; root != NULL && offset < count; offset += PREFETCH_GROUP_SIZE) {
-            prefetchGroup(partitionHashes, offset, Math.min(PREFETCH_GROUP_SIZE, count - offset));
+    /**
+     * Descends for the first count hashes in step, and sets each element of entries to the partition's entry, or to a
+     * neighbor if it is absent. Returns false if the index is empty.
+     */
+    boolean findFloors(long[] hashes, int count, long[] entries) {
+        if (root == NULL) {
+            return false;
         }
-    }
-
-    /** Descends for all hashes in step. The loads that miss are in loops of their own, so the processor overlaps them. */
-    private void prefetchGroup(long[] hashes, int offset, int count) {
         long firstHash = getHash(getAddress(root));
-        Arrays.fill(groupNodes, root);
-        Arrays.fill(groupLowHashes, firstHash);
-        Arrays.fill(groupHighHashes, getHash(getLastEntry(root)));
-        long sum = 0;
+        Arrays.fill(groupNodes, 0, count, root);
+        Arrays.fill(groupLowHashes, 0, count, firstHash);
+        Arrays.fill(groupHighHashes, 0, count, getHash(getLastEntry(root)));
         for (int height = getHeight(root); height >= 0; height--) {
             for (int index = 0; index < count; index++) {
-                long node = groupNodes[index];
-                long hash = Math.max(hashes[offset + index], firstHash);
-                long entry = estimateEntry(node, hash, groupLowHashes[index], groupHighHashes[index]);
-                groupEntries[index] = entry;
-                sum += getLong(entry)
-                        + getLong(Math.max(entry - CACHE_LINE_BYTES, getAddress(node)))
-                        + getLong(Math.min(entry + CACHE_LINE_BYTES, getLastEntry(node)));
+                long hash = Math.max(hashes[index], firstHash);
+                entries[index] = estimateEntry(groupNodes[index], hash, groupLowHashes[index], groupHighHashes[index]);
+            }
+            if (height == 0) {
+                prefetchEstimates(hashes, count, entries);
             }
             for (int index = 0; index < count; index++) {
                 long node = groupNodes[index];
-                long entry = scanToFloor(node, groupEntries[index], Math.max(hashes[offset + index], firstHash));
+                long entry = scanToFloor(node, entries[index], Math.max(hashes[index], firstHash));
+                entries[index] = entry;
                 groupNodes[index] = getLong(entry);
                 groupLowHashes[index] = getHash(entry);
                 if (entry != getLastEntry(node)) {
@@ -120,8 +117,29 @@ final class PartitionIndex extends EntryTree {
                 }
             }
         }
+        return true;
+    }
+
+    /**
+     * Loads the estimated entries, corrects each by the hash that it holds, and loads those too. The loops that miss are
+     * short, so that many iterations fit in the processor's reorder buffer.
+     */
+    private void prefetchEstimates(long[] hashes, int count, long[] entries) {
+        long sum = 0;
         for (int index = 0; index < count; index++) {
-            sum += Leaf.prefetchIfLeaf(groupNodes[index]);
+            sum += getHash(entries[index]);
+        }
+        for (int index = 0; index < count; index++) {
+            long node = groupNodes[index];
+            float halfRange = (groupHighHashes[index] - groupLowHashes[index]) >>> 1 | 1;
+            float halfError = (hashes[index] >> 1) - (getHash(entries[index]) >> 1);
+            long entry = entries[index] + (long) (int) (halfError / halfRange * getEntryCount(node)) * ENTRY_BYTES;
+            entries[index] = Math.clamp(entry, getAddress(node), getLastEntry(node));
+        }
+        for (int index = 0; index < count; index++) {
+            long node = groupNodes[index];
+            sum += getHash(Math.max(entries[index] - PREFETCH_RADIUS_BYTES, getAddress(node)))
+                    + getHash(Math.min(entries[index] + PREFETCH_RADIUS_BYTES, getLastEntry(node)));
         }
         prefetchSink = sum;
     }

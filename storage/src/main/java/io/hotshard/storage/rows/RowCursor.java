@@ -14,7 +14,7 @@ import java.util.Arrays;
  * cached leaf is valid if it has its cached partition's version.
  */
 final class RowCursor {
-    private static final int CACHE_BITS = 7;
+    private static final int CACHE_BITS = 8;
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
     private static final class CachedPartition {
@@ -59,17 +59,26 @@ final class RowCursor {
     long seekPartition(long partitionHash) {
         partitionCacheIndex = getCacheIndex(partitionHash);
         CachedPartition partition = cachedPartitions[partitionCacheIndex];
-        if (partition.partitionHash == partitionHash && partition.version > partitionIndexVersion) {
+        if (isValid(partition, partitionHash)) {
             return partition.rootAddress;
         }
         long rootAddress = partitionIndex.findEntry(partitionHash);
         if (rootAddress != NULL) {
-            partition.partitionHash = partitionHash;
-            partition.version = ++lastVersion;
-            partition.rootAddress = rootAddress;
+            cachePartition(rootAddress);
             prefetchSink = Leaf.prefetchIfLeaf(getLong(rootAddress));
         }
         return rootAddress;
+    }
+
+    /** Spares a later {@link #seekPartition} the search for this entry of the partition index. */
+    void cachePartition(long entry) {
+        long partitionHash = PartitionIndex.getHash(entry);
+        CachedPartition partition = cachedPartitions[getCacheIndex(partitionHash)];
+        if (!isValid(partition, partitionHash)) {
+            partition.partitionHash = partitionHash;
+            partition.version = ++lastVersion;
+            partition.rootAddress = entry;
+        }
     }
 
     /** Selects the key's leaf in the selected partition, which is not inline. Returns as {@link Leaf#findRow} does. */
@@ -98,6 +107,10 @@ final class RowCursor {
         return index;
     }
 
+    boolean isCached(long partitionHash) {
+        return isValid(cachedPartitions[getCacheIndex(partitionHash)], partitionHash);
+    }
+
     long getRootAddress() {
         return cachedPartitions[partitionCacheIndex].rootAddress;
     }
@@ -119,6 +132,10 @@ final class RowCursor {
     /** Must follow each insertion or removal of a leaf in the selected partition. */
     void invalidateLeaves() {
         cachedPartitions[partitionCacheIndex].version = ++lastVersion;
+    }
+
+    private boolean isValid(CachedPartition partition, long partitionHash) {
+        return partition.partitionHash == partitionHash && partition.version > partitionIndexVersion;
     }
 
     private static boolean containsKey(CachedLeaf cached, int tableId, long firstKey, long secondKey) {

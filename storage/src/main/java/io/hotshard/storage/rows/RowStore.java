@@ -35,8 +35,16 @@ public interface RowStore extends AutoCloseable {
     /** Removes a row. Appends its value to previousValue and returns its length, or returns ABSENT. */
     int delete(long partitionHash, int tableId, long firstKey, long secondKey, @Nullable ByteWriter previousValue);
 
-    /** Loads the first count partitions into the processor's cache. Their cache misses overlap, unlike a get's. */
-    void prefetchPartitions(long[] partitionHashes, int count);
+    /** Announces an access to a row, which need not exist. A prefetch affects only speed. */
+    void queuePrefetch(long partitionHash, int tableId, long firstKey, long secondKey);
+
+    /** Announces an access to unknown rows of a partition, and so prefetches its first rows. */
+    default void queuePrefetch(long partitionHash) {
+        queuePrefetch(partitionHash, 0, 0, 0);
+    }
+
+    /** Loads the queued rows into the processor's cache. Their cache misses overlap, unlike those of a get. */
+    void runPrefetches();
 
     /** Visits the rows of one table in one partition, from the given key inclusive. */
     void scanPartition(long partitionHash, int tableId, long firstKey, long secondKey, RowVisitor visitor);

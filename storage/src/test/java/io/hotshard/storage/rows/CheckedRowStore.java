@@ -46,6 +46,14 @@ final class CheckedRowStore implements AutoCloseable {
         return storedKey == null ? key : storedKey;
     }
 
+    /** Queues a prefetch, which sometimes runs only after other operations have changed the store. */
+    private void prefetchRow(RowKey key) {
+        store.queuePrefetch(key.partitionHash, key.tableId, key.firstKey, key.secondKey);
+        if (random.nextInt(50) == 0) {
+            store.runPrefetches();
+        }
+    }
+
     void checkGet(RowKey key) {
         ByteWriter output = createOutput();
         int length = store.get(key.partitionHash, key.tableId, key.firstKey, key.secondKey, output);
@@ -53,6 +61,7 @@ final class CheckedRowStore implements AutoCloseable {
     }
 
     void checkPut(RowKey key, int valueLength) {
+        prefetchRow(key);
         int offset = random.nextInt(3);
         byte[] source = new byte[offset + valueLength];
         random.nextBytes(source);
@@ -63,6 +72,7 @@ final class CheckedRowStore implements AutoCloseable {
     }
 
     void checkDelete(RowKey key) {
+        prefetchRow(key);
         ByteWriter output = random.nextBoolean() ? createOutput() : null;
         int length = store.delete(key.partitionHash, key.tableId, key.firstKey, key.secondKey, output);
         checkResult(key, model.remove(key), length, output);
