@@ -13,8 +13,11 @@ final class LeadershipPolicy {
     private static final int MAX_QUIET_BATCH_COUNT = 25;
     /** If all disks are full, leadership circulates no faster than this. */
     private static final long FULL_DISK_TRANSFER_DELAY_NS = 2_000_000_000;
-    /** For this long after a membership change names another preferred leader, a busy shard is transferred too. */
-    private static final long REORDER_TIMEOUT_NS = 5_000_000_000L;
+    /**
+     * For this long after a membership change names another preferred leader, a busy shard is transferred too. It
+     * outlasts the warm-up of a node that has just been added.
+     */
+    private static final long REORDER_TIMEOUT_NS = 90_000_000_000L;
 
     private final ShardEngine engine;
     private final Replica replica;

@@ -1,5 +1,6 @@
 package io.hotshard.server;
 
+import com.sun.management.ThreadMXBean;
 import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.Setting;
@@ -9,6 +10,7 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,9 +22,14 @@ import org.slf4j.LoggerFactory;
 final class WarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
     private static final long COMPILER_SAMPLE_INTERVAL_NS = TimeUnit.SECONDS.toNanos(1);
+    /** A warm-up that real traffic starves of CPU time gives the compiler no work either. */
+    private static final long MIN_CALLS_PER_SAMPLE = 25_000;
+
+    private static final long IDLE_CHECK_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long MAX_IDLE_ALLOCATED_BYTES = 2 << 20;
     private static final long MAX_IDLE_COMPILATION_MS = 150;
     /** Each wave is a burst of rounds. Light and heavy ones alternate, since they take different branches. */
-    private static final int[] WAVE_ROUND_COUNTS = {1, 2, 8, 1, 4, 16};
+    private static final int[] WAVE_ROUND_COUNTS = {1, 2, 8, 1, 4, 32};
     /** Early failovers put their branches in the profiles before C2 compiles. Later ones would only discard code. */
     private static final int FAILOVER_COUNT = 3;
 
@@ -35,6 +42,7 @@ final class WarmUp {
     private volatile boolean pending;
     private volatile @Nullable Thread thread;
     private long nextSampleNs = System.nanoTime();
+    private long nextSampleCallCount;
     private long sampledCompilationMs;
 
     WarmUp(NodeConfig config, LoadedApplication application, @Nullable NodeTls tls) {
@@ -75,7 +83,12 @@ final class WarmUp {
         try {
             // A node that was killed while warming up has left its files.
             ScratchCluster.deleteRecursively(directory);
-            return pending && !application.application().createWarmUpCalls(0).isEmpty() ? runCluster(directory) : 0;
+            if (!pending || application.application().createWarmUpCalls(0).isEmpty()) {
+                return 0;
+            }
+            long resultCount = runCluster(directory);
+            collectGarbageIfIdle();
+            return resultCount;
         } catch (IOException | RuntimeException e) {
             LOGGER.warn("The warm-up failed, so the first requests will be slow", e);
             return 0;
@@ -106,16 +119,30 @@ final class WarmUp {
                 cluster.restartNextNode();
             }
             CompletableFuture.anyOf(results, stopSignal).join();
-            if (hasCompilerBecomeIdle() && clients.getResultCount() >= minCallCount) {
+            if (hasCompilerBecomeIdle(clients.getResultCount()) && clients.getResultCount() >= minCallCount) {
                 return;
             }
         }
     }
 
-    private boolean hasCompilerBecomeIdle() {
-        if (System.nanoTime() - nextSampleNs < 0) {
+    /**
+     * The scratch cluster's tenured garbage keeps young objects alive, and makes the next 15 collections three times as
+     * long. Only a full collection removes it, which a node under load cannot afford.
+     */
+    private static void collectGarbageIfIdle() {
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        long allocatedBytes = threads.getTotalThreadAllocatedBytes();
+        LockSupport.parkNanos(IDLE_CHECK_INTERVAL_NS);
+        if (threads.getTotalThreadAllocatedBytes() - allocatedBytes <= MAX_IDLE_ALLOCATED_BYTES) {
+            System.gc();
+        }
+    }
+
+    private boolean hasCompilerBecomeIdle(long callCount) {
+        if (callCount < nextSampleCallCount || System.nanoTime() - nextSampleNs < 0) {
             return false;
         }
+        nextSampleCallCount = callCount + MIN_CALLS_PER_SAMPLE;
         nextSampleNs = System.nanoTime() + COMPILER_SAMPLE_INTERVAL_NS;
         long previousMs = sampledCompilationMs;
         sampledCompilationMs = ManagementFactory.getCompilationMXBean().getTotalCompilationTime();

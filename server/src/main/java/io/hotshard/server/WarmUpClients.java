@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 
 /** Sends an application's warm-up calls as a crowd does: over many connections, in frames of all sizes, some twice. */
 final class WarmUpClients implements AutoCloseable {
-    private static final int CLIENT_COUNT = 12;
+    private static final int CLIENT_COUNT = 24;
     private static final int CALLS_PER_DUPLICATE = 64;
 
     private final Application application;
@@ -97,8 +97,8 @@ final class WarmUpClients implements AutoCloseable {
         private <A extends Record, V extends Record> void submitCall(
                 Call<A, V> call, RequestId requestId, boolean duplicate) {
             pendingCount++;
-            // The first client gets half of the calls, and the last ones hardly any.
-            int clientIndex = Math.min(Integer.numberOfTrailingZeros(random.nextInt()), CLIENT_COUNT - 1);
+            // The first client sends large frames, and the others small ones.
+            int clientIndex = random.nextInt(4) == 0 ? random.nextInt(CLIENT_COUNT) : 0;
             clients.get(clientIndex).submitCall(call.function(), call.arguments(), requestId, new CallCallback<>() {
                 @Override
                 public void handleResult(Result<V> result) {

@@ -11,17 +11,21 @@ import io.hotshard.server.config.LoopbackPorts;
 import io.hotshard.server.config.NodeAddress;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.NodeDirectory;
+import io.hotshard.server.config.Setting;
 import io.hotshard.server.config.Transport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and updates the configuration in a local cluster's directory. */
 final class LocalClusterFiles {
     private static final int DEFAULT_NODE_COUNT = 3;
+    private static final long SHORT_WARM_UP_MS = 10_000;
     private static final String CPU_LIST_NAME = "cpu-list";
 
     private LocalClusterFiles() {}
@@ -85,10 +89,19 @@ final class LocalClusterFiles {
         addresses.forEach(LocalClusterFiles::requireFreePorts);
         new ClusterInitializer(
                         cluster,
-                        options.settings(),
+                        createSettings(options, nodeCount),
                         ClusterInitializer.DEFAULT_DATA_DIRECTORY,
                         options.applicationJar())
                 .writeCluster(directory);
+    }
+
+    /** A full warm-up takes two cores for about 15 s, so nodes that share fewer get a short one. */
+    private static Map<String, Long> createSettings(LocalClusterOptions options, int nodeCount) {
+        Map<String, Long> settings = new TreeMap<>(options.settings());
+        if (options.cpuList() == null && Runtime.getRuntime().availableProcessors() < 2 * nodeCount) {
+            settings.putIfAbsent(Setting.WARM_UP_MS.getKey(), SHORT_WARM_UP_MS);
+        }
+        return settings;
     }
 
     private static NodeConfig updateSettings(NodeDirectory directory, LocalClusterOptions options) throws IOException {
