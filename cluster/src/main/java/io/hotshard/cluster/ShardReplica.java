@@ -123,7 +123,10 @@ public final class ShardReplica implements AutoCloseable {
             ShardOptions options,
             ShardEnvironment environment)
             throws IOException {
-        SegmentedLog log = SegmentedLog.open(environment.disk(), options.logSegmentBytes());
+        SegmentedLog log = SegmentedLog.open(
+                environment.disk(),
+                options.logSegmentBytes(),
+                environment.random().nextLong());
         ShardStore store = CheckpointedShardStore.open(
                 environment.disk(),
                 options.resultMemoryBytes(),

@@ -21,6 +21,7 @@ import java.util.Set;
 final class TestNode implements Clock {
     static final long DEFAULT_DISK_STEP_NS = 150_000;
     private static final int SEGMENT_BYTES = 1024;
+    private static final long SECRET = 0x5DEECE66D1234567L;
 
     record Backup(Map<String, byte[]> files, TestStore.Checkpoint checkpoint) {
         static final Backup EMPTY = new Backup(Map.of(), TestStore.Checkpoint.NONE);
@@ -130,7 +131,7 @@ final class TestNode implements Clock {
     void startProcess() {
         disk = new ManualDisk(files);
         try {
-            log = SegmentedLog.open(disk, SEGMENT_BYTES);
+            log = SegmentedLog.open(disk, SEGMENT_BYTES, SECRET);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

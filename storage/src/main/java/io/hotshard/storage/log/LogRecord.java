@@ -1,6 +1,7 @@
 package io.hotshard.storage.log;
 
 import java.nio.ByteBuffer;
+import java.util.function.LongPredicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -91,11 +92,11 @@ record LogRecord(
                 payload);
     }
 
-    /** Returns whether a group of a segment from minSequence on starts after offset, which proves offset durable. */
-    static boolean hasGroupAfter(ByteBuffer file, int offset, long minSequence) {
+    /** Returns whether a group with an expected sequence starts after offset, which proves offset durable. */
+    static boolean hasGroupAfter(ByteBuffer file, int offset, LongPredicate isExpectedSequence) {
         for (int start = offset + 1; start <= file.limit() - HEADER_BYTES; start++) {
             if (hasIntactHeader(file, start, start)
-                    && file.getLong(start + SEQUENCE_FIELD) >= minSequence
+                    && isExpectedSequence.test(file.getLong(start + SEQUENCE_FIELD))
                     && file.get(start + STARTS_GROUP_FIELD) != 0) {
                 return true;
             }

@@ -2,6 +2,7 @@ package io.hotshard.storage.log;
 
 import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.disk.FileSystem.OpenFile;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -28,6 +29,9 @@ final class LogRecovery {
     private LogIndex index = new LogIndex(LogPosition.ORIGIN);
     private ByteBuffer fileBuffer = ByteBuffer.allocate(0);
     private int lastGroupOffset;
+
+    /** The verified bytes. A second read could miss the page cache, and after a failed fsync return others. */
+    private final ByteArrayOutputStream lastGroup = new ByteArrayOutputStream();
 
     private LogRecovery(FileSystem files) {
         this.files = files;
@@ -86,7 +90,10 @@ final class LogRecovery {
             index.addSegment(new SegmentFile(stored.fileName(), true, 0), sequence);
             replayRecords(bytes, getLastSegment());
             if (sequence == newest.sequence()) {
-                return !LogRecord.hasGroupAfter(bytes, getLastSegment().getEndOffset(), sequence);
+                return !LogRecord.hasGroupAfter(
+                        bytes,
+                        getLastSegment().getEndOffset(),
+                        found -> found == newest.sequence() || SegmentHeader.canFollow(found, newest.sequence()));
             }
         }
         return false;
@@ -103,6 +110,8 @@ final class LogRecovery {
             }
             index.addRecord(record);
         }
+        lastGroup.reset();
+        lastGroup.write(bytes.array(), lastGroupOffset, segment.getEndOffset() - lastGroupOffset);
     }
 
     private boolean continuesLog(LogRecord record) {
@@ -114,9 +123,11 @@ final class LogRecovery {
     }
 
     private boolean hasLostNewestHeader() throws IOException {
-        long nextSequence = segmentsBySequence.isEmpty() ? 0 : segmentsBySequence.lastKey() + 1;
+        long newestSequence =
+                segmentsBySequence.isEmpty() ? SegmentHeader.FORMATTED_SEQUENCE : segmentsBySequence.lastKey();
         for (String fileName : headerlessFileNames) {
-            if (LogRecord.hasGroupAfter(readFile(fileName), 0, nextSequence)) {
+            if (LogRecord.hasGroupAfter(
+                    readFile(fileName), 0, found -> SegmentHeader.canFollow(found, newestSequence))) {
                 return true;
             }
         }
@@ -133,7 +144,7 @@ final class LogRecovery {
         }
         int endOffset = getLastSegment().getEndOffset();
         try (OpenFile file = files.openFile(getLastSegment().getFileName())) {
-            file.write(lastGroupOffset, LogFiles.readRange(file, lastGroupOffset, endOffset));
+            file.write(lastGroupOffset, ByteBuffer.wrap(lastGroup.toByteArray()));
             file.truncate(endOffset);
             file.sync();
         }

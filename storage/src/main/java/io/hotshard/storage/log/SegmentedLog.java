@@ -60,7 +60,7 @@ public final class SegmentedLog implements Log, AutoCloseable {
     /** The index through which the current entries are durable when the running task completes. */
     private long writingIndex;
 
-    private SegmentedLog(Disk disk, int segmentBytes, LogRecovery.Result recovered) throws IOException {
+    private SegmentedLog(Disk disk, int segmentBytes, long secret, LogRecovery.Result recovered) throws IOException {
         this.disk = disk;
         this.segmentBytes = segmentBytes;
         writer = new SegmentWriter(segmentBytes);
@@ -71,17 +71,28 @@ public final class SegmentedLog implements Log, AutoCloseable {
         durableIndex = index.getLastIndex();
         releasedIndex = durableIndex;
         evictedIndex = durableIndex;
-        lastSequence = index.getSegments().isEmpty() ? 1 : getLastSegment().getSequence() + 1;
+        List<Segment> formattedSegments = List.of();
+        if (index.getSegments().isEmpty() || getLastSegment().getSequence() == SegmentHeader.FORMATTED_SEQUENCE) {
+            formattedSegments = index.getSegments();
+            index = new LogIndex(LogPosition.ORIGIN);
+            lastSequence = SegmentHeader.createFirstSequence(secret);
+        } else {
+            lastSequence = getLastSegment().getSequence() + 1;
+        }
         SegmentFile file = spareFiles.createFirstFile();
         writer.startSegment(disk.getFileSystem(), file, index.addSegment(file, lastSequence));
         writer.finishGroup();
+        for (Segment segment : formattedSegments) {
+            disk.getFileSystem().deleteFile(segment.getFileName());
+        }
     }
 
     /** Creates an empty log with this hard state, in a directory that holds no log. Blocks. */
     public static void format(FileSystem files, byte[] hardState) throws IOException {
         SegmentWriter writer = new SegmentWriter(0);
         SegmentFile file = new SegmentFile(LogFiles.formatSegmentName(1), false, 0);
-        writer.startSegment(files, file, new LogIndex(LogPosition.ORIGIN).addSegment(file, 1));
+        writer.startSegment(
+                files, file, new LogIndex(LogPosition.ORIGIN).addSegment(file, SegmentHeader.FORMATTED_SEQUENCE));
         writer.finishGroup();
         writer.close();
         new VoteFile(hardState, false).write(files);
@@ -91,9 +102,11 @@ public final class SegmentedLog implements Log, AutoCloseable {
      * Recovers the log in a directory, which may be empty. All its entries are then durable, and none is cached.
      * Blocks and submits no task. If it finds damage, every later opening reports that too, until the next {@link
      * #saveHardState}.
+     *
+     * @param secret a number that clients cannot predict; only the first opening of a directory uses it
      */
-    public static SegmentedLog open(Disk disk, int segmentBytes) throws IOException {
-        return new SegmentedLog(disk, segmentBytes, LogRecovery.recoverLog(disk.getFileSystem()));
+    public static SegmentedLog open(Disk disk, int segmentBytes, long secret) throws IOException {
+        return new SegmentedLog(disk, segmentBytes, secret, LogRecovery.recoverLog(disk.getFileSystem()));
     }
 
     @Override

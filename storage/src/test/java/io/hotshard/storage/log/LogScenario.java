@@ -17,6 +17,7 @@ import java.util.SplittableRandom;
 /** Applies random operations to a log and to a model, and checks each recovery against the model. */
 final class LogScenario {
     static final int SEGMENT_BYTES = 2048;
+    static final long SECRET = 0x5DEECE66D1234567L;
 
     /** The log's content after one operation. A recovery may start at a lower index than a compaction allowed. */
     private record State(LogPosition lastPosition, List<String> entries, long compactedIndex, long voteNumber) {}
@@ -82,7 +83,7 @@ final class LogScenario {
 
     private void recoverAndCheck() throws IOException {
         disk = new ManualDisk(files);
-        log = SegmentedLog.open(disk, SEGMENT_BYTES);
+        log = SegmentedLog.open(disk, SEGMENT_BYTES, SECRET);
         assertFalse(log.wasDamaged(), "wasDamaged");
         assertEquals(log.getLastIndex(), log.getDurableIndex());
         List<String> entries = readAllEntries(log, disk);

@@ -1,5 +1,6 @@
 package io.hotshard.storage.log;
 
+import static io.hotshard.storage.log.LogScenario.SECRET;
 import static io.hotshard.storage.log.LogScenario.SEGMENT_BYTES;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -11,6 +12,7 @@ import io.hotshard.storage.disk.ManualDisk;
 import io.hotshard.storage.disk.MemoryFileSystem;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +23,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SegmentedLogFaultTest {
     private static final byte[] HARD_STATE = {1, 2, 3};
@@ -112,7 +115,7 @@ class SegmentedLogFaultTest {
             fuzzed.put(name, bytes);
             files.restoreFiles(fuzzed);
             ManualDisk disk = new ManualDisk(files);
-            List<String> entries = LogScenario.readAllEntries(SegmentedLog.open(disk, SEGMENT_BYTES), disk);
+            List<String> entries = LogScenario.readAllEntries(SegmentedLog.open(disk, SEGMENT_BYTES, SECRET), disk);
             assertEquals(writtenEntries.subList(0, entries.size()), entries, "round=" + round);
         }
     }
@@ -124,30 +127,63 @@ class SegmentedLogFaultTest {
         assertTrue(checkRecovery("first opening").wasDamaged());
         files.losePower();
         ManualDisk disk = new ManualDisk(files);
-        SegmentedLog log = SegmentedLog.open(disk, SEGMENT_BYTES);
+        SegmentedLog log = SegmentedLog.open(disk, SEGMENT_BYTES, SECRET);
         assertTrue(log.wasDamaged());
         assertArrayEquals(HARD_STATE, log.getHardState());
         log.saveHardState(HARD_STATE, () -> {});
         disk.runUntilIdle();
-        assertFalse(SegmentedLog.open(new ManualDisk(files), SEGMENT_BYTES).wasDamaged());
+        assertFalse(
+                SegmentedLog.open(new ManualDisk(files), SEGMENT_BYTES, SECRET).wasDamaged());
     }
 
     @Test
     void stopsTheReplicaIfAReadFindsDamage() throws IOException {
         writeLog();
         ManualDisk disk = new ManualDisk(files);
-        SegmentedLog log = SegmentedLog.open(disk, SEGMENT_BYTES);
+        SegmentedLog log = SegmentedLog.open(disk, SEGMENT_BYTES, SECRET);
         files.flipBit("log-2", 200 * Byte.SIZE);
         UncheckedIOException error =
                 assertThrows(UncheckedIOException.class, () -> LogScenario.readAllEntries(log, disk));
         assertEquals("log-2 has a damaged record at offset=59", error.getCause().getMessage());
     }
 
+    @ParameterizedTest(name = "guessedSequence={0}")
+    @ValueSource(longs = {2, 3, 4, 5, 6, 7, 8, Long.MAX_VALUE})
+    void takesNoPayloadInReusedFileForARecord(long guessedSequence) throws IOException {
+        SegmentedLog.format(files, HARD_STATE);
+        ManualDisk disk = new ManualDisk(files);
+        SegmentedLog log = SegmentedLog.open(disk, SEGMENT_BYTES, SECRET);
+        // The payload fills a segment, and ends with a record that is well-formed at its offset in the file.
+        int recordOffset = SEGMENT_BYTES - LogRecord.HEADER_BYTES;
+        int payloadOffset = SegmentHeader.RECORD_BYTES + LogRecord.HEADER_BYTES;
+        ByteBuffer payload = ByteBuffer.allocate(SEGMENT_BYTES - payloadOffset);
+        new LogRecord(
+                        LogRecord.Kind.ENTRY,
+                        guessedSequence,
+                        recordOffset,
+                        true,
+                        new LogPosition(1, 1),
+                        0,
+                        ByteBuffer.allocate(0))
+                .writeHeader(payload.position(recordOffset - payloadOffset));
+        for (int index = 1; index <= 4; index++) {
+            log.append(new LogEntry(1, index, 7, payload.array()));
+            log.flush();
+            disk.runUntilIdle();
+            log.compactPrefix(index);
+            disk.runUntilIdle();
+        }
+
+        SegmentedLog reopenedLog = SegmentedLog.open(new ManualDisk(files), SEGMENT_BYTES, SECRET);
+        assertFalse(reopenedLog.wasDamaged());
+        assertEquals(4, reopenedLog.getLastIndex());
+    }
+
     /** Writes one entry per group, over several segments. */
     private SortedMap<String, byte[]> writeLog() throws IOException {
         SegmentedLog.format(files, HARD_STATE);
         ManualDisk disk = new ManualDisk(files);
-        SegmentedLog log = SegmentedLog.open(disk, SEGMENT_BYTES);
+        SegmentedLog log = SegmentedLog.open(disk, SEGMENT_BYTES, SECRET);
         for (int index = 1; index <= ENTRY_COUNT; index++) {
             byte[] payload = new byte[200];
             Arrays.fill(payload, (byte) index);
@@ -162,7 +198,7 @@ class SegmentedLogFaultTest {
 
     private SegmentedLog checkRecovery(String description) throws IOException {
         ManualDisk disk = new ManualDisk(files);
-        SegmentedLog log = SegmentedLog.open(disk, SEGMENT_BYTES);
+        SegmentedLog log = SegmentedLog.open(disk, SEGMENT_BYTES, SECRET);
         List<String> entries = LogScenario.readAllEntries(log, disk);
         assertEquals(writtenEntries.subList(0, entries.size()), entries, description);
         assertTrue(log.wasDamaged() || entries.size() >= ENTRY_COUNT - 1, description);

@@ -1,5 +1,6 @@
 package io.hotshard.storage.log;
 
+import static io.hotshard.storage.log.LogScenario.SECRET;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
@@ -29,7 +30,7 @@ class SegmentedLogTest {
 
     @Test
     void opensAnEmptyDirectoryWithoutDamageOrTasks() throws IOException {
-        SegmentedLog log = SegmentedLog.open(disk, SEGMENT_BYTES);
+        SegmentedLog log = SegmentedLog.open(disk, SEGMENT_BYTES, SECRET);
         assertEquals(LogPosition.ORIGIN, log.getStartPosition());
         assertNull(log.getHardState());
         assertFalse(log.wasDamaged());
@@ -38,7 +39,7 @@ class SegmentedLogTest {
 
     @Test
     void commitsEntriesAppendedDuringAWriteWithOneWriteAndOneSync() throws IOException {
-        SegmentedLog log = SegmentedLog.open(disk, SEGMENT_BYTES);
+        SegmentedLog log = SegmentedLog.open(disk, SEGMENT_BYTES, SECRET);
         long operationCount = files.getOperationCount();
         for (int count = 0; count < 10; count++) {
             appendAndFlush(log, 100);
@@ -52,7 +53,7 @@ class SegmentedLogTest {
 
     @Test
     void cachesEntriesUntilTheyAreReleasedAndDurable() throws IOException {
-        SegmentedLog log = SegmentedLog.open(disk, SEGMENT_BYTES);
+        SegmentedLog log = SegmentedLog.open(disk, SEGMENT_BYTES, SECRET);
         appendAndFlush(log, 100);
         appendAndFlush(log, 100);
         log.releaseCache(1);
@@ -65,7 +66,7 @@ class SegmentedLogTest {
 
     @Test
     void reusesCompactedFiles() throws IOException {
-        SegmentedLog log = SegmentedLog.open(disk, SEGMENT_BYTES);
+        SegmentedLog log = SegmentedLog.open(disk, SEGMENT_BYTES, SECRET);
         List<String> namesAfterWarmUp = List.of();
         for (int round = 0; round < 10; round++) {
             for (int count = 0; count < 100; count++) {
@@ -84,7 +85,7 @@ class SegmentedLogTest {
 
     @Test
     void stopsPrewritingWhenGroupsAreLarge() throws IOException {
-        SegmentedLog log = SegmentedLog.open(disk, SEGMENT_BYTES);
+        SegmentedLog log = SegmentedLog.open(disk, SEGMENT_BYTES, SECRET);
         for (int count = 0; count < 40; count++) {
             appendAndFlush(log, 100_000);
             disk.runUntilIdle();
@@ -102,7 +103,7 @@ class SegmentedLogTest {
         ByteBuffer bytes = ByteBuffer.allocate(SegmentHeader.RECORD_BYTES);
         record.writeHeader(bytes);
         files.restoreFiles(Map.of("log-1", bytes.put(record.payload()).array()));
-        IOException error = assertThrows(IOException.class, () -> SegmentedLog.open(disk, SEGMENT_BYTES));
+        IOException error = assertThrows(IOException.class, () -> SegmentedLog.open(disk, SEGMENT_BYTES, SECRET));
         assertEquals("log-1 has format version=9, but this build reads version=1", error.getMessage());
     }
 
@@ -111,13 +112,13 @@ class SegmentedLogTest {
         ManualDisk localDisk = new ManualDisk(new LocalFileSystem(directory));
         SegmentedLog.format(localDisk.getFileSystem(), new byte[] {1});
         List<String> expectedEntries = new ArrayList<>();
-        try (SegmentedLog log = SegmentedLog.open(localDisk, SEGMENT_BYTES)) {
+        try (SegmentedLog log = SegmentedLog.open(localDisk, SEGMENT_BYTES, SECRET)) {
             for (int payloadBytes : new int[] {0, 10, 5 * 1024 * 1024, 10, SEGMENT_BYTES}) {
                 expectedEntries.add(LogScenario.describeEntry(appendAndFlush(log, payloadBytes)));
             }
             localDisk.runUntilIdle();
         }
-        try (SegmentedLog log = SegmentedLog.open(localDisk, SEGMENT_BYTES)) {
+        try (SegmentedLog log = SegmentedLog.open(localDisk, SEGMENT_BYTES, SECRET)) {
             assertEquals(expectedEntries, LogScenario.readAllEntries(log, localDisk));
             assertFalse(log.wasDamaged());
         }
