@@ -1,9 +1,19 @@
 package io.hotshard.testkit;
 
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.ForkJoinPool;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -14,6 +24,9 @@ public final class SeedRunner {
             long seed,
             Simulation.@Nullable Summary summary,
             @Nullable Throwable failure) {}
+
+    /** Hundreds of times what a seed takes, so only a loop reaches it. */
+    private static final Duration SEED_TIMEOUT = Duration.ofMinutes(5);
 
     private SeedRunner() {}
 
@@ -29,13 +42,46 @@ public final class SeedRunner {
             int threadCount,
             Function<RandomGenerator, Workload> workloadFactory,
             boolean controlPlane) {
-        try (ForkJoinPool pool = new ForkJoinPool(threadCount)) {
-            return LongStream.range(firstSeed, firstSeed + seedCount)
-                    .mapToObj(seed -> pool.submit(() -> runSeed(seed, workloadFactory, controlPlane)))
-                    .toList()
-                    .stream()
-                    .map(task -> task.join())
+        return runTasks(
+                firstSeed, seedCount, threadCount, SEED_TIMEOUT, seed -> runSeed(seed, workloadFactory, controlPlane));
+    }
+
+    /** Throws AssertionError, with the seed and its thread's stack, if a task runs for longer than timeout. */
+    static List<SeedResult> runTasks(
+            long firstSeed, int seedCount, int threadCount, Duration timeout, LongFunction<SeedResult> task) {
+        Map<Long, Thread> threadsBySeed = new ConcurrentHashMap<>();
+        // Nothing can stop a thread that loops, so it must not keep the process alive.
+        ExecutorService pool = Executors.newFixedThreadPool(
+                threadCount, Thread.ofPlatform().daemon().factory());
+        try {
+            List<CompletableFuture<SeedResult>> futures = LongStream.range(firstSeed, firstSeed + seedCount)
+                    .mapToObj(seed -> CompletableFuture.supplyAsync(
+                            () -> {
+                                threadsBySeed.put(seed, Thread.currentThread());
+                                return task.apply(seed);
+                            },
+                            pool))
                     .toList();
+            // Seeds start in order, so each is running by the time that its predecessors have ended.
+            return IntStream.range(0, seedCount)
+                    .mapToObj(index -> awaitResult(futures.get(index), firstSeed + index, timeout, threadsBySeed))
+                    .toList();
+        } finally {
+            pool.shutdownNow();
+        }
+    }
+
+    private static SeedResult awaitResult(
+            CompletableFuture<SeedResult> future, long seed, Duration timeout, Map<Long, Thread> threadsBySeed) {
+        try {
+            return future.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS).join();
+        } catch (CompletionException e) {
+            AssertionError error = new AssertionError("seed=" + seed + " did not end: " + e.getCause(), e.getCause());
+            Thread thread = threadsBySeed.get(seed);
+            if (thread != null && e.getCause() instanceof TimeoutException) {
+                error.setStackTrace(thread.getStackTrace());
+            }
+            throw error;
         }
     }
 

@@ -2,12 +2,16 @@ package io.hotshard.testkit;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.testkit.SeedRunner.SeedResult;
 import io.hotshard.testkit.Simulation.Summary;
 import io.hotshard.testkit.listappend.ListAppendWorkload;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
 import org.junit.jupiter.api.Test;
@@ -55,6 +59,19 @@ class SimulationTest {
             assertNotEquals(
                     results.get(0).summary().digest(), results.get(1).summary().digest());
         }
+    }
+
+    @Test
+    void namesASeedThatNeverEnds() {
+        Semaphore blocker = new Semaphore(0);
+        AssertionError error = assertThrows(
+                AssertionError.class,
+                () -> SeedRunner.runTasks(7, 1, 1, Duration.ofMillis(100), seed -> {
+                    blocker.acquireUninterruptibly();
+                    return new SeedResult(seed, null, null);
+                }));
+        blocker.release();
+        assertTrue(error.getMessage().startsWith("seed=7 did not end"), error.getMessage());
     }
 
     private static void runSeeds(
