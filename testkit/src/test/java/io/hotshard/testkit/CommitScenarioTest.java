@@ -4,10 +4,12 @@ import static io.hotshard.testkit.CounterApplication.INCREMENT;
 import static io.hotshard.testkit.CounterApplication.READ;
 import static io.hotshard.testkit.Scenario.HOME;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
+import io.hotshard.replication.ReplicaStatus.Role;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
 import io.hotshard.testkit.ScriptedNetwork.PeerFrame;
@@ -53,6 +55,35 @@ final class CommitScenarioTest {
 
         assertEquals(
                 List.of(1L, 1L, 1L), calls.stream().map(DirectCall::awaitCount).toList());
+    }
+
+    @Test
+    void answersFirstReadOfTermWithLastWriteOfPreviousTerm() {
+        // The followers hold the write, but have yet to learn that it is committed.
+        scenario.sendCall(INCREMENT, HOME, counter).awaitResult();
+        scenario.crashLeader(HOME);
+        ReplicaHost successor = scenario.getHosts(HOME).get(1);
+        HeldFrames responses = scenario.network.holdFrames(frame ->
+                frame.isReplicationOf(HOME) && successor.findStatus().replica().role() == Role.LEADER);
+        responses.waitForFrames(1);
+        DirectCall read = scenario.createCall(READ, HOME, counter).sendTo(successor);
+        scenario.runForRoundTrip();
+        assertFalse(read.isAnswered());
+        responses.releaseFrames();
+
+        assertEquals(1, read.awaitCount());
+    }
+
+    @Test
+    void keepsAcknowledgedWriteWhoseFsyncFailedOnLeader() {
+        firstLeader.setDiskSlowdown(10_000);
+        firstLeader.getFiles().failSyncAfter(0);
+        assertEquals(1, scenario.sendCall(INCREMENT, HOME, counter).awaitCount());
+        scenario.waitUntil(() -> firstLeader.findReplica() == null);
+        firstLeader.setDiskSlowdown(1);
+
+        assertEquals(2, scenario.sendCall(INCREMENT, HOME, counter).awaitCount());
+        scenario.checkConvergence();
     }
 
     @Test

@@ -16,7 +16,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -78,6 +80,27 @@ final class ReplicaHostTest {
                         .join());
         waitUntilServing(2);
         assertEquals(2, openCount.get());
+    }
+
+    @Test
+    void interruptsNoDiskTaskWhenItStops() {
+        Semaphore taskStarted = new Semaphore(0);
+        Semaphore stopRequested = new Semaphore(0);
+        CompletableFuture<Boolean> interrupted = new CompletableFuture<>();
+        ThreadDisk threadDisk =
+                new ThreadDisk(disk.getFileSystem(), "test", Runnable::run, interrupted::completeExceptionally);
+        threadDisk.submit(
+                Disk.Queue.LOG,
+                _ -> {
+                    taskStarted.release();
+                    stopRequested.acquireUninterruptibly();
+                    return interrupted.complete(Thread.currentThread().isInterrupted());
+                },
+                _ -> {});
+        taskStarted.acquireUninterruptibly();
+        threadDisk.stopTasks();
+        stopRequested.release();
+        assertEquals(false, interrupted.join());
     }
 
     private ShardReplica openReplica(Disk newDisk) throws IOException {
