@@ -33,3 +33,13 @@ has no outbox row and its return is never resent; if it is lost, the owner's rec
 Leader hints from followers (reasoned, not built) race with a leader that is elected but not yet serving: the borrower resends too
 early, and has no reason to resend again. So only a serving leader speaks. A link that has expected a reply for 30 ms
 probes all replicas, and resends when a new leader answers.
+
+## A scan holds back loans
+A scan first waited only for the lent rows that it covered. With a stream of inserts from other shards, a new row had
+always left by the time that the others were back, and in a scenario the scan never ran. A parked scan now pins the lowest
+key of its table, and the owner lends no row of that table and partition meanwhile. That key takes part in the key order
+and in the pin timeout like any other.
+
+The first version also held back calls that already had a row of the table, as purchases that share a wallet's loan do.
+Such a call and the scan waited for each other until the 50 ms pin timeout. An acquire now says that its call holds such a
+row. A call that joins another call's acquire can still meet that timeout.

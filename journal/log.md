@@ -51,8 +51,14 @@ Opening 858 MB from the page cache took 0.24 s, and reading all its entries anot
   Fresh pages are the suspected cause, but
   that was not confirmed. Direct I/O would avoid the page cache's share and was not tried.
 
+- Sequences first started at 1, and recovery took a group header with any later sequence for proof of damage. So a
+  client had only to guess an offset: a record stored inside a payload made the log report damage once its file was
+  reused, as it would on every replica (`takesNoPayloadInReusedFileForARecord`). Sequences now start at a random 62-bit
+  number, and only the next 2^20 count. A salt in each header was the other option (reasoned about), but it is lost
+  with the header, which is one of the cases that recovery must recognize.
+- Recovery read the last group a second time to rewrite it. After a failed fsync the cache can drop those pages between
+  the two reads, so it now writes the bytes that it verified. This was found by reading, and not reproduced.
+
 ## Limits
 
 - Damage inside the very last group looks like a torn write. That is safe only because a restarted replica is unverified.
-- Record checksums have no secret salt. A client that guesses a future sequence and offset could store bytes that a later
-  recovery reads as a record, once the file has been reused.

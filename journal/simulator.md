@@ -62,9 +62,29 @@ In 32,000 seeds after those changes, at about 120 seeds per second on 8 threads:
    incarnation entry only in memory. The shard looked healthy, so a second disk was damaged; a power loss then emptied
    the first again, and the shard could not resume. Verification now waits for the entry's fsync (`VerificationTest`).
 
+## Scripted scenarios and mutations
+
+Random seeds reached some rules rarely or never: an undo during a checkpoint, exports, full memory, size limits. So each
+rule has a scenario that holds back chosen messages, and `scripts/mutate` keeps the planted defects repeatable. It
+replaces text in a copy of one class, because a switch would put each defect into the production code. A general mutation
+tool was not tried: most of its mutants would say nothing about the protocol's rules.
+
+Reading the engine against its guarantees gave seven suspicions that a scenario could test. All seven failed at first,
+although 2,000 seeds of each workload had just passed. The random workloads have small rows, ample memory and faults of
+2 s, and check nothing about delay.
+
+| Bug | Fix |
+|---|---|
+| An idle leader reported `REQUEST_EXPIRED` from a floor that it had not logged, and its successor executed the ID. | That reply logs the floor. |
+| Returns of many large rows made a 36 MB batch, which fits no frame. | Link frames are dropped while the open batch exceeds 8 MiB. |
+| Rows inserted through loans grew their owner past its memory limit. | A grant says whether its rows may grow. |
+| Scheduled calls that waited for an unreachable shard had no limit. | Above 16 MiB, due calls stay in their rows. |
+| Records of failed scheduled calls were never deleted. | Each new one deletes one that is past the retention. |
+| Calls that needed a healthy and an unreachable shard used up the healthy one's share of parked calls. | A call is charged to the shard that it awaits now. |
+| A scan starved while other shards kept inserting into its table. | See [loans.md](loans.md). |
+
 ## Not covered
 
-1,000 list-append seeds ran 95% of the lines of the engine, replication, the cluster module and storage (row store and
-file systems aside). They never ran exports, the refusal of writes for lack of memory, request ID conflicts, failing
-scheduled calls, size limits or a corrupt checkpoint transfer. A replica that loops forever hangs the run without naming
-its seed.
+The random workloads make no exports, ID conflicts or failing scheduled calls, and reach no size or memory limit. Only
+scripted scenarios do, each in one interleaving. A shard whose disks are all nearly full refuses its own writes, but still
+logs loans and returns.

@@ -46,7 +46,7 @@ final class DecoderFuzzTest {
     static List<LinkMessage> createLinkMessages() {
         RowKey key = new RowKey(7, 1, -2, 3);
         return List.of(
-                new LoanMessage.Acquire(1, new RowKey[] {key, key}),
+                new LoanMessage.Acquire(1, false, new RowKey[] {key, key}),
                 new LoanMessage.Grant(1, 2, 3, true, new byte[][] {VALUE, null}),
                 new LoanMessage.Return(1, VALUE),
                 new LoanMessage.ReturnAck(1),

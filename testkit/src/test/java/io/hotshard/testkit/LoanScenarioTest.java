@@ -242,6 +242,22 @@ final class LoanScenarioTest {
     }
 
     @Test
+    void completesScanAndCallThatHoldsOneOfItsRowsWithoutTimeout() {
+        CounterId nextCounter = scenario.getCounterId(OWNER, 1);
+        HeldFrames returns = network.holdMessages(Return.class);
+        scenario.sendCall(INCREMENT, THIRD, nextCounter).awaitResult();
+        DirectCall increment = scenario.sendCall(INCREMENT, HOME, counter, nextCounter);
+        scenario.waitUntil(() -> network.findSentFrames(Grant.class).size() == 2);
+        DirectCall scan = scenario.sendCall(SCAN, OWNER);
+        scenario.waitUntil(() -> scenario.getStatistics(OWNER).parkedCallCount() == 1);
+        returns.releaseFrames();
+        scenario.runForRoundTrip();
+
+        assertTrue(increment.isAnswered() && scan.isAnswered());
+        assertEquals(List.of(1L, 2L), scan.awaitCounts());
+    }
+
+    @Test
     void returnsHigherRowBeforeWaitingForLowerRow() {
         scenario.sendCall(INCREMENT, THIRD, higherCounter).awaitResult();
         HeldFrames acquires = network.holdFrames(frame -> frame.isFromShardToShard(HOME, OWNER));

@@ -92,7 +92,8 @@ final class Borrower {
         if (acquire == null || !acquire.canServe(keys, firstIndex)) {
             // A contended row is requested alone, so that every later call can share its loan.
             acquire = new PendingAcquire(
-                    Arrays.copyOfRange(keys, firstIndex, acquire == null ? endIndex : firstIndex + 1));
+                    Arrays.copyOfRange(keys, firstIndex, acquire == null ? endIndex : firstIndex + 1),
+                    reservation.holdsRowOfTable(keys[firstIndex]));
             acquire.recentSlot = slot;
             recentAcquires[slot] = acquire;
             startAcquire(getOwner(ownerShardId), acquire);
@@ -245,7 +246,7 @@ final class Borrower {
     }
 
     private void sendAcquire(Owner owner, PendingAcquire acquire) {
-        owner.link.sendMessage(new Acquire(acquire.acquireNumber, acquire.keys));
+        owner.link.sendMessage(new Acquire(acquire.acquireNumber, acquire.holdsRowOfTable, acquire.keys));
         owner.link.expectReply(nowNs);
         acquire.nextResendNs = nowNs + RESEND_INTERVAL_NS;
     }

@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * row by itself, because the borrower may have committed a change: a late loan is recalled until it is returned.
  *
  * <p>A parked scan pins the start key of its table. No row of that table and partition is lent meanwhile, because the
- * scan would starve if a new row left before each lent one returned.
+ * scan would starve if a new row left before each lent one returned. A call that already holds one is
+ * exempt, since it would wait for a lower key than it holds.
  */
 final class Lender {
     private static final long RECALL_INTERVAL_NS = 250_000_000;
@@ -196,7 +197,7 @@ final class Lender {
             links.sendAfterCommit(link, new LoanMessage.Redirect(acquire.acquireNumber(), link.getTerm(), range));
             return;
         }
-        OwnedRow scanPin = findScanPin(keys[0]);
+        OwnedRow scanPin = acquire.holdsRowOfTable() ? null : findScanPin(keys[0]);
         if (scanPin != null) {
             addRemoteWaiter(scanPin, link, acquire);
             return;

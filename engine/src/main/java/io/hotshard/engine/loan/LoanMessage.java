@@ -20,12 +20,17 @@ public sealed interface LoanMessage extends LinkMessage {
     int RECALL = 4;
     int REDIRECT = 5;
 
-    /** Borrower to owner: lend keys[0] once it is free, with as many of the following keys as are free then. */
-    record Acquire(long acquireNumber, RowKey[] keys) implements LoanMessage {
+    /**
+     * Borrower to owner: lend keys[0] once it is free, with as many of the following keys as are free then.
+     *
+     * @param holdsRowOfTable whether the call has a row of that key's table already, for which a scan may be waiting
+     */
+    record Acquire(long acquireNumber, boolean holdsRowOfTable, RowKey[] keys) implements LoanMessage {
         @Override
         public void encode(ByteWriter writer) {
             writer.writeByte(ACQUIRE);
             writer.writeVarLong(acquireNumber);
+            writer.writeBoolean(holdsRowOfTable);
             writeKeys(writer, keys);
         }
     }
@@ -111,7 +116,7 @@ public sealed interface LoanMessage extends LinkMessage {
     static LoanMessage decode(int type, ByteReader reader) {
         long id = reader.readVarLong();
         return switch (type) {
-            case ACQUIRE -> new Acquire(id, readKeys(reader));
+            case ACQUIRE -> new Acquire(id, reader.readBoolean(), readKeys(reader));
             case GRANT ->
                 new Grant(id, reader.readVarLong(), reader.readVarLong(), reader.readBoolean(), readValues(reader));
             case RETURN -> new Return(id, reader.readSizedBytes());

@@ -8,13 +8,15 @@ import java.util.List;
 /** An acquire that awaits its grant, and the parked calls that will share the loan. */
 final class PendingAcquire {
     final RowKey[] keys;
+    final boolean holdsRowOfTable;
     final List<Reservation> waiters = new ArrayList<>(1);
     int recentSlot;
     long acquireNumber;
     long nextResendNs;
 
-    PendingAcquire(RowKey[] keys) {
+    PendingAcquire(RowKey[] keys, boolean holdsRowOfTable) {
         this.keys = keys;
+        this.holdsRowOfTable = holdsRowOfTable;
     }
 
     /**

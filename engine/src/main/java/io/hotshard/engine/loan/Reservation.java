@@ -67,6 +67,16 @@ public final class Reservation {
         return null;
     }
 
+    /** Returns whether a pin covers a row of awaitedKey's table and partition. No pin is above awaitedKey. */
+    boolean holdsRowOfTable(RowKey awaitedKey) {
+        for (int index = 0; index < pins.size(); index++) {
+            if (pins.get(index).getHighestKey().isInTable(awaitedKey.partitionHash(), awaitedKey.tableId())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     void addPin(Pin pin) {
         pins.add(pin);
     }
