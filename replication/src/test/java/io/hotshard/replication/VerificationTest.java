@@ -214,6 +214,9 @@ final class VerificationTest {
         cluster.isolateNode(follower);
         follower.restartFrom(backup);
         oldAppends.forEach(cluster::deliverPacket);
+        // Once the entries are durable, only the incarnation tells the repeated frames from a verification.
+        cluster.waitUntil(100, () -> follower.log.getDurableIndex() >= index);
+        oldAppends.forEach(cluster::deliverPacket);
         assertEquals(index, follower.replica.getCommitIndex());
         assertFalse(follower.isVerified());
     }
