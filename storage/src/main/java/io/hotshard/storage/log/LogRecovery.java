@@ -111,7 +111,7 @@ final class LogRecovery {
             index.addRecord(record);
         }
         lastGroup.reset();
-        lastGroup.write(bytes.array(), lastGroupOffset, segment.getEndOffset() - lastGroupOffset);
+        lastGroup.write(bytes.array(), bytes.arrayOffset() + lastGroupOffset, segment.getEndOffset() - lastGroupOffset);
     }
 
     private boolean continuesLog(LogRecord record) {
