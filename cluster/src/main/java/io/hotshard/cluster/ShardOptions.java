@@ -12,6 +12,7 @@ package io.hotshard.cluster;
  * @param logSegmentBytes the size of a log file
  * @param minCheckpointIntervalBytes a checkpoint starts when the log has grown by this and by the size of the rows
  * @param electionTimeoutMs the least silence from the leader after which a follower stands for election
+ * @param batchIntervalUs the least time between two batches of a busy leader, and between its frames to other shards
  */
 public record ShardOptions(
         long clusterCreationTimeMs,
@@ -22,7 +23,8 @@ public record ShardOptions(
         long minUsableDiskBytes,
         int logSegmentBytes,
         long minCheckpointIntervalBytes,
-        int electionTimeoutMs) {
+        int electionTimeoutMs,
+        int batchIntervalUs) {
     private static final int MIB = 1024 * 1024;
 
     public static ShardOptions createDefault(long clusterCreationTimeMs, long maxRowMemoryBytes) {
@@ -35,6 +37,7 @@ public record ShardOptions(
                 256 * MIB,
                 16 * MIB,
                 128 * MIB,
-                200);
+                200,
+                1_000);
     }
 }

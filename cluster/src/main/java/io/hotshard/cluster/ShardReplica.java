@@ -64,6 +64,7 @@ public final class ShardReplica implements AutoCloseable {
                 options.clusterCreationTimeMs(),
                 options.resultRetentionMs(),
                 options.maxQueuedBytes(),
+                options.batchIntervalUs() * 1_000L,
                 resources,
                 store,
                 environment.network(),

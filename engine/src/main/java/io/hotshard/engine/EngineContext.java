@@ -16,6 +16,7 @@ public record EngineContext(
         long clusterCreationTimeMs,
         long resultRetentionMs,
         long maxQueuedBytes,
+        long batchIntervalNs,
         WriteLimits writeLimits,
         ShardStore store,
         PeerNetwork network,

@@ -81,12 +81,13 @@ final class Leader {
                 context.clusterCreationTimeMs(),
                 context.resultRetentionMs(),
                 clock.getMonotonicNs());
-        this.pipeline = new CommitPipeline(shardId, replica, context.store(), metadata, pipelineStatistics);
+        this.pipeline = new CommitPipeline(
+                shardId, replica, context.store(), metadata, pipelineStatistics, context.batchIntervalNs());
         EffectWriter effects = pipeline.getEffects();
         MoveTable moveTable = new MoveTable(effects);
         WriteLimits limits = context.writeLimits();
         this.rows = effects.getRows();
-        this.links = new ShardLinks(shardId, term, directory, context.network(), pipeline);
+        this.links = new ShardLinks(shardId, term, directory, context.network(), pipeline, context.batchIntervalNs());
         this.ownership = new Ownership(shardId, moveTable, context.foundingDirectory(), directory.get());
         this.loans = new Loans(ownership, links, effects, metadata, () -> limits.getGrowthRefusal() == null);
         this.moves = new Moves(new MoveContext(

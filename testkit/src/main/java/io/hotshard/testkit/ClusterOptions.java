@@ -43,7 +43,7 @@ public record ClusterOptions(
     public static ClusterOptions createUnreplicated(int shardCount) {
         long mib = (long) KIB * KIB;
         ShardOptions shardOptions = new ShardOptions(
-                EventQueue.START_WALL_TIME_MS, DAY_MS, 1024 * mib, 4 * mib, 8 * mib, 0, 64 * KIB, 4 * mib, 100);
+                EventQueue.START_WALL_TIME_MS, DAY_MS, 1024 * mib, 4 * mib, 8 * mib, 0, 64 * KIB, 4 * mib, 100, 1_000);
         return new ClusterOptions(1, shardCount, 1, 2, 0.1, 1, shardOptions);
     }
 
@@ -59,7 +59,8 @@ public record ClusterOptions(
                 random.nextBoolean() ? 0 : 32 * KIB,
                 KIB << random.nextInt(5),
                 (long) KIB << random.nextInt(8),
-                100 << random.nextInt(2));
+                100 << random.nextInt(2),
+                1_000);
         return new ClusterOptions(
                 replicaCount + random.nextInt(3),
                 random.nextInt(1, 5),

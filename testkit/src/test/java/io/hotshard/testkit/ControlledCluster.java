@@ -29,7 +29,8 @@ final class ControlledCluster implements AutoCloseable {
                 0,
                 16 * kib,
                 256L * kib,
-                200);
+                200,
+                1_000);
         ClusterOptions options = new ClusterOptions(nodeCount, nodeCount, 3, 2, 1, 1, shardOptions)
                 .withControlPlane(ControlOptions.createDefault(1L << 32), spareNodeCount);
         cluster = new SimulatedCluster(1, new ListAppendApplication(), options);

@@ -50,7 +50,8 @@ final class Scenario implements AutoCloseable {
                 32 * KIB,
                 16 * KIB,
                 minCheckpointIntervalBytes,
-                100);
+                100,
+                1_000);
         cluster = new SimulatedCluster(
                 1, new CounterApplication(), new ClusterOptions(5, 3, 3, 1, 0.2, 0.2, shardOptions));
         network = new ScriptedNetwork(cluster);

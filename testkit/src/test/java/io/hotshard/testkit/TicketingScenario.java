@@ -44,7 +44,8 @@ final class TicketingScenario implements AutoCloseable {
                 MIN_USABLE_DISK_BYTES,
                 256 * 1024,
                 4 * MIB,
-                200);
+                200,
+                1_000);
         cluster = new SimulatedCluster(
                 seed,
                 new TicketingApplication(),

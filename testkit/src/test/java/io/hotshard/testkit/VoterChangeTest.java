@@ -35,8 +35,8 @@ final class VoterChangeTest {
                 return Result.ok();
             });
     /** Small enough that a few hundred calls cause checkpoints and compaction. */
-    private static final ShardOptions SHARD_OPTIONS =
-            new ShardOptions(EventQueue.START_WALL_TIME_MS, 3_600_000, 1 << 30, 1 << 16, 1 << 16, 0, 1024, 1024, 100);
+    private static final ShardOptions SHARD_OPTIONS = new ShardOptions(
+            EventQueue.START_WALL_TIME_MS, 3_600_000, 1 << 30, 1 << 16, 1 << 16, 0, 1024, 1024, 100, 1_000);
 
     @AutoClose
     private final SimulatedCluster cluster = new SimulatedCluster(

@@ -41,6 +41,7 @@ public record ReplicaFactory(int nodeId, ClusterState foundingState, Catalog cat
                 Math.min(options.minUsableDiskBytes(), MAX_DIRECTORY_BUFFER_BYTES),
                 Math.min(options.logSegmentBytes(), MAX_DIRECTORY_BUFFER_BYTES),
                 Math.min(options.minCheckpointIntervalBytes(), MAX_DIRECTORY_BUFFER_BYTES),
-                options.electionTimeoutMs());
+                options.electionTimeoutMs(),
+                options.batchIntervalUs());
     }
 }

@@ -17,8 +17,6 @@ import java.util.List;
  * batch and a confirmation round.
  */
 public final class CommitPipeline {
-    /** Spaces the batches of a busy shard, which bounds its packets and fsyncs. An idle shard does not wait. */
-    private static final long MIN_BATCH_INTERVAL_NS = 1_000_000;
     /** Each direct connection costs a packet, so a batch that answers many is followed by a longer interval. */
     private static final long INTERVAL_PER_CONNECTION_NS = 40_000;
 
@@ -54,6 +52,9 @@ public final class CommitPipeline {
     private final ShardStore store;
     private final ShardMetadata metadata;
     private final PipelineStatistics statistics;
+    /** Spaces the batches of a busy shard, which bounds its packets and fsyncs. An idle shard does not wait. */
+    private final long minIntervalNs;
+
     private final EffectWriter effects;
     private final ArrayDeque<Batch> batchesInFlight = new ArrayDeque<>();
     private final ArrayDeque<Batch> spareBatches = new ArrayDeque<>();
@@ -64,12 +65,18 @@ public final class CommitPipeline {
     private double intervalFactor = 1;
 
     public CommitPipeline(
-            int shardId, Replica replica, ShardStore store, ShardMetadata metadata, PipelineStatistics statistics) {
+            int shardId,
+            Replica replica,
+            ShardStore store,
+            ShardMetadata metadata,
+            PipelineStatistics statistics,
+            long minIntervalNs) {
         this.shardId = shardId;
         this.replica = replica;
         this.store = store;
         this.metadata = metadata;
         this.statistics = statistics;
+        this.minIntervalNs = minIntervalNs;
         this.effects = new EffectWriter(store.getRows(), store.getResults());
         this.openBatch = new Batch(shardId);
     }
@@ -139,7 +146,7 @@ public final class CommitPipeline {
         intervalFactor = Math.clamp(intervalFactor + (backlogged ? 0.05 : -0.05), 1, MAX_INTERVAL_FACTOR);
         long intervalNs = Math.clamp(
                 (long) (batch.replies.countDirectConnections() * INTERVAL_PER_CONNECTION_NS * intervalFactor),
-                MIN_BATCH_INTERVAL_NS,
+                minIntervalNs,
                 MAX_BATCH_INTERVAL_NS);
         openBatch.replies.setBatchIntervalNs(intervalNs);
         nextCloseNs = nowNs + intervalNs;

@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A leader's links to other shards. It paces their frames, so that many messages share a packet. */
 public final class ShardLinks {
-    private static final long MIN_FLUSH_INTERVAL_NS = 1_000_000;
 
     /** Learns that a link's other end has a new leader. */
     public interface LeaderListener {
@@ -29,6 +28,7 @@ public final class ShardLinks {
     private final Supplier<Directory> directory;
     private final PeerNetwork network;
     private final CommitPipeline pipeline;
+    private final long flushIntervalNs;
     private final Int2ObjectHashMap<ShardLink> linksByShardId = new Int2ObjectHashMap<>();
     private final List<ShardLink> unflushedLinks = new ArrayList<>();
     private long nextFlushNs;
@@ -38,12 +38,14 @@ public final class ShardLinks {
             long localTerm,
             Supplier<Directory> directory,
             PeerNetwork network,
-            CommitPipeline pipeline) {
+            CommitPipeline pipeline,
+            long flushIntervalNs) {
         this.localShardId = localShardId;
         this.localTerm = localTerm;
         this.directory = directory;
         this.network = network;
         this.pipeline = pipeline;
+        this.flushIntervalNs = flushIntervalNs;
     }
 
     public int getLocalShardId() {
@@ -106,7 +108,7 @@ public final class ShardLinks {
         }
         unflushedLinks.forEach(ShardLink::flushFrame);
         unflushedLinks.clear();
-        nextFlushNs = nowNs + MIN_FLUSH_INTERVAL_NS;
+        nextFlushNs = nowNs + flushIntervalNs;
         return Long.MAX_VALUE;
     }
 

@@ -112,7 +112,8 @@ public record NodeConfig(
                 getSetting(Setting.MIN_USABLE_DISK_BYTES),
                 getIntSetting(Setting.LOG_SEGMENT_BYTES),
                 getSetting(Setting.MIN_CHECKPOINT_INTERVAL_BYTES),
-                getIntSetting(Setting.ELECTION_TIMEOUT_MS));
+                getIntSetting(Setting.ELECTION_TIMEOUT_MS),
+                (int) getSetting(Setting.BATCH_INTERVAL_US));
     }
 
     public RelayOptions createRelayOptions() {

@@ -27,6 +27,7 @@ public enum Setting {
     LOG_SEGMENT_BYTES("logSegmentBytes", 1 << 16, 1 << 30, fromShard(ShardOptions::logSegmentBytes)),
     MIN_CHECKPOINT_INTERVAL_BYTES(
             "minCheckpointIntervalBytes", 1 << 16, Long.MAX_VALUE, fromShard(ShardOptions::minCheckpointIntervalBytes)),
+    BATCH_INTERVAL_US("batchIntervalUs", 0, 8_000, fromShard(ShardOptions::batchIntervalUs)),
     CONTROL_POLL_INTERVAL_MS("controlPollIntervalMs", 50, 2_000, fromControl(ControlOptions::pollIntervalMs)),
     REPAIR_DELAY_MS("repairDelayMs", 1_000, 1L << 40, fromControl(ControlOptions::repairDelayMs)),
     BALANCE_DELAY_MS("balanceDelayMs", 0, 1L << 40, fromControl(ControlOptions::balanceDelayMs)),
