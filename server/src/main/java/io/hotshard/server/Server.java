@@ -20,6 +20,7 @@ import io.hotshard.storage.Prefaulter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,8 +29,11 @@ import org.slf4j.LoggerFactory;
 /** A node as its configuration directory describes it, with its HTTP API. */
 public final class Server implements AutoCloseable {
     static {
-        Prefaulter.startPrefaulting(Executors.newSingleThreadExecutor(
-                Thread.ofPlatform().name("prefaulter").daemon().factory())::execute);
+        Executor executor = Executors.newSingleThreadExecutor(
+                Thread.ofPlatform().name("prefaulter").daemon().factory());
+        // Started by the first task of a scratch node, the thread would inherit the warm-up's low priority.
+        executor.execute(() -> {});
+        Prefaulter.startPrefaulting(executor::execute);
     }
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);

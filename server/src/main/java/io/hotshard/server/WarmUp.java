@@ -35,7 +35,6 @@ final class WarmUp {
 
     private final LoadedApplication application;
     private final @Nullable NodeTls tls;
-    private final long timeoutNs;
     private final long minCallCount;
     private final long loopCount;
     private final CompletableFuture<Boolean> stopSignal = new CompletableFuture<>();
@@ -48,10 +47,11 @@ final class WarmUp {
     WarmUp(NodeConfig config, LoadedApplication application, @Nullable NodeTls tls) {
         this.application = application;
         this.tls = tls;
-        this.timeoutNs = TimeUnit.MILLISECONDS.toNanos(config.getSetting(Setting.WARM_UP_MS));
         this.minCallCount = config.getSetting(Setting.WARM_UP_CALLS);
         this.loopCount = config.getSetting(Setting.EVENT_LOOP_COUNT);
-        this.pending = timeoutNs > 0;
+        long timeoutMs = config.getSetting(Setting.WARM_UP_MS);
+        this.pending = timeoutMs > 0;
+        var _ = stopSignal.completeOnTimeout(true, timeoutMs, TimeUnit.MILLISECONDS);
     }
 
     boolean isPending() {
@@ -99,7 +99,6 @@ final class WarmUp {
 
     private long runCluster(Path directory) throws IOException {
         long startNs = System.nanoTime();
-        var _ = stopSignal.completeOnTimeout(true, timeoutNs, TimeUnit.NANOSECONDS);
         try (ScratchCluster cluster = new ScratchCluster(directory, application.catalog(), loopCount, tls)) {
             cluster.startNodes();
             try (WarmUpClients clients = new WarmUpClients(cluster.getClusterFile(), application.application())) {

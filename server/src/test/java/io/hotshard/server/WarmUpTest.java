@@ -57,6 +57,18 @@ final class WarmUpTest {
     }
 
     @Test
+    void servesAndReportsWarmUpUntilItIsCancelled(@TempDir Path directory) throws IOException {
+        Map<String, Long> settings = Map.of("warmUpMs", 600_000L, "warmUpCalls", 100_000_000L);
+        try (TestCluster cluster = new TestCluster(directory, 1, Transport.LOOPBACK, settings)) {
+            cluster.startAllNodes().fundWallets();
+            assertEquals(TestCluster.getFundedBalances(), cluster.readBalances());
+            assertTrue(cluster.admin.getClusterStatus().hasWarmingNode());
+            cluster.stopNode(0);
+            assertFalse(Files.exists(cluster.getNodeDirectory(0).path().resolve("data/warm-up")));
+        }
+    }
+
+    @Test
     void runsRoundsAndFollowUpsOverTlsAndDeletesItsFiles(@TempDir Path directory) throws IOException {
         Map<String, Long> settings = Map.of("warmUpMs", TestCluster.TIMEOUT.toMillis());
         NodeDirectory node = new TestCluster(directory, 1, Transport.TLS, settings).getNodeDirectory(0);

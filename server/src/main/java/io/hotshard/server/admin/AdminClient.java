@@ -48,6 +48,7 @@ public final class AdminClient {
     private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(30);
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
+    private static final Duration WARM_UP_POLL_INTERVAL = Duration.ofMillis(500);
     private static final Duration STATE_POLL_INTERVAL = Duration.ofMillis(200);
     private static final int MAX_CONCURRENT_REQUESTS = 256;
 
@@ -176,6 +177,11 @@ public final class AdminClient {
 
     public ClusterStatus waitUntilHealthy(Duration timeout) throws IOException {
         return waitForStatus(ClusterStatus::healthy, timeout);
+    }
+
+    /** Returns once no reachable node is warming up. Polls rarely, since each answer takes CPU time from the warm-up. */
+    public void waitUntilWarm(Duration timeout) throws IOException {
+        waitUntil(this::getClusterStatus, status -> !status.hasWarmingNode(), WARM_UP_POLL_INTERVAL, timeout);
     }
 
     /** Returns the first status that meets condition. After timeout, the IOException describes the last status. */

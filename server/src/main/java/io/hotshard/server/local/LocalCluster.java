@@ -3,6 +3,7 @@ package io.hotshard.server.local;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.ClusterResizer;
+import io.hotshard.server.admin.ClusterStatus;
 import io.hotshard.server.config.ClusterInitializer;
 import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.config.LoopbackPorts;
@@ -14,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * A cluster of one process per node on this machine. The nodes use this JVM's class path and keep running after it
@@ -21,6 +23,9 @@ import java.util.Optional;
  */
 public final class LocalCluster implements AutoCloseable {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
+    /** Above the largest warmUpMs. */
+    private static final Duration WARM_UP_TIMEOUT = Duration.ofMinutes(11);
+
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(10);
     /** A node that was signalled just now may need this long to exit. */
     private static final Duration EXIT_GRACE_PERIOD = Duration.ofSeconds(3);
@@ -141,9 +146,13 @@ public final class LocalCluster implements AutoCloseable {
             for (int nodeId : stoppedNodeIds) {
                 startNode(nodeId);
             }
-            adminClient.waitForStatus(
-                    status -> !findStoppedNodeIds().isEmpty() || (status.healthy() && !status.hasWarmingNode()),
-                    START_TIMEOUT);
+            Predicate<ClusterStatus> hasSettled =
+                    status -> status.healthy() || !findStoppedNodeIds().isEmpty();
+            adminClient.waitForStatus(hasSettled, START_TIMEOUT);
+            if (findStoppedNodeIds().isEmpty()) {
+                adminClient.waitUntilWarm(WARM_UP_TIMEOUT);
+                adminClient.waitForStatus(hasSettled, START_TIMEOUT);
+            }
             List<Integer> exitedNodeIds = findStoppedNodeIds();
             if (!exitedNodeIds.isEmpty()) {
                 int nodeId = exitedNodeIds.getFirst();
