@@ -3,40 +3,87 @@
 ## Problem
 
 A stadium sells out in the first second, often on nodes that have just started, and a follower that takes over has
-never run the functions. So before it listens, a node runs `Application.createWarmUpCalls` through three scratch nodes in
-its own process, with real sockets, files, loans and, if configured, TLS. Calling the functions directly was rejected by
-reasoning: it leaves the larger part of the path cold, and teaches the JIT types that production never has.
+never run the functions. So a node runs `Application.createWarmUpCalls` through three scratch nodes in its own process,
+with real sockets, files, loans and, if configured, TLS. Calling the functions directly was rejected by reasoning: it
+leaves the larger part of the path cold, and teaches the JIT types that production never has.
 
-All figures are from nodes pinned to 2 cores of a machine at a load of 40 to 55 on 32 cores, one run each. They show
-directions only.
+All figures are from nodes pinned to 2 cores of a machine at a load of 20 to 85 on 32 cores, **one run each** unless
+stated. Counts and CPU times are fairly stable there; latencies show directions only. "The sale" is `onsale` on 3 nodes
+at 20,000 hot and 20,000 background calls/s.
 
-## How long
+## The first design: 15 s before listening
 
-The first guess was 3 s. It was wrong by a wide margin.
-
-| Warm-up | Calls made | Paid p99 of a 4 s on-sale on 3 nodes (all three runs overloaded and invalid) |
+| Warm-up | Calls made | Paid p99 of a 4 s on-sale (all three runs overloaded and invalid) |
 |---|---|---|
 | none | 0 | 3,520 ms |
-| 3 s | 14,000 | 2,090 ms |
+| 3 s, the first guess | 14,000 | 2,090 ms |
 | 10 s | 137,000 | 1,000 ms |
 
-The limit is the compiler, not the invocation counts. In 10 s its threads took 3.3 to 5.3 s of CPU, more than the three
-event loops together, and after 15 s C2 was still compiling 20 to 40 of our methods a second. The serial collector in
-place of ZGC changed nothing (56,000 calls in 10 s, against 51,000 and 65,000). Neither did 32 concurrent rounds in
-place of 8 (181,000 and 222,000 calls in 15 s, against 183,000 and 157,000).
+The serial collector in place of ZGC did not speed it up, nor did 32 concurrent rounds in place of 8. A short first
+cluster, to put starting and stopping in the profiles, cut the methods discarded at the real start from 47 to 11.
+With 15 s, the first seconds of a sale were still slow, and a restarted node stayed out of its shards that long.
 
-The warm-up now ends after 300,000 calls or 15 s. The price is that a restarted node stays out of its shards for that
-long. Not tried: the JDK's AOT cache, which would save class loading and profiling but not C2's work; and warming up
-while already serving as a follower.
+## The cause was a backlog, not deoptimization
 
-## Two clusters
+The guess was that real traffic took new branches and discarded compiled code. The logs showed at most a dozen
+deoptimizations per node in the sale. C2 had simply not finished: it got 8 of the 15 s, and stayed at 90 to 100% through
+the whole sale. Its one thread spent about 5 s on two compilations of `Executor.executeClientCall`, into which it inlined
+functions, codecs and the row store, while every other method waited in profiling code.
 
-Stopping the scratch cluster and starting the real node take branches that steady load never takes, and each such branch
-discards compiled code. A short first cluster, of 2% of the calls, puts them in the profiles before C2 compiles.
+| Change | C2 CPU time | Methods compiled | Deoptimizations |
+|---|---|---|---|
+| Old traffic, 30 s, default limits | 13.6 s, unfinished | 1,350 | 208 |
+| The same with `InlineSmallCode=1000`, `FreqInlineSize=100` (**chosen**) | 7.7 s | 1,698 | 386 |
+| New traffic, these limits, until the JIT is idle | 9.4 s | 1,810 | 209 |
+| Also `PerMethodTrapLimit=1`, `PerBytecodeTrapLimit=1` | 7.8 s | 1,721 | 135 |
+| Both trap limits 0 | 7.9 s | 1,593 | 43 |
+| Both 0, and Agrona's `UnsafeApi` in `NativeMemory` | 7.0 s | 1,635 | 49 |
 
-| Our C2 methods discarded from the last round until 1 s after the real start | 8 rounds | 32 rounds |
+The steady state was compared as the replica loop's user time per call in `sales` at 150,000/s, on two nodes running
+side by side. The inlining limits cost 4,310 against 4,160 ns, and with the cores swapped 4,630 against 4,570 ns: 1 to
+4%. Trap limits of 0 cost 5,280 against 4,800 ns, too much for the few traps that remain; limits of 1 were not compared.
+`UnsafeApi` saves a tenth of C2's time, which does not justify an `--add-opens` for every user of the test kit; its
+steady state was not measured.
+
+The load generator does use trap limits of 0. Its stub answers unlike a real node, and the limits cut its
+deoptimizations at the start of a run from 14 to 1.
+
+## In the background, until the JIT is idle
+
+The real node starts first, and the scratch cluster runs beside it at nice 19. Real traffic and the compiler therefore
+come first, and the real start is in the profiles without a second cluster. Meanwhile the replicas are a *last resort*:
+they stand for election after all others and take no transfer. A cold replica that wins keeps leading; handing over to
+the first warm node would pile all shards on it after a full restart.
+
+The warm-up ends after 200,000 calls, once the compilers worked less than 150 ms during a second and 25,000 calls. That
+took 14 to 20 s. A limit of 15 s cut it off at 65,000 calls on a busy machine, and at 60,000 on a node that rejoined a
+running sale, so the limit is 60 s. Three nodes on 2 cores in all get 10 s, and `local start` takes 20 s; they make only
+1,000 to 3,000 calls, which loads classes but leaves most code uncompiled.
+
+The traffic comes from 24 clients in bursts of 1 to 32 rounds, with duplicates and three node restarts, and ticketing
+sells events out to new fans. These were changed together, so their separate gains are unknown.
+
+| The sale | Before | After |
 |---|---|---|
-| One cluster | 47 of 649 | 18 of 536 |
-| A short cluster first | 11 of 661 | 7 of 577 |
+| C2 CPU time of the hot leader in the first 3 s | 2,480 ms | 170 to 230 ms |
+| Paid p99 in the first second | 283 ms | 29, 32 and 35 ms |
+| Paid p99 in the second second | 245 ms | 10, 13 and 21 ms |
 
-A failover within the warm-up might do the same for elections under load; it was not tried.
+At 40,000 hot calls/s and a load of 49 and 64, the first second had a p99 of 72 and 69 ms, with 80 and 140 ms of C2
+time. In the second run the loops were runnable but off the CPU for about half of each long stall, and no thread blocked
+in the kernel. A quiet machine has to show whether anything of the start remains.
+
+In `churn`, a follower that took over used 94 ms of C2 time in its first second, and kept the rate.
+
+## The scratch cluster's garbage
+
+For exactly 15 young collections after the warm-up, pauses were 4 to 7 ms instead of 2: presumably dead tenured objects
+kept young ones alive until these were tenured too. `MaxTenuringThreshold=3` shortened that to three collections, but
+the old generation then grew under load. One full collection after the warm-up (70 to 100 ms) gives 2 to 4 ms from the
+start. A node that is allocating skips it.
+
+## Open
+
+- A deployed application is not warmed up until the next restart.
+- About 5 deoptimizations per node remain in a sale, in `IdentityHashMap`, Netty's queues and `LaneSelector`.
+- The JDK's AOT cache was not tried. It would save class loading and profiling, but not C2's work.
