@@ -19,9 +19,9 @@ final class CheckpointLoader {
     static RowStore loadRows(FileSystem files, Manifest manifest) throws IOException {
         checkFilesExist(files, manifest);
         verifyResultFiles(files, manifest);
-        RowStore rows = new OffHeapRowStore();
+        OffHeapRowStore rows = new OffHeapRowStore();
         try {
-            RowBlock.loadFile(files, manifest.rowsFileName(), manifest.rowsDigest(), rows);
+            RowBlock.loadFile(files, manifest.rowsFileName(), manifest.rowsDigest(), rows.startLoading());
             return rows;
         } catch (IOException | RuntimeException failure) {
             rows.close();

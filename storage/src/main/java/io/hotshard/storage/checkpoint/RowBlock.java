@@ -8,6 +8,7 @@ import io.hotshard.storage.files.DamagedFileException;
 import io.hotshard.storage.files.FileAppender;
 import io.hotshard.storage.files.FileDigest;
 import io.hotshard.storage.files.VerifyingReader;
+import io.hotshard.storage.rows.RowLoader;
 import io.hotshard.storage.rows.RowStore;
 import java.io.IOException;
 
@@ -48,13 +49,14 @@ final class RowBlock {
         clear();
     }
 
-    /** Verifies a rows file and puts its rows into rows. */
-    static void loadFile(FileSystem files, String name, FileDigest digest, RowStore rows) throws IOException {
+    /** Verifies a rows file and passes its rows to loader. */
+    static void loadFile(FileSystem files, String name, FileDigest digest, RowLoader loader) throws IOException {
         VerifyingReader reader = new VerifyingReader(name, digest);
         RowBlock block = new RowBlock();
         for (long blockIndex = 0; reader.getRemainingBytes() > 0; blockIndex++) {
-            block.decodeRows(block.readBlock(files, name, reader, blockIndex), rows);
+            block.decodeRows(block.readBlock(files, name, reader, blockIndex), loader);
         }
+        loader.finishLoading();
     }
 
     void clear() {
@@ -122,7 +124,7 @@ final class RowBlock {
         return new ByteReader(bytes.getArray(), 0, length);
     }
 
-    private void decodeRows(ByteReader input, RowStore rows) {
+    private void decodeRows(ByteReader input, RowLoader loader) {
         setPreviousKey(0, 0, 0, 0);
         while (input.hasRemaining()) {
             int header = input.readVarInt();
@@ -135,15 +137,8 @@ final class RowBlock {
             firstKey += input.readSignedVarLong();
             secondKey += input.readSignedVarLong();
             int length = header >>> FLAG_BITS;
-            rows.put(
-                    partitionHash,
-                    tableId,
-                    firstKey,
-                    secondKey,
-                    input.getArray(),
-                    input.skipBytes(length),
-                    length,
-                    null);
+            loader.appendRow(
+                    partitionHash, tableId, firstKey, secondKey, input.getArray(), input.skipBytes(length), length);
         }
     }
 

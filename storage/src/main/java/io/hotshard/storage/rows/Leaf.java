@@ -53,6 +53,10 @@ final class Leaf {
         return isExternal(valueLength) ? EXTERNAL_PAYLOAD_BYTES : valueLength;
     }
 
+    static int getRowBytes(int valueLength) {
+        return SLOT_BYTES + getPayloadBytes(valueLength);
+    }
+
     static void initialize(long leaf, int capacity) {
         setLong(leaf, capacity);
     }
@@ -226,7 +230,7 @@ final class Leaf {
         }
     }
 
-    private static int compareKey(long slot, int tableId, long firstKey, long secondKey) {
+    static int compareKey(long slot, int tableId, long firstKey, long secondKey) {
         int slotTableId = getTableId(slot);
         if (slotTableId != tableId) {
             return slotTableId - tableId;

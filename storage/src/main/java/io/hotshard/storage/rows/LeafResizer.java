@@ -48,6 +48,14 @@ final class LeafResizer {
         return leaf;
     }
 
+    /** Initializes the slot's payload, and allocates the block of a long value. */
+    void writeValue(long leaf, long slot, byte[] value, int offset, int length) {
+        if (Leaf.isExternal(length)) {
+            Leaf.setExternalValue(leaf, slot, allocator.allocate(length), length);
+        }
+        NativeMemory.writeBytes(Leaf.getValueAddress(leaf, slot), value, offset, length);
+    }
+
     /**
      * Frees rowBytes for a key whose insertion index in the cursor's leaf is index. Returns the key's insertion index in
      * the leaf that the cursor selects afterwards.

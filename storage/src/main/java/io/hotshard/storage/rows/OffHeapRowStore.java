@@ -31,6 +31,15 @@ public final class OffHeapRowStore implements RowStore {
 
     public OffHeapRowStore() {}
 
+    /** Returns a loader for this store, which must be empty, and unused until the loader has finished. */
+    public RowLoader startLoading() {
+        checkAccess(0);
+        if (getRowCount() != 0) {
+            throw new IllegalStateException("cannot load into a store with rowCount=" + getRowCount());
+        }
+        return new RowLoader(allocator, partitionIndex, leafIndex, resizer);
+    }
+
     @Override
     public int get(long partitionHash, int tableId, long firstKey, long secondKey, ByteWriter output) {
         checkAccess(tableId);
@@ -71,7 +80,7 @@ public final class OffHeapRowStore implements RowStore {
                 setLong(rootAddress, createRootWord(tableId, firstKey, secondKey, value, offset, length));
                 return previousLength;
             }
-            moveInlineRowToLeaf(rootAddress, getRowBytes(length));
+            moveInlineRowToLeaf(rootAddress, Leaf.getRowBytes(length));
         }
         int index = cursor.seekRow(tableId, firstKey, secondKey);
         if (index < 0) {
@@ -166,15 +175,15 @@ public final class OffHeapRowStore implements RowStore {
         if (InlineRow.canHold(firstKey, secondKey, length)) {
             return InlineRow.packRow(tableId, value, offset, length);
         }
-        long leaf = resizer.allocateLeaf(getRowBytes(length));
-        writeValue(leaf, Leaf.insertRow(leaf, 0, tableId, firstKey, secondKey, length), value, offset, length);
+        long leaf = resizer.allocateLeaf(Leaf.getRowBytes(length));
+        resizer.writeValue(leaf, Leaf.insertRow(leaf, 0, tableId, firstKey, secondKey, length), value, offset, length);
         return Leaf.packReference(leaf);
     }
 
     private void moveInlineRowToLeaf(long rootAddress, int extraBytes) {
         long rootWord = getLong(rootAddress);
         int length = InlineRow.getLength(rootWord);
-        long leaf = resizer.allocateLeaf(getRowBytes(length) + extraBytes);
+        long leaf = resizer.allocateLeaf(Leaf.getRowBytes(length) + extraBytes);
         long slot = Leaf.insertRow(leaf, 0, InlineRow.getTableId(rootWord), 0, 0, length);
         NativeMemory.copyBytes(rootAddress, Leaf.getValueAddress(leaf, slot), length);
         setLong(rootAddress, Leaf.packReference(leaf));
@@ -187,10 +196,10 @@ public final class OffHeapRowStore implements RowStore {
 
     private void insertRow(
             int index, int tableId, long firstKey, long secondKey, byte[] value, int offset, int length) {
-        int reservedIndex = resizer.reserveSpace(index, getRowBytes(length), tableId, firstKey, secondKey);
+        int reservedIndex = resizer.reserveSpace(index, Leaf.getRowBytes(length), tableId, firstKey, secondKey);
         long leaf = cursor.getLeaf();
         long slot = Leaf.insertRow(leaf, reservedIndex, tableId, firstKey, secondKey, length);
-        writeValue(leaf, slot, value, offset, length);
+        resizer.writeValue(leaf, slot, value, offset, length);
     }
 
     private void replaceValue(int index, int previousLength, byte[] value, int offset, int length) {
@@ -202,7 +211,7 @@ public final class OffHeapRowStore implements RowStore {
         }
         freeExternalValue(leaf, slot, previousLength);
         if (Leaf.tryResizeRow(leaf, slot, length)) {
-            writeValue(leaf, slot, value, offset, length);
+            resizer.writeValue(leaf, slot, value, offset, length);
             return;
         }
         int tableId = Leaf.getTableId(slot);
@@ -212,22 +221,10 @@ public final class OffHeapRowStore implements RowStore {
         insertRow(index, tableId, firstKey, secondKey, value, offset, length);
     }
 
-    /** Initializes the slot's payload. */
-    private void writeValue(long leaf, long slot, byte[] value, int offset, int length) {
-        if (Leaf.isExternal(length)) {
-            Leaf.setExternalValue(leaf, slot, allocator.allocate(length), length);
-        }
-        NativeMemory.writeBytes(Leaf.getValueAddress(leaf, slot), value, offset, length);
-    }
-
     private void freeExternalValue(long leaf, long slot, int length) {
         if (Leaf.isExternal(length)) {
             allocator.free(Leaf.getValueAddress(leaf, slot), length);
         }
-    }
-
-    private static int getRowBytes(int valueLength) {
-        return Leaf.SLOT_BYTES + Leaf.getPayloadBytes(valueLength);
     }
 
     private static int readInlineRow(
@@ -255,12 +252,16 @@ public final class OffHeapRowStore implements RowStore {
         if (isClosed) {
             throw new IllegalStateException("the row store is closed");
         }
+        checkTableId(tableId);
+    }
+
+    static void checkTableId(int tableId) {
         if (tableId < 0 || tableId > RowScanner.MAX_TABLE_ID) {
             throw new IllegalArgumentException("tableId=" + tableId + " is outside 0.." + RowScanner.MAX_TABLE_ID);
         }
     }
 
-    private static void checkValue(byte[] value, int offset, int length) {
+    static void checkValue(byte[] value, int offset, int length) {
         Objects.checkFromIndexSize(offset, length, value.length);
         if (length > MAX_VALUE_BYTES) {
             throw new IllegalArgumentException("length=" + length + " exceeds MAX_VALUE_BYTES=" + MAX_VALUE_BYTES);

@@ -80,6 +80,14 @@ final class PartitionIndex extends EntryTree {
         }
     }
 
+    /** partitionHash must exceed all present hashes. */
+    void appendPartition(long partitionHash, long rootWord) {
+        for (long node = root; node != NULL; node = getHeight(node) == 0 ? NULL : getLong(getLastEntry(node))) {
+            recordPath(node, getLastEntry(node));
+        }
+        insertAfterSearch(partitionHash, rootWord);
+    }
+
     /** The partition must be present. */
     void removePartition(long partitionHash) {
         findFloor(partitionHash);

@@ -25,7 +25,7 @@ final class CheckedRowStore implements AutoCloseable {
     static final RowKey MIN_KEY = new RowKey(Long.MIN_VALUE, 0, Long.MIN_VALUE, Long.MIN_VALUE);
     private static final byte OUTPUT_PREFIX = 42;
 
-    private final OffHeapRowStore store = new OffHeapRowStore();
+    private OffHeapRowStore store = new OffHeapRowStore();
     private final NavigableMap<RowKey, byte[]> model = new TreeMap<>(Comparator.comparingLong(RowKey::partitionHash)
             .thenComparingInt(RowKey::tableId)
             .thenComparingLong(RowKey::firstKey)
@@ -92,6 +92,17 @@ final class CheckedRowStore implements AutoCloseable {
                 model.tailMap(from, true),
                 rowLimit,
                 visitor -> store.scanAll(from.partitionHash, from.tableId, from.firstKey, from.secondKey, visitor));
+    }
+
+    /** Replaces the store with one that a RowLoader has filled with the same rows. */
+    void reloadRows() {
+        store.close();
+        store = new OffHeapRowStore();
+        RowLoader loader = store.startLoading();
+        model.forEach((key, value) ->
+                loader.appendRow(key.partitionHash, key.tableId, key.firstKey, key.secondKey, value, 0, value.length));
+        loader.finishLoading();
+        checkScanAll(MIN_KEY, Integer.MAX_VALUE);
     }
 
     /** Compares all rows, deletes them in ascending, descending or random order, and checks that no block leaks. */

@@ -104,6 +104,32 @@ final class OffHeapRowStoreTest {
     }
 
     @ParameterizedTest
+    @EnumSource
+    void matchesModelAfterLoading(KeyShape shape) {
+        SplittableRandom random = new SplittableRandom(shape.ordinal());
+        try (CheckedRowStore store = new CheckedRowStore(random)) {
+            for (int step = 0; step < 12_000; step++) {
+                if (step % 4000 == 0) {
+                    store.reloadRows();
+                }
+                store.checkPut(shape.generateKey(random, step), random.nextInt(random.nextBoolean() ? 8 : 300));
+            }
+            store.checkAndDeleteAll();
+        }
+    }
+
+    @Test
+    void refusesToLoadRowsOutOfOrder() {
+        try (OffHeapRowStore store = new OffHeapRowStore()) {
+            RowLoader loader = store.startLoading();
+            byte[] value = {1};
+            loader.appendRow(5, 1, 2, 3, value, 0, 1);
+            assertThrows(IllegalStateException.class, () -> loader.appendRow(5, 1, 2, 3, value, 0, 1));
+            assertThrows(IllegalStateException.class, () -> loader.appendRow(4, 1, 2, 4, value, 0, 1));
+        }
+    }
+
+    @ParameterizedTest
     @EnumSource(names = {"SINGLE_ROW_PARTITIONS", "DESCENDING_HASHES", "RANDOM_KEYS", "ASCENDING_KEYS"})
     void matchesModelWithThreeTreeLevels(KeyShape shape) {
         SplittableRandom random = new SplittableRandom(shape.ordinal());
