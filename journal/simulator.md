@@ -69,6 +69,10 @@ rule has a scenario that holds back chosen messages, and `scripts/mutate` keeps 
 replaces text in a copy of one class, because a switch would put each defect into the production code. A general mutation
 tool was not tried: most of its mutants would say nothing about the protocol's rules.
 
+All 54 planted defects are detected, in 3 minutes on 8 shared cores. A trusted restored disk is the rarest for the random
+simulation: it first failed at seed 419 in one run and at 925 in another. The first run also showed that
+`ignoresIncarnationEntryOfEarlierStart` passed without its rule, because a later check for durability hid it.
+
 Reading the engine against its guarantees gave seven suspicions that a scenario could test. All seven failed at first,
 although 2,000 seeds of each workload had just passed. The random workloads have small rows, ample memory and faults of
 2 s, and check nothing about delay.
