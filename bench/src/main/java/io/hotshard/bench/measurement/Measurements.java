@@ -82,6 +82,9 @@ public final class Measurements {
         } else if (call.operation.createsOrder()) {
             window.incrementIf(true, Counter.PAID_ORDERS);
             window.incrementIf(isCrossShard, Counter.CROSS_SHARD_ORDERS);
+            boolean isBeforeFault = scheduledUs < fault.startUs();
+            window.incrementIf(isBeforeFault, Counter.PRE_FAULT_ORDERS);
+            window.incrementIf(isBeforeFault && isCrossShard, Counter.PRE_FAULT_CROSS_SHARD_ORDERS);
             recordLatency(window, period, Latency.PAID, latencyUs);
             paidMilliseconds.set((int) (nowUs / 1_000));
         }

@@ -72,6 +72,8 @@ public record Report(
             long queueAnsweredAfterFaultMs,
             long queueAnsweredAfterRecoveryMs,
             long lastPaidOrderAtMs,
+            double crossShardFractionBeforeFault,
+            long crossShardOrderCountAfterFault,
             LatencyMs paidLatencyMs,
             LatencyMs backgroundLatencyMs,
             @Nullable FanGroup pausedWallets,

@@ -113,6 +113,7 @@ public final class ReportBuilder {
                 Math.max(faultMs, measurements.getBacklogMilliseconds().length() - 1);
         // Replies that were in flight can arrive after the fault, so the outage is the longest gap and not the first.
         Gap outage = findLongestGap(faultMs, faultMs + (int) (FaultPeriod.RECOVERY_US / 1_000));
+        long earlyCrossShardCount = total.getCount(Counter.PRE_FAULT_CROSS_SHARD_ORDERS);
         return new Report.Fault(
                 fault.startUs() / 1_000,
                 faultMs,
@@ -121,6 +122,8 @@ public final class ReportBuilder {
                 lastBacklogMs - faultMs,
                 Math.max(0, lastBacklogMs - outage.endMs()),
                 measurements.getPaidMilliseconds().length() - 1,
+                divideCounts(earlyCrossShardCount, total.getCount(Counter.PRE_FAULT_ORDERS)),
+                total.getCount(Counter.CROSS_SHARD_ORDERS) - earlyCrossShardCount,
                 summarizePeriod(Latency.PAID, true),
                 summarizePeriod(Latency.BACKGROUND, true),
                 summarizeFanGroup(true),

@@ -15,6 +15,9 @@ public final class Tally {
         STATE_CHANGES,
         PAID_ORDERS,
         CROSS_SHARD_ORDERS,
+        /** Paid orders whose purchase was scheduled before the fault began, whenever it was answered. */
+        PRE_FAULT_ORDERS,
+        PRE_FAULT_CROSS_SHARD_ORDERS,
         HOT_RESULTS,
         HOT_ERRORS,
         BACKGROUND_RESULTS,

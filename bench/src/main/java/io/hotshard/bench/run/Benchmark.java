@@ -209,6 +209,7 @@ public final class Benchmark {
             result.close();
             throw new IOException("fault injection failed: " + exception.getCause(), exception);
         }
+        log.println("Waiting until every node serves again");
         nodes.startAllNodes();
         return result;
     }
