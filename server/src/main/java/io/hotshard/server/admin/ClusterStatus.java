@@ -2,6 +2,7 @@ package io.hotshard.server.admin;
 
 import io.hotshard.engine.EngineStatistics.HotPartition;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -54,6 +55,7 @@ public record ClusterStatus(
      * One shard.
      *
      * @param leaderNodeId null while no replica serves
+     * @param voterSets the voters that the replicas have logged: one set, or two during a joint change
      * @param neededNodeIds the nodes that must return before the shard can elect a leader
      * @param problem what is wrong and what to do, or null
      */
@@ -65,8 +67,29 @@ public record ClusterStatus(
             long rowCount,
             int queuedCallCount,
             List<ReplicaSummary> replicas,
+            List<List<Integer>> voterSets,
             List<Integer> neededNodeIds,
-            @Nullable String problem) {}
+            @Nullable String problem) {
+        /** Returns whether nodeIds include a majority of each of voterSets. */
+        public static boolean isMajority(List<List<Integer>> voterSets, List<Integer> nodeIds) {
+            return voterSets.stream()
+                    .allMatch(
+                            voters -> voters.stream().filter(nodeIds::contains).count() > voters.size() / 2);
+        }
+
+        /** Returns the node IDs of the replicas that meet condition. */
+        public List<Integer> selectNodeIds(Predicate<ReplicaSummary> condition) {
+            return replicas.stream()
+                    .filter(condition)
+                    .map(ReplicaSummary::nodeId)
+                    .toList();
+        }
+
+        /** Returns whether the replicas that meet condition are a majority of the voters. */
+        public boolean hasMajority(Predicate<ReplicaSummary> condition) {
+            return isMajority(voterSets, selectNodeIds(condition));
+        }
+    }
 
     /** An isolated partition. automatic tells whether the controller, and not an operator, isolated it. */
     public record IsolationSummary(String partition, int shardId, boolean automatic) {}

@@ -28,16 +28,20 @@ final class ShardAssessment {
     private final List<List<Integer>> voterSets;
 
     ShardAssessment(ShardRecord shard, Map<Integer, NodeStatus> reportsByNodeId) {
-        List<Integer> replicaNodeIds = shard.replicas().getNodeIds();
         this.shardId = shard.shardId();
         this.reportsByNodeId = reportsByNodeId;
+        this.voterSets = findVoterSets(shard.replicas());
+        List<Integer> replicaNodeIds = Stream.concat(
+                        shard.replicas().getNodeIds().stream(),
+                        voterSets.stream().flatMap(List::stream))
+                .distinct()
+                .toList();
         this.leader = replicaNodeIds.stream()
                 .flatMap(nodeId -> findReplicaReport(nodeId).stream())
                 .filter(ShardStatus::serving)
                 .max(Comparator.comparingLong(status -> status.replica().term()))
                 .orElse(null);
         this.replicas = replicaNodeIds.stream().map(this::summarizeReplica).toList();
-        this.voterSets = findVoterSets(shard.replicas());
     }
 
     Optional<ShardStatus> findLeader() {
@@ -52,14 +56,14 @@ final class ShardAssessment {
     ShardSummary createSummary() {
         if (replicas.isEmpty()) {
             // Its founding was abandoned, and it never held anything.
-            return new ShardSummary(shardId, true, null, 0, 0, 0, replicas, List.of(), null);
+            return new ShardSummary(shardId, true, null, 0, 0, 0, replicas, voterSets, List.of(), null);
         }
         if (leader == null) {
             List<Integer> neededNodeIds = isMajority(selectNodeIds(ReplicaSummary::verified))
                     ? List.of()
                     : selectNodeIds(replica -> !replica.hasOpenState() && isVoter(replica.nodeId()));
             return new ShardSummary(
-                    shardId, false, null, 0, 0, 0, replicas, neededNodeIds, describeOutage(neededNodeIds));
+                    shardId, false, null, 0, 0, 0, replicas, voterSets, neededNodeIds, describeOutage(neededNodeIds));
         }
         String degradation = replicas.stream()
                 .filter(replica -> !replica.verified() || !replica.caughtUp())
@@ -74,6 +78,7 @@ final class ShardAssessment {
                 leader.rowCount(),
                 leader.engine().queuedCallCount(),
                 replicas,
+                voterSets,
                 List.of(),
                 refusal != null || degradation.isEmpty() ? refusal : degradation);
     }
@@ -142,18 +147,16 @@ final class ShardAssessment {
     }
 
     private boolean isMajority(List<Integer> nodeIds) {
-        return voterSets.stream()
-                .allMatch(voters -> voters.stream().filter(nodeIds::contains).count() > voters.size() / 2);
+        return ShardSummary.isMajority(voterSets, nodeIds);
     }
 
     private boolean isVoter(int nodeId) {
         return voterSets.stream().anyMatch(voters -> voters.contains(nodeId));
     }
 
-    /** During a change the directory has only the intended voters, so the replicas are asked. */
+    /** The directory has only the intended voters, and its cached copy can be stale, so the replicas are asked. */
     private List<List<Integer>> findVoterSets(ReplicaSet replicaSet) {
         return replicaSet.getNodeIds().stream()
-                .filter(_ -> !replicaSet.isStable())
                 .flatMap(nodeId -> findReplicaReport(nodeId).stream())
                 .map(status -> status.replica().membership())
                 .filter(membership -> !membership.voterNodeIds().isEmpty())

@@ -9,9 +9,8 @@ import io.hotshard.server.admin.ClusterStatus.ShardSummary;
 import io.hotshard.server.config.ConfigurationException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -62,34 +61,35 @@ final class RecoverCommand extends ClusterCommand {
 
     /** The event that stops a data shard often stops the directory too, whose content the nodes' caches restore. */
     private static boolean needsAndAllowsRecovery(ShardSummary shard) {
-        int minority = shard.replicas().size() / 2;
         return shard.leaderNodeId() == null
-                && shard.replicas().stream().filter(ReplicaSummary::verified).count() <= minority
-                && shard.replicas().stream()
-                                .filter(ReplicaSummary::hasOpenState)
-                                .count()
-                        > minority;
+                && !shard.hasMajority(ReplicaSummary::verified)
+                && shard.hasMajority(ReplicaSummary::hasOpenState);
     }
 
     /**
      * Returns the intact replicas, and only as many rejoining ones as a majority needs. More of those could elect one
      * of themselves, which would erase the intact data.
      */
-    private static List<Integer> selectTrustedNodeIds(ShardSummary shard) {
-        Predicate<ReplicaSummary> rejoining = replica -> replica.state() == ReplicaState.REJOINING;
-        List<ReplicaSummary> running =
-                shard.replicas().stream().filter(ReplicaSummary::hasOpenState).toList();
-        int majority = shard.replicas().size() / 2 + 1;
-        if (running.size() < majority) {
-            throw new ConfigurationException("shardId=" + shard.shardId() + " has " + running.size()
-                    + " running replicas; start " + majority + ", with an empty data directory where the disk is lost");
+    static List<Integer> selectTrustedNodeIds(ShardSummary shard) {
+        List<Integer> runningNodeIds = shard.selectNodeIds(ReplicaSummary::hasOpenState);
+        if (!shard.hasMajority(ReplicaSummary::hasOpenState)) {
+            throw new ConfigurationException("shardId=" + shard.shardId() + " has running replicas on nodes "
+                    + runningNodeIds + "; start a majority of voterSets=" + shard.voterSets()
+                    + ", with an empty data directory where the disk is lost");
         }
-        long intactCount = running.stream().filter(rejoining.negate()).count();
-        return running.stream()
-                .sorted(Comparator.comparing(rejoining::test))
-                .limit(Math.max(majority, intactCount))
-                .map(ReplicaSummary::nodeId)
-                .toList();
+        List<Integer> rejoiningNodeIds = shard.selectNodeIds(replica -> replica.state() == ReplicaState.REJOINING);
+        List<Integer> trustedNodeIds = new ArrayList<>(runningNodeIds);
+        trustedNodeIds.removeAll(rejoiningNodeIds);
+        for (List<Integer> voters : shard.voterSets()) {
+            for (int nodeId : rejoiningNodeIds) {
+                if (voters.contains(nodeId)
+                        && !trustedNodeIds.contains(nodeId)
+                        && !ShardSummary.isMajority(List.of(voters), trustedNodeIds)) {
+                    trustedNodeIds.add(nodeId);
+                }
+            }
+        }
+        return trustedNodeIds;
     }
 
     private static String describeRisk(ShardSummary shard, List<Integer> trustedNodeIds) {

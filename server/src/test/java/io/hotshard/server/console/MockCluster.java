@@ -103,13 +103,15 @@ final class MockCluster implements AutoCloseable {
                 .collect(Collectors.joining(","));
         return """
                 {"shardId": %d, "nodeId": %d, "serving": %b, "rowCount": 1000000, "engine": %s,
-                 "replica": {"role": "%s", "term": 1, "verified": true, "followers": [%s]}}""".formatted(
+                 "replica": {"role": "%s", "term": 1, "verified": true, "followers": [%s],
+                  "membership": {"voterNodeIds": %s, "outgoingVoterNodeIds": []}}}""".formatted(
                         shardId,
                         nodeId,
                         leading,
                         formatEngine(shardId, shardId == nodeId ? uptimeSeconds.get() : 0),
                         leading ? "LEADER" : "FOLLOWER",
-                        followers);
+                        followers,
+                        getReplicaNodeIds(shardId));
     }
 
     /** Every reply takes from 1,024 to 2,048 microseconds. */

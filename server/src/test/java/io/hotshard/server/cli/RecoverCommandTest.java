@@ -1,0 +1,42 @@
+package io.hotshard.server.cli;
+
+import static io.hotshard.server.admin.ClusterStatus.ReplicaState.FOLLOWER;
+import static io.hotshard.server.admin.ClusterStatus.ReplicaState.REJOINING;
+import static io.hotshard.server.admin.ClusterStatus.ReplicaState.UNREACHABLE;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.hotshard.server.admin.ClusterStatus.ReplicaState;
+import io.hotshard.server.admin.ClusterStatus.ReplicaSummary;
+import io.hotshard.server.admin.ClusterStatus.ShardSummary;
+import io.hotshard.server.config.ConfigurationException;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class RecoverCommandTest {
+    private static final List<List<Integer>> VOTERS = List.of(List.of(0, 1, 2));
+    private static final List<List<Integer>> JOINT_VOTERS = List.of(List.of(0, 1, 2), List.of(0, 1, 3));
+
+    @Test
+    void countsNoLearnerInMajority() {
+        assertEquals(List.of(0, 1), selectTrustedNodeIds(VOTERS, FOLLOWER, FOLLOWER, UNREACHABLE, REJOINING));
+        assertThrows(
+                ConfigurationException.class,
+                () -> selectTrustedNodeIds(VOTERS, FOLLOWER, UNREACHABLE, UNREACHABLE, REJOINING, REJOINING));
+    }
+
+    @Test
+    void trustsOnlyTheRejoiningReplicasThatEachVoterSetNeeds() {
+        assertEquals(List.of(0, 1), selectTrustedNodeIds(JOINT_VOTERS, FOLLOWER, REJOINING, REJOINING, REJOINING));
+        assertEquals(List.of(0, 2, 3), selectTrustedNodeIds(JOINT_VOTERS, FOLLOWER, UNREACHABLE, FOLLOWER, REJOINING));
+    }
+
+    private static List<Integer> selectTrustedNodeIds(List<List<Integer>> voterSets, ReplicaState... states) {
+        List<ReplicaSummary> replicas = IntStream.range(0, states.length)
+                .mapToObj(nodeId -> new ReplicaSummary(nodeId, states[nodeId], false, false, 0, 0))
+                .toList();
+        return RecoverCommand.selectTrustedNodeIds(
+                new ShardSummary(0, false, null, 0, 0, 0, replicas, voterSets, List.of(), null));
+    }
+}
