@@ -7,9 +7,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
 import io.hotshard.server.http.HttpPeer.Response;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpMethod;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -20,6 +24,7 @@ class BodyLimiterTest {
     private static final String LARGE_BODY = "x".repeat(MAX_SMALL_BODY_BYTES + 1);
 
     private final HttpRouter router = new HttpRouter(HttpPeer.TOKEN, HttpPeer.ADMIN_TOKEN);
+    private final List<HttpPeer> largeSenders = new ArrayList<>();
 
     @BeforeEach
     void addRoute() {
@@ -28,6 +33,12 @@ class BodyLimiterTest {
                 "/length",
                 Access.PUBLIC,
                 request -> completedFuture(ApiResponse.createJson(request.body().length)));
+    }
+
+    /** Closing releases the incomplete bodies. */
+    @AfterEach
+    void closeSenders() {
+        largeSenders.forEach(peer -> peer.channel.finishAndReleaseAll());
     }
 
     @ParameterizedTest
@@ -62,9 +73,21 @@ class BodyLimiterTest {
         assertEquals(429, startLargeRequest().readResponse().status());
     }
 
+    @Test
+    void releasesIncompleteBodyWhenConnectionCloses() {
+        HttpPeer peer = new HttpPeer(router);
+        peer.sendText("POST /length HTTP/1.1\r\nContent-Length: 2\r\n\r\n");
+        ByteBuf firstByte = Unpooled.buffer().writeByte('x');
+        peer.channel.writeInbound(firstByte);
+        assertEquals(1, firstByte.refCnt());
+        var _ = peer.channel.close();
+        assertEquals(0, firstByte.refCnt());
+    }
+
     /** Sends all but the last byte. */
     private HttpPeer startLargeRequest() {
         HttpPeer peer = new HttpPeer(router);
+        largeSenders.add(peer);
         String request = HttpPeer.formatRequest("POST /length", LARGE_BODY + "x", AUTHORIZATION);
         peer.sendText(request.substring(0, request.length() - 1));
         return peer;
