@@ -36,6 +36,10 @@ public record NodeConfig(
         if (dataDirectory == null || credentials == null || cluster == null) {
             throw new ConfigurationException("dataDirectory, credentials and cluster are required; restore them");
         }
+        if (dataDirectory.isEmpty() || !dataDirectory.equals(dataDirectory.strip())) {
+            throw new ConfigurationException("dataDirectory='" + dataDirectory
+                    + "' is empty or has surrounding spaces; give the directory's exact path");
+        }
         if (nodeId < 0 || (nodeId >= cluster.nodes().size()) != (address != null)) {
             throw new ConfigurationException("nodeId=" + nodeId + " must be an index of cluster.nodes, from 0 to "
                     + (cluster.nodes().size() - 1) + ", or else be higher and have an address");

@@ -72,6 +72,7 @@ public final class ConfigurationTest {
             "nodeId" : 0      | "nodeId" : 0, "listenHost" : "0.0.0.0"  | cluster.transport=LOOPBACK cannot listen on host 0.0.0.0
             "nodeId" : 0,     | ''                                      | key nodeId:
             "nodeId" : 0      | "nodeId" : 0,                           | line 3:
+            "data"            | "data "                                 | dataDirectory='data ' is empty or has surrounding spaces
             "version" : 1     | "version" : 2                           | version=2 is not the supported version=1
             "port" : 7400     | "port" : 70000                          | key cluster.nodes.0: port=70000
             """)
