@@ -111,9 +111,10 @@ test("stops retrying an overloaded cluster when the budget is empty", async (con
   const calls = Array.from({ length: callCount }, () => client.call("f", {}));
   // Only the first failure is certain: the last few calls retry more slowly than the budget refills.
   await assert.rejects(Promise.race(calls), expectedError);
-  let failureCount = 0;
-  calls.forEach((call) => void call.catch(() => failureCount++));
-  await waitUntil("three quarters of the calls have failed", () => failureCount >= 0.75 * callCount);
+  const failedCalls: Promise<unknown>[] = [];
+  calls.forEach((call) => void call.catch(() => failedCalls.push(call)));
+  await waitUntil("three quarters of the calls have failed", () => failedCalls.length >= 0.75 * callCount);
+  await Promise.all(failedCalls.map((call) => assert.rejects(call, expectedError)));
   const refillCount = (performance.now() - startMs) / RetryBudget.REFILL_INTERVAL_MS;
   assert.ok(attempts.length <= callCount + RetryBudget.BURST_RETRIES + refillCount, `${attempts.length} attempts`);
 });

@@ -2,6 +2,7 @@ package io.hotshard.replication;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 
 import java.util.ArrayList;
 import java.util.Collections;
@@ -273,9 +274,13 @@ final class RandomizedFaultTest {
 
     private void checkLiveness() {
         // A voter that was restored to its time as a learner counts in no quorum, until an operator empties it.
-        damagedNodes.stream()
-                .filter(TestNode::isFormattedAsLearner)
-                .forEach(node -> node.restartFrom(TestNode.Backup.EMPTY));
+        if (damagedNodes.stream().anyMatch(TestNode::isFormattedAsLearner)
+                && !cluster.runUntil(5_000, cluster::isConverged)) {
+            assertNull(cluster.findLeader(), "a leader must verify such a voter without an operator");
+            damagedNodes.stream()
+                    .filter(TestNode::isFormattedAsLearner)
+                    .forEach(node -> node.restartFrom(TestNode.Backup.EMPTY));
+        }
         cluster.changeMembership(voterListsByVersion.size() - 1, voterListsByVersion.getLast());
         cluster.waitUntilConverged();
         assertEquals(

@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An outside view of all replicas of one shard. */
@@ -75,6 +76,7 @@ final class SimulatedShard {
      */
     void recoverIfMemberIsDestroyed() {
         if (findLeader() == null
+                && !hasVerifiedMajority()
                 && hosts.stream().anyMatch(host -> !host.getNode().isRunning())) {
             for (ReplicaHost host : hosts) {
                 ShardStatus status = host.findStatus();
@@ -83,6 +85,20 @@ final class SimulatedShard {
                 }
             }
         }
+    }
+
+    /** Returns whether the shard must elect a leader by itself, under every configuration that a replica holds. */
+    private boolean hasVerifiedMajority() {
+        List<ShardStatus> statuses = collectStatuses();
+        List<Integer> verifiedNodeIds = statuses.stream()
+                .filter(status -> status.replica().verified())
+                .map(ShardStatus::nodeId)
+                .toList();
+        return statuses.stream()
+                .map(status -> status.replica().membership())
+                .flatMap(membership -> Stream.of(membership.voterNodeIds(), membership.outgoingVoterNodeIds()))
+                .allMatch(voters -> voters.isEmpty()
+                        || voters.stream().filter(verifiedNodeIds::contains).count() > voters.size() / 2);
     }
 
     void checkSingleLeaderPerTerm() {
