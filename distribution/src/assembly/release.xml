@@ -24,6 +24,9 @@
   </dependencySets>
   <files>
     <file>
+      <source>../README.md</source>
+    </file>
+    <file>
       <source>../bin/hotshard</source>
       <outputDirectory>bin</outputDirectory>
       <fileMode>0755</fileMode>
