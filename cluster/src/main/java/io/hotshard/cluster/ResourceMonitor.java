@@ -1,6 +1,8 @@
 package io.hotshard.cluster;
 
 import io.hotshard.engine.execution.WriteLimits;
+import io.hotshard.protocol.Frames;
+import io.hotshard.replication.Replica;
 import io.hotshard.storage.checkpoint.ShardStore;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;
@@ -17,6 +19,10 @@ final class ResourceMonitor implements WriteLimits {
     private @Nullable String diskRefusal;
     private @Nullable String logRefusal;
     private @Nullable String growthRefusal;
+    private @Nullable String nodeGrowthRefusal;
+    private RowMemoryBudget nodeBudget = new RowMemoryBudget(Long.MAX_VALUE);
+    private long chargedBytes;
+    private int fullNodeId = Frames.NO_NODE;
     private long nextDiskCheckNs;
     private long spareDiskBytes = Long.MAX_VALUE;
 
@@ -50,6 +56,33 @@ final class ResourceMonitor implements WriteLimits {
         }
     }
 
+    void setNodeBudget(RowMemoryBudget budget) {
+        nodeBudget = budget;
+    }
+
+    /** A follower cannot refuse entries, so it reports an exceeded budget, and its leader stops the growth. */
+    void checkNodeBudgets(int ownNodeId, Replica replica) {
+        chargeNodeBudget(store.getRows().getUsedBytes());
+        boolean exceeded = nodeBudget.isExceeded();
+        replica.setOutOfMemory(exceeded);
+        int nodeId = exceeded ? ownNodeId : replica.findOutOfMemoryFollower();
+        if (nodeId != fullNodeId) {
+            fullNodeId = nodeId;
+            nodeGrowthRefusal = nodeId == Frames.NO_NODE
+                    ? null
+                    : "shard " + shardId + " is out of memory: the replicas on nodeId=" + nodeId
+                            + " together exceed rowMemoryBytes";
+        }
+    }
+
+    /** Makes usedBytes this replica's part of the node's budget. */
+    void chargeNodeBudget(long usedBytes) {
+        if (usedBytes != chargedBytes) {
+            nodeBudget.addUsedBytes(usedBytes - chargedBytes);
+            chargedBytes = usedBytes;
+        }
+    }
+
     /** Returns the disk space that can be used before writes are refused. */
     long getSpareDiskBytes() {
         return spareDiskBytes;
@@ -66,6 +99,6 @@ final class ResourceMonitor implements WriteLimits {
 
     @Override
     public @Nullable String getGrowthRefusal() {
-        return growthRefusal;
+        return growthRefusal != null ? growthRefusal : nodeGrowthRefusal;
     }
 }

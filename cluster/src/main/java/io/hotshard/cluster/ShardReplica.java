@@ -21,6 +21,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One shard's replica on one node: the unit that a server or a simulator drives. After {@link #open}, one thread
@@ -28,6 +30,8 @@ import java.util.zip.CRC32C;
  * other exception, close the replica and open it again.
  */
 public final class ShardReplica implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardReplica.class);
+
     /** The log that a leader keeps for a lagging follower, in checkpoint intervals. */
     private static final int RETAINED_CHECKPOINT_INTERVALS = 8;
     /** What a learner is sent besides twice the log's own rate: at most one 1 MiB frame per 31 ms on an idle shard. */
@@ -132,6 +136,9 @@ public final class ShardReplica implements AutoCloseable {
                 environment.disk(),
                 options.resultMemoryBytes(),
                 environment.random().nextLong());
+        if (log.wasDamaged()) {
+            LOGGER.warn("shardId={} has a damaged log, and will be repaired by its leader", shardId);
+        }
         return new ShardReplica(nodeId, shardId, directory, catalog, options, environment, log, store);
     }
 
@@ -161,6 +168,7 @@ public final class ShardReplica implements AutoCloseable {
     public long poll() {
         long nowNs = clock.getMonotonicNs();
         resources.checkResources(nowNs);
+        resources.checkNodeBudgets(context.nodeId(), replica);
         leadership.poll(nowNs);
         long deadlineNs = engine.poll();
         return engine.isBetweenBatches() ? Math.min(deadlineNs, checkpoints.poll(nowNs)) : deadlineNs;
@@ -185,12 +193,16 @@ public final class ShardReplica implements AutoCloseable {
     }
 
     /**
-     * /**
      * Switches to a newer version of the application. Calls that have started end under their own version. A replica
      * executes nothing, and avoids leading, while its version is below one that its shard has executed.
      */
     public void updateCatalog(Catalog catalog) {
         engine.updateCatalog(catalog);
+    }
+
+    /** Counts this replica's rows in budget, and stops their growth while it is exceeded. Call it before the first poll. */
+    public void joinMemoryBudget(RowMemoryBudget budget) {
+        resources.setNodeBudget(budget);
     }
 
     /** Leaves leadership to other replicas, if any can take it, for as long as warmingUp returns true. */
@@ -250,6 +262,7 @@ public final class ShardReplica implements AutoCloseable {
     @Override
     public void close() {
         checkpoints.releasePermit();
+        resources.chargeNodeBudget(0);
         log.close();
         store.close();
     }

@@ -229,7 +229,8 @@ final class Follower implements Role {
                 rejectionHint,
                 checkpointReceiver == null ? TransferProgress.NONE : checkpointReceiver.getProgress(),
                 context.clock.getWallTimeMs(),
-                context.canStandForElection() && !context.isLastResort());
+                context.canStandForElection() && !context.isLastResort(),
+                context.isOutOfMemory());
     }
 
     @Override

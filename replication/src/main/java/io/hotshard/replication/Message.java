@@ -66,7 +66,8 @@ sealed interface Message {
             @Nullable LogPosition rejectionHint,
             TransferProgress transferProgress,
             long wallTimeMs,
-            boolean electable)
+            boolean electable,
+            boolean outOfMemory)
             implements Message {}
 
     /** How many chunks of a checkpoint a follower has received in order, and how many of those it has written. */

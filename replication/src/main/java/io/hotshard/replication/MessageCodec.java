@@ -206,6 +206,7 @@ final class MessageCodec {
         writer.writeLong(response.transferProgress().writtenCount());
         writer.writeLong(response.wallTimeMs());
         writer.writeBoolean(response.electable());
+        writer.writeBoolean(response.outOfMemory());
     }
 
     private static AppendResponse readAppendResponse(ByteReader reader, Header header) {
@@ -218,6 +219,7 @@ final class MessageCodec {
                 reader.readBoolean() ? readPosition(reader) : null,
                 new TransferProgress(readCounter(reader), readCounter(reader), readCounter(reader)),
                 reader.readLong(),
+                reader.readBoolean(),
                 reader.readBoolean());
     }
 

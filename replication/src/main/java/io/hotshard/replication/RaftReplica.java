@@ -347,6 +347,23 @@ public final class RaftReplica implements Replica {
     }
 
     @Override
+    public void setOutOfMemory(boolean outOfMemory) {
+        context.setOutOfMemory(outOfMemory);
+    }
+
+    @Override
+    public int findOutOfMemoryFollower() {
+        if (role instanceof Leader leader) {
+            for (Replicator replicator : leader.getReplicators().getAll()) {
+                if (replicator.isOutOfMemory()) {
+                    return replicator.getNodeId();
+                }
+            }
+        }
+        return Frames.NO_NODE;
+    }
+
+    @Override
     public void forceVerification() {
         prepareForInput();
         if (!context.isVerified()) {

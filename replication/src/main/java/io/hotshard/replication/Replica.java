@@ -75,6 +75,12 @@ public interface Replica {
     /** While true, this replica stands for election only after all others had their turn, and takes no transfer. */
     void setLastResort(boolean lastResort);
 
+    /** Sets what this replica reports to its leader. It keeps accepting entries. */
+    void setOutOfMemory(boolean outOfMemory);
+
+    /** Returns the node ID of a reachable follower that reports being out of memory, or -1. Only a leader has followers. */
+    int findOutOfMemoryFollower();
+
     /** Lets this replica count as verified without proof. Acknowledged batches can be lost. */
     void forceVerification();
 

@@ -36,6 +36,7 @@ final class ReplicaContext {
     private Trust trust;
     private boolean electable = true;
     private boolean lastResort;
+    private boolean outOfMemory;
     private boolean installingCheckpoint;
     private long lastSequence;
 
@@ -185,6 +186,14 @@ final class ReplicaContext {
 
     void setLastResort(boolean lastResort) {
         this.lastResort = lastResort;
+    }
+
+    void setOutOfMemory(boolean outOfMemory) {
+        this.outOfMemory = outOfMemory;
+    }
+
+    boolean isOutOfMemory() {
+        return outOfMemory;
     }
 
     boolean isLastResort() {

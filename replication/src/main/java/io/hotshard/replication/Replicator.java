@@ -33,6 +33,7 @@ final class Replicator {
     private long incarnation = ReplicaContext.NO_INCARNATION;
     private Trust trust = Trust.UNVERIFIED;
     private boolean electable;
+    private boolean outOfMemory;
     private long durableIndex;
     private long answeredSequence;
     private long wallTimeMs;
@@ -129,6 +130,10 @@ final class Replicator {
         return connected && context.getNowNs() - lastResponseNs < context.electionTimeoutNs;
     }
 
+    boolean isOutOfMemory() {
+        return outOfMemory && isReachable();
+    }
+
     boolean canTakeOver() {
         return isVerified() && electable && isCaughtUp();
     }
@@ -198,6 +203,7 @@ final class Replicator {
             answeredSequence = response.sequence();
             wallTimeMs = response.wallTimeMs();
             electable = response.electable();
+            outOfMemory = response.outOfMemory();
         }
         durableIndex = Math.max(durableIndex, response.durableIndex());
         window.removeThrough(durableIndex);

@@ -208,6 +208,35 @@ final class ReplicationTest {
     }
 
     @Test
+    void reportsFollowerThatIsOutOfMemoryWhileItIsReachable() {
+        follower.replica.setOutOfMemory(true);
+        cluster.commitBatches(1);
+        cluster.waitUntilConverged();
+        assertEquals(follower.nodeId, leader.replica.findOutOfMemoryFollower());
+        cluster.isolateNode(follower);
+        cluster.runForMs(2 * TestCluster.ELECTION_TIMEOUT_MS);
+        assertEquals(-1, leader.replica.findOutOfMemoryFollower());
+    }
+
+    @Test
+    void ignoresRequestsAndResponsesOfUnknownNode() {
+        Header header = new Header(9, 1, Trust.VERIFIED);
+        LogPosition position = new LogPosition(9, 1_000);
+        List<Message> messages = List.of(
+                new Message.VoteRequest(header, false, position),
+                new Message.TermNotice(header),
+                new AppendResponse(
+                        header, 1, 1_000, 1_000, 1_000, null, Message.TransferProgress.NONE, 0, true, false));
+        for (TestNode node : List.of(leader, follower)) {
+            ReplicaStatus expectedStatus = node.replica.getStatus();
+            for (Message message : messages) {
+                node.replica.receiveFrame(99, MessageCodec.encodeFrame(7, message));
+                assertEquals(expectedStatus, node.replica.getStatus(), "nodeId=" + node.nodeId + " after " + message);
+            }
+        }
+    }
+
+    @Test
     void rejectsMalformedFrameWithoutChange() {
         Header header = new Header(9, 1, Trust.VERIFIED);
         LogPosition previous = RaftLog.getLastPosition(follower.log);

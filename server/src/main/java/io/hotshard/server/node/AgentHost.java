@@ -2,6 +2,7 @@ package io.hotshard.server.node;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.client.net.SystemClock;
+import io.hotshard.cluster.RowMemoryBudget;
 import io.hotshard.cluster.ShardEnvironment;
 import io.hotshard.cluster.ShardOptions;
 import io.hotshard.cluster.ShardReplica;
@@ -10,6 +11,7 @@ import io.hotshard.cluster.agent.NodeHost;
 import io.hotshard.cluster.agent.ReplicaFactory;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.server.config.NodeConfig;
@@ -44,6 +46,7 @@ final class AgentHost implements NodeHost {
     private final PeerLinks peers;
     private final Supplier<ReplicaFactory> replicaFactory;
     private final Semaphore checkpointPermit = new Semaphore(1);
+    private final RowMemoryBudget memoryBudget;
     private final CpuMeter cpuMeter;
     private final AgentThread thread;
     private final ThreadDisk disk;
@@ -79,6 +82,7 @@ final class AgentHost implements NodeHost {
                         ? (int) foundingReplicaCount
                         : config.cluster().replicaCount());
         replicaFactory = () -> new ReplicaFactory(nodeId, foundingState, catalog.get(), options);
+        memoryBudget = new RowMemoryBudget(config.getSetting(Setting.ROW_MEMORY_BYTES));
         router = new FrameRouter(nodeId, this::receiveControlFrame);
         peers = new PeerLinks(name, config, tls, loops.getPeerLoop(), router);
         cpuMeter = new CpuMeter(config.getIntSetting(Setting.EVENT_LOOP_COUNT));
@@ -161,6 +165,9 @@ final class AgentHost implements NodeHost {
             data.openShardFiles(shardId);
             ShardReplica opened = replicaFactory.get().openReplica(shardId, state, createEnvironment(replicaDisk));
             opened.watchWarmUp(warmingUp);
+            if (shardId != DirectoryShard.SHARD_ID) {
+                opened.joinMemoryBudget(memoryBudget);
+            }
             return opened;
         };
         ReplicaHost replica =
