@@ -38,6 +38,22 @@ run on the calling thread, so nothing overlaps, and reads come from the page cac
 
 The first checkpoint of a process had one step of 4 to 7 ms, probably class loading.
 
+### Restart and catch-up on real processes
+One shard on three nodes of 2 cores, on a loaded host, with files in the page cache and no warm-up. A follower is killed
+and started again. Times run from the start of its process, which takes about 1.6 s, until it has every row.
+
+| State | Restart | Emptied directory |
+|---|---|---|
+| 1.0 GB of encoded rows, all in the log | 8.2 and 8.7 s | 9.4 s |
+| The same before the follower's apply path changed, at another time | 7.6 s | 12.3 s |
+| 1.44 GB of row memory: checkpoint of 928 MB, results of 144 MB, log of about 160 MB | 8.2 s, open after 5.2 s | 13.0 and 13.4 s |
+| The same with a put per row instead of `RowLoader` | 10.1 s, open after 6.2 s | 14.5 s |
+
+The 1.0 GB took 1.10 GB of row memory, in a process with 1.78 GB of anonymous memory. Only loading a checkpoint exceeds
+200 MB/s. Replaying the scattered effects of `churn` reaches about 80 MB/s of log, and the log can grow to 1.5 times the
+row memory, so replay dominates a restart just before a checkpoint. More frequent checkpoints would shorten it, at the
+expense of the calls; that was only reasoned about.
+
 ## Checking the tests
 Each of these planted defects fails the tests: omitting either directory sync of a publication, the directory sync of
 recovery, or the file sync; publishing before the end position commits; recording the start position as the end; and

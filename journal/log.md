@@ -22,7 +22,7 @@ and recovery must tell a torn last write (discard it) from damage to synced data
 Repair erases the evidence of damage, so recovery first sets a flag in the vote file, which the next saved hard state
 clears.
 
-Two spare files are kept ready and filled with zeros in synced steps of 128 KiB. Compacted segments join them, so
+Two spare files are kept ready and filled with zeros in synced steps of 512 KiB. Compacted segments join them, so
 zeros are written only while the log grows. Filling stops when groups average over 32 KiB: there bandwidth matters more
 than the metadata commit. The threshold was estimated, not tuned.
 
@@ -49,7 +49,7 @@ Opening 858 MB from the page cache took 0.24 s, and reading all its entries anot
   and the pretouched heap; they were not measured apart.
 - In an earlier run without a pretouched heap, two of the 300 MB/s cases stalled for 0.4 and 0.6 s.
   Fresh pages are the suspected cause, but
-  that was not confirmed. Direct I/O would avoid the page cache's share and was not tried.
+  that was not confirmed. Direct I/O would avoid the page cache's share; see below.
 
 - Sequences first started at 1, and recovery took a group header with any later sequence for proof of damage. So a
   client had only to guess an offset: a record stored inside a payload made the log report damage once its file was
@@ -58,6 +58,25 @@ Opening 858 MB from the page cache took 0.24 s, and reading all its entries anot
   with the header, which is one of the cases that recovery must recognize.
 - Recovery read the last group a second time to rewrite it. After a failed fsync the cache can drop those pages between
   the two reads, so it now writes the bytes that it verified. This was found by reading, and not reproduced.
+
+## The CPU cost of a sync
+
+Three logs took 15 to 25% of a core on a hot node. A C program alternated the variants 600 times on prewritten files, on
+a loaded host. The ranges are three runs, with groups of 3 to 20 kB.
+
+| Variant | CPU µs per group | Context switches |
+|---|---|---|
+| Buffered write and fdatasync (kept) | 123-206 | 2.7-3.0 |
+| Buffered, `O_DSYNC` | 118-204 | 2.7-3.0 |
+| `O_DIRECT` with groups padded to 4 KiB, and fdatasync | 105-192 | 2.7-3.0 |
+| `O_DIRECT` and `O_DSYNC` | 105-189 | 2.7-3.0 |
+
+Direct I/O saves 7 to 15%, which does not justify a padded format and uncached catch-up reads. The cost is in the three
+requests to the virtual disk: the data, the inode (this ext4 has no journal) and the flush. Only fewer syncs remove them.
+
+Prewriting took another 4% of the replica threads' time. Syncing every 512 KiB instead of 128 KiB, in writes of 32 KiB,
+cut it from 1,450 to 780 µs per MiB. Writes of 1 MiB took 550 µs, but raised each later sync from 108 to 143 µs, probably
+because the kernel visits every block of a large folio. The effect of the larger step on commit latency was not measured.
 
 ## Limits
 

@@ -12,7 +12,7 @@ order, memory must stay within 1.3 times the encoded rows, and no operation may 
 - The partition index searches by interpolation, with bounds from the parent.
 - A partition is an inline row (key (0, 0), at most 6 value bytes, no block), one leaf of up to 1 KiB, or a tree. A leaf
   has 20-byte slots and a value heap; values of 255 bytes or more have their own block.
-- `RowCursor` caches 128 partitions and 128 leaves, each leaf with the last row index.
+- `RowCursor` caches 256 partitions and 256 leaves, each leaf with the last row index.
 - Slabs of 64 KiB come from `aligned_alloc` chunks that start at 256 KiB. Empty slabs change size class.
 
 ## Options that were only reasoned about
@@ -77,6 +77,32 @@ first store is opened. The first 1,000 orders then take 60-84 ms, and the first 
 ## Wrong guesses, and what remains
 The first guess was that instruction counts would decide. On this machine a fan's two or three cache misses cost more
 than all the hot operations of an order, and none of the instruction-level changes was measurable. The store alone does
-0.35 to 0.65 million orders/s with cold fans, well short of the target. The remaining large gains, both untested, are to
+0.35 to 0.65 million orders/s with cold fans, well short of the target. The next steps were to
 look up a batch's partitions together before executing it, so that their misses overlap as in `scanAll`, and to fault in
 huge pages on another thread.
+
+## Prefetching by key, and the follower's apply path
+Followers took 13% of a hot node's replica threads, although a batch names every key in advance. The test replays the
+logs of three shards from a `churn` run (1.9 million effects in 11,838 batches) and evicts the caches between batches.
+All variants run in one JVM and take turns every 1% of the log, so they see the same host load. The figure is thread CPU
+time relative to the old code, which took 0.7 to 1.1 s. The harness is not committed.
+
+| Change, each on top of the last kept one | Relative time | Kept |
+|---|---|---|
+| Decode once, and prefetch the result slots and each key's leaf | 1.03-1.11; results alone 0.75 | Yes, with the next rows |
+| Correct the interpolated estimate once, keep the loops that miss short, cache the found partitions | 1.00-1.05; fans alone 0.85 | Yes |
+| A stack of 8 freed blocks per size class | Within the noise; fans alone 0.82 | Yes |
+| Full-size leaves that never shrink in small engine tables | Within the noise; engine tables alone 1.11 to 1.00 | Yes |
+| No prefetch for engine tables | 0.88-0.99 | Yes |
+| No prefetch in a partition that the cursor has cached | 0.84-0.93 | Yes |
+| Passing the prefetched leaf to the cursor | No gain | No |
+| Loading all lines of a large node; comparing keys without branches | No gain | No |
+| Loading only the first 7 lines of a leaf | 1 to 8% slower | No |
+
+On the leader, in two runs of a `churn` loop without network, again taking turns in one JVM, all kept changes together
+cut the hot shard's median from 6.7 and 6.6 to 6.0 and 6.1 µs per call, and the lenders' time by 20% and 16%.
+
+The guess was that overlapping the misses would halve the follower's time. But in C, independent loads from 64 MiB cost
+12 ns per cache line here, so a leaf of 1 KiB takes 200 ns overlapped, against 270 to 450 ns alone. Searching twice costs
+about that difference, so a prefetch pays only where it also hides the misses in the indexes. The profile is now flat.
+async-profiler twice charged a quarter of a large compiled method to a comparison; forbidding inlining showed the loads.
