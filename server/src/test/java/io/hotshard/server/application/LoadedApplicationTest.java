@@ -56,7 +56,7 @@ final class LoadedApplicationTest {
             recurse(100, 2);                                                         | CPU time
             java.util.stream.LongStream.iterate(0, n -> n + 1).sum();                | CPU time
             long[] a = new long[100000]; while (true) { Arrays.fill(a, id); }        | CPU time
-            List<byte[]> l = new ArrayList<>(); while (true) l.add(new byte[1 << 20]); | allocated more than 128 MiB
+            byte[] a = new byte[65 << 20]; byte[] b = new byte[65 << 20];            | allocated more than 128 MiB
             long[] a = new long[Integer.MAX_VALUE];                                  | allocated more than 128 MiB
             long[][] a = new long[100000][100000];                                   | allocated more than 128 MiB
             new ArrayList<>(Integer.MAX_VALUE - 8);                                  | allocated more than 128 MiB
