@@ -85,10 +85,9 @@ class HttpPipelineTest {
     @Test
     void omitsBodyOfResponseToHead() {
         peer.sendText(formatRequest("HEAD /slow", ""));
-        assertTrue(peer.channel
-                .<ByteBuf>readOutbound()
-                .toString(StandardCharsets.UTF_8)
-                .endsWith("\r\n\r\n"));
+        ByteBuf response = peer.channel.readOutbound();
+        assertTrue(response.toString(StandardCharsets.UTF_8).endsWith("\r\n\r\n"));
+        response.release();
         assertNull(peer.channel.readOutbound());
     }
 
