@@ -38,6 +38,19 @@ Where the conditions differ from row to row, compare only within a row.
 | Rings and a direct-mapped table in place of four hash maps per loan | 12% of the loop | about 6% | profiles |
 | Encoding returns at once; a filter in front of the recent puts | 3.6 to 4.6 us per call | 3.6 to 3.7 | in process, best of a run; within the noise |
 
+## Which loop runs what, on two cores
+Followers and their sockets took a quarter of the hot leader's loop, while the clients' loop was half idle. A replica now
+moves between the loops when its role changes. `churn` on an otherwise idle machine, two runs each, in rotation:
+
+| Loop 0 | Loop 1 | Paid p99 at 40,000 attempts/s | Paid/s over 3 s at 80,000 |
+|---|---|---|---|
+| Clients | Peers, all replicas | 77, 72 ms | 36,700, 42,500 |
+| **Clients, followers** | **Peers, leaders** | 30, 102 ms (the second had a 0.6 s stall on another node) | 44,000, 47,400 |
+| Clients, peers, followers | Leaders | 39, 44 ms | 48,500, 46,700 |
+
+The last row has slightly more capacity, but every loan message and acknowledgement then changes threads; its median
+latency was 13 to 17 ms against 11 to 13.
+
 ## What failed
 - **A cache of decoded hot rows** (built in 54f1524, removed in d4bc5d0). Decoding and looking up the event's rows was a
   quarter of a paid order. Records hold arrays, so the cache had to copy them in and out, and the copy allocates nearly as

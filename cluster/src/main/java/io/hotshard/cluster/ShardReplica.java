@@ -225,6 +225,11 @@ public final class ShardReplica implements AutoCloseable {
         replica.forceVerification();
     }
 
+    /** Returns whether this replica leads and executes calls. */
+    public boolean isServing() {
+        return engine.isServing();
+    }
+
     public ShardStatus getStatus() {
         return new ShardStatus(
                 context.shardId(),

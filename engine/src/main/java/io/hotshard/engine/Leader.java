@@ -196,7 +196,7 @@ final class Leader {
         }
         executor.clearOverrun();
         if (!replica.isTransferringLeadership() && pipeline.getCloseDeadlineNs() <= nowNs) {
-            pipeline.closeBatch(nowNs, !queue.isEmpty());
+            pipeline.closeBatch(nowNs, queue.hasBacklog());
         }
     }
 

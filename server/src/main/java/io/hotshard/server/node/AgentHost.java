@@ -170,8 +170,13 @@ final class AgentHost implements NodeHost {
             }
             return opened;
         };
-        ReplicaHost replica =
-                new ReplicaHost(shardId, name, loops.getReplicaLoop(loopIndex), data.getShardFiles(shardId), opener);
+        ReplicaHost replica = new ReplicaHost(
+                shardId,
+                name,
+                loops.getReplicaLoop(loopIndex),
+                loops.getFollowerLoop(loopIndex),
+                data.getShardFiles(shardId),
+                opener);
         router.addReplica(replica);
         replica.startHosting();
     }

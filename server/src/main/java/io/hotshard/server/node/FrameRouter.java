@@ -86,10 +86,10 @@ final class FrameRouter {
         Route route = findRoute(Frames.getShardId(frame));
         if (route == null) {
             refuseAsUnavailable(connection, frame);
-        } else if (route.replica().getLoop().isCurrentThread()) {
+        } else if (route.replica().isOnCurrentThread()) {
             deliverClientFrame(route.replica(), connection, frame);
         } else if (reserveBytes(route.queuedClientBytes(), frame, MAX_QUEUED_CLIENT_BYTES)) {
-            route.replica().getLoop().execute(() -> {
+            route.replica().execute(() -> {
                 releaseBytes(route.queuedClientBytes(), frame);
                 deliverClientFrame(route.replica(), connection, frame);
             });
@@ -111,10 +111,10 @@ final class FrameRouter {
             }
             return;
         }
-        if (source != null && route.replica().getLoop().isCurrentThread()) {
+        if (source != null && route.replica().isOnCurrentThread()) {
             deliverPeerFrame(route.replica(), senderNodeId, source, frame);
         } else if (reserveBytes(route.queuedPeerBytes(), frame, MAX_QUEUED_PEER_BYTES)) {
-            route.replica().getLoop().execute(() -> {
+            route.replica().execute(() -> {
                 releaseBytes(route.queuedPeerBytes(), frame);
                 deliverPeerFrame(route.replica(), senderNodeId, source, frame);
             });
@@ -123,7 +123,7 @@ final class FrameRouter {
 
     void routeRelayedLinkFrame(int senderNodeId, byte[] frame) {
         ReplicaHost replica = findReplica(Frames.getShardId(frame));
-        if (replica != null && replica.getLoop().isCurrentThread()) {
+        if (replica != null && replica.isOnCurrentThread()) {
             deliverPeerFrame(replica, senderNodeId, null, frame);
         } else {
             routePeerFrame(senderNodeId, null, frame);
@@ -132,7 +132,7 @@ final class FrameRouter {
 
     void reportPeerDisconnect(int peerNodeId) {
         for (ReplicaHost replica : replicas) {
-            replica.getLoop().execute(() -> replica.handlePeerDisconnect(peerNodeId));
+            replica.execute(() -> replica.handlePeerDisconnect(peerNodeId));
         }
     }
 

@@ -23,7 +23,7 @@ final class NodeLoop implements Executor {
     /** Other loops can queue tasks without pause, and must not postpone the poll. */
     private static final long TASK_BUDGET_NS = TimeUnit.MICROSECONDS.toNanos(500);
     /**
-     * Without replicas, the tasks are replies to what the loop has read. Reading thousands of sockets has no budget,
+     * Without leaders, most tasks are replies to what the loop has read. Reading thousands of sockets has no budget,
      * so with a small one here the loop would accept calls faster than it sends their replies.
      */
     private static final long SOCKET_LOOP_TASK_BUDGET_NS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -31,6 +31,8 @@ final class NodeLoop implements Executor {
     private final ManualIoEventLoop eventLoop;
     private final List<ReplicaHost> replicas = new ArrayList<>();
     private final Queue<Connection> unflushedConnections = new ArrayDeque<>();
+
+    private volatile long taskBudgetNs = TASK_BUDGET_NS;
 
     private NodeLoop() {
         eventLoop = new ManualIoEventLoop(null, Transports.createIoHandlerFactory());
@@ -43,6 +45,11 @@ final class NodeLoop implements Executor {
         thread.setDaemon(true);
         thread.start();
         return loop;
+    }
+
+    /** Marks this loop as one that no leader runs on. */
+    void dedicateToSockets() {
+        taskBudgetNs = SOCKET_LOOP_TASK_BUDGET_NS;
     }
 
     EventLoop getEventLoop() {
@@ -61,7 +68,9 @@ final class NodeLoop implements Executor {
 
     /** Loop thread only. */
     void addReplica(ReplicaHost replica) {
-        replicas.add(replica);
+        if (!replicas.contains(replica)) {
+            replicas.add(replica);
+        }
     }
 
     /** Loop thread only, in a task. */
@@ -81,7 +90,7 @@ final class NodeLoop implements Executor {
 
     private void runIterations() {
         while (!eventLoop.isTerminated()) {
-            eventLoop.run(computeWaitNs(), replicas.isEmpty() ? SOCKET_LOOP_TASK_BUDGET_NS : TASK_BUDGET_NS);
+            eventLoop.run(computeWaitNs(), taskBudgetNs);
             pollReplicas();
             flushConnections();
         }

@@ -30,6 +30,7 @@ final class NodeLoops {
             clientLoops = loops.subList(1, firstReplicaIndex);
             replicaLoops = loops.subList(firstReplicaIndex, loopCount);
         }
+        loops.stream().filter(loop -> !replicaLoops.contains(loop)).forEach(NodeLoop::dedicateToSockets);
         clientGroup = createGroup(clientLoops);
     }
 
@@ -52,6 +53,11 @@ final class NodeLoops {
 
     NodeLoop getReplicaLoop(int replicaIndex) {
         return replicaLoops.get(replicaIndex % replicaLoops.size());
+    }
+
+    /** On two loops, a follower runs beside the clients' sockets, so that a hot leader has its loop to itself. */
+    NodeLoop getFollowerLoop(int replicaIndex) {
+        return loops.size() == 2 ? loops.getFirst() : getReplicaLoop(replicaIndex);
     }
 
     void stopLoops() {

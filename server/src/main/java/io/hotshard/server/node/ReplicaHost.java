@@ -19,7 +19,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one replica running on one loop. After a failure it closes the replica and reopens it from its files, with
+ * Keeps one replica running, on one loop while it leads and on another while it does not. After a failure it closes the replica and reopens it from its files, with
  * backoff. Opening and closing block, so each runs on a thread of its own. All fields belong to the loop's thread.
  */
 final class ReplicaHost {
@@ -38,7 +38,9 @@ final class ReplicaHost {
 
     private final int shardId;
     private final String threadPrefix;
-    private final NodeLoop loop;
+    private final NodeLoop leaderLoop;
+    private final NodeLoop followerLoop;
+    private final Mailbox mailbox;
     private final FileSystem files;
     private final Opener opener;
     private final Backoff reopenBackoff = new Backoff(100, 5_000);
@@ -52,10 +54,18 @@ final class ReplicaHost {
     private long pollDeadlineNs = POLL_NEVER;
     private boolean stopping;
 
-    ReplicaHost(int shardId, String threadPrefix, NodeLoop loop, FileSystem files, Opener opener) {
+    ReplicaHost(
+            int shardId,
+            String threadPrefix,
+            NodeLoop leaderLoop,
+            NodeLoop followerLoop,
+            FileSystem files,
+            Opener opener) {
         this.shardId = shardId;
         this.threadPrefix = threadPrefix + "-shard-" + shardId;
-        this.loop = loop;
+        this.leaderLoop = leaderLoop;
+        this.followerLoop = followerLoop;
+        this.mailbox = new Mailbox(followerLoop);
         this.files = files;
         this.opener = opener;
     }
@@ -64,21 +74,26 @@ final class ReplicaHost {
         return shardId;
     }
 
-    NodeLoop getLoop() {
-        return loop;
+    boolean isOnCurrentThread() {
+        return mailbox.getLoop().isCurrentThread();
+    }
+
+    /** Queues task for the replica's thread. Any thread. */
+    void execute(Runnable task) {
+        mailbox.execute(task);
     }
 
     /** Any thread. */
     void startHosting() {
-        loop.execute(() -> {
-            loop.addReplica(this);
+        mailbox.execute(() -> {
+            mailbox.getLoop().addReplica(this);
             beginOpen();
         });
     }
 
     /** Closes the replica for good. Any thread. */
     CompletableFuture<?> stopHosting() {
-        loop.execute(() -> {
+        mailbox.execute(() -> {
             stopping = true;
             if (open != null) {
                 beginClose(open, "stopping");
@@ -96,13 +111,13 @@ final class ReplicaHost {
                     latestCatalog = catalog;
                     runInput(this::applyLatestCatalog);
                 },
-                loop);
+                mailbox);
     }
 
     /** Runs action on the loop. The future fails with UNAVAILABLE unless the replica is open. Any thread. */
     <T> CompletableFuture<T> submitAction(Function<ShardReplica, T> action) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        loop.execute(() -> {
+        mailbox.execute(() -> {
             OpenReplica current = open;
             if (current != null) {
                 runInput(() -> result.complete(action.apply(current.replica())));
@@ -161,9 +176,32 @@ final class ReplicaHost {
         try {
             if (open != null) {
                 pollDeadlineNs = open.replica().poll();
+                if (getPreferredLoop() != mailbox.getLoop()) {
+                    mailbox.execute(this::moveToPreferredLoop);
+                }
             }
         } catch (RuntimeException | Error e) {
             handleFailure(e);
+        }
+    }
+
+    private NodeLoop getPreferredLoop() {
+        return open != null && open.replica().isServing() ? leaderLoop : followerLoop;
+    }
+
+    private void moveToPreferredLoop() {
+        NodeLoop newLoop = getPreferredLoop();
+        if (!stopping && newLoop != mailbox.getLoop()) {
+            mailbox.getLoop().removeReplica(this);
+            mailbox.execute(this::joinLoop);
+            mailbox.moveTo(newLoop);
+        }
+    }
+
+    /** Runs after each move, by when the replica may have stopped or moved again. */
+    private void joinLoop() {
+        if (!stopFuture.isDone()) {
+            mailbox.getLoop().addReplica(this);
         }
     }
 
@@ -199,15 +237,16 @@ final class ReplicaHost {
     private void beginOpen() {
         reopenTimer = null;
         ThreadDisk disk = new ThreadDisk(
-                files, threadPrefix, callback -> loop.execute(() -> runInput(callback)), this::handleFailure);
+                files, threadPrefix, callback -> mailbox.execute(() -> runInput(callback)), this::handleFailure);
         startThread("open", () -> {
             try {
                 ShardReplica replica = opener.openReplica(disk);
-                loop.execute(() -> finishOpen(new OpenReplica(replica, disk, SystemClock.INSTANCE.getMonotonicNs())));
+                mailbox.execute(
+                        () -> finishOpen(new OpenReplica(replica, disk, SystemClock.INSTANCE.getMonotonicNs())));
             } catch (IOException | RuntimeException | Error e) {
                 LOGGER.error("shardId={} cannot be opened from {}", shardId, files, e);
                 disk.stopTasks();
-                loop.execute(() -> finishClose("cannot be opened: " + e));
+                mailbox.execute(() -> finishClose("cannot be opened: " + e));
             }
         });
     }
@@ -232,7 +271,7 @@ final class ReplicaHost {
             } catch (InterruptedException | RuntimeException e) {
                 LOGGER.error("shardId={} did not close cleanly", shardId, e);
             }
-            loop.execute(() -> finishClose(reason));
+            mailbox.execute(() -> finishClose(reason));
         });
     }
 
@@ -241,13 +280,17 @@ final class ReplicaHost {
         if (stopping) {
             finishStop();
         } else {
-            reopenTimer = loop.getEventLoop()
-                    .schedule(this::beginOpen, reopenBackoff.advanceDelayMs(), TimeUnit.MILLISECONDS);
+            reopenTimer = mailbox.getLoop()
+                    .getEventLoop()
+                    .schedule(
+                            () -> mailbox.execute(this::beginOpen),
+                            reopenBackoff.advanceDelayMs(),
+                            TimeUnit.MILLISECONDS);
         }
     }
 
     private void finishStop() {
-        loop.removeReplica(this);
+        mailbox.getLoop().removeReplica(this);
         stopFuture.complete(null);
     }
 
