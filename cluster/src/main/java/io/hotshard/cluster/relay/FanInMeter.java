@@ -29,12 +29,15 @@ public final class FanInMeter {
         }
     }
 
-    /** Starts a new window. Returns whether many senders together exceeded framesPerSecond in the last one. */
+    /**
+     * Starts a new window. Returns whether many senders together exceed framesPerSecond on average. One window's rate
+     * would also count the burst that follows a network delay.
+     */
     boolean closeWindow(long nowNs, int framesPerSecond) {
         double rate = frameCount.getAndSet(0) * 1e9 / Math.max(1, nowNs - windowStartNs);
         windowStartNs = nowNs;
         averageRate += SMOOTHING_WEIGHT * (rate - averageRate);
-        return Long.bitCount(senderBits.getAndSet(0)) >= MIN_SENDER_COUNT && rate > framesPerSecond;
+        return Long.bitCount(senderBits.getAndSet(0)) >= MIN_SENDER_COUNT && averageRate > framesPerSecond;
     }
 
     /** Returns the frames per second over about ten windows. */
