@@ -21,7 +21,7 @@ written connection once. It then blocks until the earliest deadline of its repli
 | `ManualIoEventLoop` in our own `while` | Chosen: the deadline is the selector's timeout, and the iteration is four lines |
 | Busy polling | On 2 cores it takes the core that the disk threads and the kernel need |
 
-`eventLoopCount` defaults to one less than the cores. One loop does everything, with no hand-off. Two divide sockets
+At first `eventLoopCount` was one less than the cores. One loop does everything, with no hand-off. Two divided sockets
 from replicas. From three on, peers have their own loop, a third of the rest serve clients, and the others hold
 replicas. A hand-off costs a wake-up when the receiver sleeps, so more loops should raise peak throughput and also the
 latency at low load. Clients and peers share a port, so an accepted peer channel moves to the peer loop after its
