@@ -92,3 +92,13 @@ although 2,000 seeds of each workload had just passed. The random workloads have
 The random workloads make no exports, ID conflicts or failing scheduled calls, and reach no size or memory limit. Only
 scripted scenarios do, each in one interleaving. A shard whose disks are all nearly full refuses its own writes, but still
 logs loans and returns.
+
+## The first 100,000 seeds
+
+Four seeds failed, for three causes. Two were in the engine:
+- **A deposed owner crashed on another leader's loan** (`list-append` 32453). A leader that is cut off keeps granting loans
+  that never commit, with IDs that its successor also uses. A borrower that had not yet heard of the successor returned
+  the real loan to it, with more rows than its own loan of that ID. No answer was wrong, since nothing that it did could
+  commit, but the replica threw. It now ignores a return that does not fit.
+- **A backlog of result files stopped scheduled calls** (`list-append` 33265). They store no result, so now only a full
+  disk stops them.

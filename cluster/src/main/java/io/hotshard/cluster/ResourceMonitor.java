@@ -88,7 +88,8 @@ final class ResourceMonitor implements WriteLimits {
         return spareDiskBytes;
     }
 
-    boolean isDiskFull() {
+    @Override
+    public boolean isDiskFull() {
         return diskRefusal != null;
     }
 

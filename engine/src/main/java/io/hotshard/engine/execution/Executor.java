@@ -175,7 +175,7 @@ public final class Executor {
             schedulerEpoch = ownership.getEpoch();
             scheduler.rewind();
         }
-        return scheduler.hasDueCalls() && parkedCalls.hasCapacityForDueCalls() && writeLimits.getLogRefusal() == null;
+        return scheduler.hasDueCalls() && parkedCalls.hasCapacityForDueCalls() && !writeLimits.isDiskFull();
     }
 
     /** Queues up to maxCallCount scheduled calls whose time has come, for {@link #resumeCall}. */

@@ -8,6 +8,9 @@ public interface WriteLimits {
     @Nullable
     String getLogRefusal();
 
+    /** Returns whether the disk is full. Other reasons for a log refusal concern only calls that store a result. */
+    boolean isDiskFull();
+
     /** Returns why the rows cannot grow. Calls that free at least as much as they add still run. */
     @Nullable
     String getGrowthRefusal();

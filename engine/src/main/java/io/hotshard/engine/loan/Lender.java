@@ -109,8 +109,13 @@ final class Lender {
     }
 
     void handleReturn(ShardLink link, Return loanReturn) {
-        Loan loan = loansById.remove(loanReturn.loanId());
+        Loan loan = loansById.get(loanReturn.loanId());
+        if (loan != null && !loan.matchesReturn(link.getShardId(), loanReturn)) {
+            // A later leader gave this ID to another loan. This one is deposed, and nothing that it does will commit.
+            return;
+        }
         if (loan != null) {
+            loansById.remove(loan.loanId);
             for (ByteReader changes = new ByteReader(loanReturn.changes()); changes.hasRemaining(); ) {
                 effects.setRow(loan.keys[changes.readByte()], LoanMessage.readValue(changes));
             }

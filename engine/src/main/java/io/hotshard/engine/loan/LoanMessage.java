@@ -161,6 +161,12 @@ public sealed interface LoanMessage extends LinkMessage {
         return values;
     }
 
+    static void skipValue(ByteReader reader) {
+        if (reader.readBoolean()) {
+            reader.skipBytes(reader.readLength());
+        }
+    }
+
     private static int readRowCount(ByteReader reader) {
         int rowCount = reader.readLength();
         if (rowCount == 0) {
