@@ -92,6 +92,28 @@ final class LoanScenarioTest {
     }
 
     @Test
+    void ignoresReturnOfSuccessorsLoanAsDeposedOwner() {
+        ReplicaHost staleLeader = scenario.getLeader(HOME);
+        int staleNodeId = staleLeader.getNode().getNodeId();
+        CounterId first = scenario.getCounterId(HOME, 0);
+        CounterId second = scenario.getCounterId(HOME, 1);
+        scenario.isolateHomeLeader();
+        // The stale leader lends one row to THIRD, and its successor two rows to OWNER, under the same loan ID.
+        network.holdFrames(
+                frame -> (frame.isFromShardToShard(Scenario.THIRD, HOME) && frame.receiverNodeId() != staleNodeId)
+                        || (frame.isFromShardToShard(OWNER, HOME) && frame.receiverNodeId() == staleNodeId));
+        scenario.sendCall(INCREMENT, Scenario.THIRD, first);
+        scenario.waitForSuccessor(staleLeader);
+        scenario.sendCall(INCREMENT, OWNER, first, second).awaitResult();
+        scenario.cluster.runFor(50);
+
+        network.deliverFrame(network.findSentFrames(Return.class).getFirst(), staleNodeId);
+        scenario.cluster.runFor(50);
+        assertEquals(1, staleLeader.findStatus().engine().lentRowCount());
+        assertEquals(1, scenario.sendCall(READ, HOME, first).awaitCount());
+    }
+
+    @Test
     void answersNoRecallAsDeposedLeader() {
         ReplicaHost staleLeader = scenario.getLeader(HOME);
         int staleNodeId = staleLeader.getNode().getNodeId();
