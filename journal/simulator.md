@@ -62,6 +62,16 @@ In 32,000 seeds after those changes, at about 120 seeds per second on 8 threads:
    incarnation entry only in memory. The shard looked healthy, so a second disk was damaged; a power loss then emptied
    the first again, and the shard could not resume. Verification now waits for the entry's fsync (`VerificationTest`).
 
+A later run found a third, with ticketing seeds 3339 and 13052:
+
+3. **A verified replica still opened as damaged.** The marker of a damaged checkpoint made every opening report damage
+   until the next checkpoint. A replica whose log was complete rejoined by replaying it, and wrote no checkpoint. The
+   shard looked healthy, so a second disk was damaged; a crash or an fsync error then restarted the first replica, and two
+   of three were rejoining. No data was lost, but the shard needed an operator. Opening now records the damage beside the
+   hard state before it discards the checkpoint, so verification clears it, and the marker only retains the damaged files
+   (`DamagedCheckpointTest`). Delaying verification until a new checkpoint was only reasoned about: the shard would have
+   no fault tolerance while that is written.
+
 ## Scripted scenarios and mutations
 
 Random seeds reached some rules rarely or never: an undo during a checkpoint, exports, full memory, size limits. So each

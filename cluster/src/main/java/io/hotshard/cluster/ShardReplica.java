@@ -135,7 +135,8 @@ public final class ShardReplica implements AutoCloseable {
         ShardStore store = CheckpointedShardStore.open(
                 environment.disk(),
                 options.resultMemoryBytes(),
-                environment.random().nextLong());
+                environment.random().nextLong(),
+                log::recordDamage);
         if (log.wasDamaged()) {
             LOGGER.warn("shardId={} has a damaged log, and will be repaired by its leader", shardId);
         }

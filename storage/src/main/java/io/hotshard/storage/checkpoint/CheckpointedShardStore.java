@@ -42,7 +42,7 @@ public final class CheckpointedShardStore implements ShardStore {
         this.allocator = new FileAllocator(disk, recovery.nextFileNumber());
         this.sizes = CopySizes.fromMemoryBudget(resultMemoryBytes);
         this.results = new SpillingResultStore(disk, allocator, resultMemoryBytes, hashSeed);
-        this.wasDamaged = !recovery.damagedFileNames().isEmpty();
+        this.wasDamaged = recovery.foundDamage();
         this.damagedFiles = new ArrayList<>(adoptFiles(disk, recovery.damagedFileNames()));
         this.rows = recovery.rows();
         Manifest manifest = recovery.manifest();
@@ -62,8 +62,9 @@ public final class CheckpointedShardStore implements ShardStore {
      * @param hashSeed a number that clients cannot predict; it may differ between replicas and between opens
      * @throws IOException if the file system fails, or the checkpoint has an unsupported version
      */
-    public static CheckpointedShardStore open(Disk disk, long resultMemoryBytes, long hashSeed) throws IOException {
-        Recovery recovery = Recovery.recover(disk.getFileSystem());
+    public static CheckpointedShardStore open(
+            Disk disk, long resultMemoryBytes, long hashSeed, DamageRecorder damageRecorder) throws IOException {
+        Recovery recovery = Recovery.recover(disk.getFileSystem(), damageRecorder);
         try {
             return new CheckpointedShardStore(disk, recovery, resultMemoryBytes, hashSeed);
         } catch (RuntimeException failure) {

@@ -17,28 +17,36 @@ import org.slf4j.LoggerFactory;
  * What opening a replica's directory found.
  *
  * <p>If the checkpoint is damaged, its manifest is renamed to a marker whose number exceeds that of every other file.
- * Until a new manifest exists, the marker makes each open report the damage, and the files numbered below it are kept:
- * they may be the last copy of some data.
+ * Until a new manifest exists, the files numbered below the marker are kept: they may be the last copy of some data.
+ * The marker does not make later openings report damage, because a replica can recover from its log alone, long before
+ * its next checkpoint.
  *
  * @param manifest the verified checkpoint, if there is one
- * @param damagedFileNames the marker and the files of a damaged checkpoint; empty if there is no damage
+ * @param damagedFileNames the marker and the files of a damaged checkpoint; empty if there is none
+ * @param foundDamage whether this opening discarded the checkpoint
  */
-record Recovery(@Nullable Manifest manifest, RowStore rows, List<String> damagedFileNames, long nextFileNumber) {
+record Recovery(
+        @Nullable Manifest manifest,
+        RowStore rows,
+        List<String> damagedFileNames,
+        boolean foundDamage,
+        long nextFileNumber) {
     private static final Logger LOGGER = LoggerFactory.getLogger(Recovery.class);
 
     /** Loads the checkpoint and deletes the files of unfinished checkpoints and transfers. Blocking. */
-    static Recovery recover(FileSystem files) throws IOException {
+    static Recovery recover(FileSystem files, DamageRecorder damageRecorder) throws IOException {
         List<String> names = files.listFiles();
         if (!names.contains(Manifest.FILE_NAME)) {
-            return recoverWithoutManifest(files, names);
+            return recoverWithoutManifest(files, names, false);
         }
         try {
             Manifest manifest = Manifest.read(files);
             return recoverManifest(files, names, manifest, CheckpointLoader.loadRows(files, manifest));
         } catch (DamagedFileException damage) {
             LOGGER.error("Starting without the checkpoint: {}", damage.getMessage());
+            damageRecorder.recordDamage();
             files.renameFile(Manifest.FILE_NAME, FileKind.DAMAGED_MANIFEST.formatName(findNextFileNumber(names)));
-            return recoverWithoutManifest(files, files.listFiles());
+            return recoverWithoutManifest(files, files.listFiles(), true);
         }
     }
 
@@ -55,17 +63,18 @@ record Recovery(@Nullable Manifest manifest, RowStore rows, List<String> damaged
             rows.close();
             throw failure;
         }
-        return new Recovery(manifest, rows, List.of(), findNextFileNumber(names));
+        return new Recovery(manifest, rows, List.of(), false, findNextFileNumber(names));
     }
 
-    private static Recovery recoverWithoutManifest(FileSystem files, List<String> names) throws IOException {
+    private static Recovery recoverWithoutManifest(FileSystem files, List<String> names, boolean foundDamage)
+            throws IOException {
         long firstNumberAfterDamage = findNextFileNumber(
                 names.stream().filter(FileKind.DAMAGED_MANIFEST::matchesName).toList());
         List<String> damagedFileNames = names.stream()
                 .filter(name -> isNumbered(name) && FileKind.parseNumber(name) < firstNumberAfterDamage)
                 .toList();
         deleteOtherFiles(files, names, damagedFileNames);
-        return new Recovery(null, new OffHeapRowStore(), damagedFileNames, findNextFileNumber(names));
+        return new Recovery(null, new OffHeapRowStore(), damagedFileNames, foundDamage, findNextFileNumber(names));
     }
 
     private static void deleteOtherFiles(FileSystem files, List<String> names, List<String> retainedNames)

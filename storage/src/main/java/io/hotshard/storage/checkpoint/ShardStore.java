@@ -20,7 +20,7 @@ public interface ShardStore extends CheckpointTransfer, AutoCloseable {
     /** Returns the end position of the latest durable checkpoint, or ORIGIN. */
     LogPosition getCheckpointEndPosition();
 
-    /** Returns whether opening found a damaged checkpoint and so started empty. */
+    /** Returns whether this opening discarded a damaged checkpoint and so started empty. */
     boolean wasDamaged();
 
     /** Returns whether a checkpoint is being written or received. */

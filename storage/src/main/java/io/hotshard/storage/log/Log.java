@@ -60,6 +60,6 @@ public interface Log {
     /** Replaces the term and vote atomically, with up to 256 bytes. */
     void saveHardState(byte[] hardState, Runnable onDurable);
 
-    /** Returns whether opening found damage, other than a torn last write, and so discarded entries. */
+    /** Returns whether opening found damage, other than a torn last write, and so discarded entries or a checkpoint. */
     boolean wasDamaged();
 }

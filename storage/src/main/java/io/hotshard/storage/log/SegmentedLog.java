@@ -109,6 +109,17 @@ public final class SegmentedLog implements Log, AutoCloseable {
         return new SegmentedLog(disk, segmentBytes, secret, LogRecovery.recoverLog(disk.getFileSystem()));
     }
 
+    /**
+     * Makes every later opening report damage, until the next {@link #saveHardState}. It is for damage to the replica's
+     * other files. Blocks, and must precede all other writes.
+     */
+    public void recordDamage() throws IOException {
+        // An absent hard state already counts as damage.
+        if (hardState != null) {
+            new VoteFile(hardState, true).write(disk.getFileSystem());
+        }
+    }
+
     @Override
     public LogPosition getStartPosition() {
         return index.getStartPosition();

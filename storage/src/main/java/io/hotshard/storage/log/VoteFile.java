@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The file that holds the hard state: a CRC32C of the remainder, a version, a flag and the state.
  *
- * @param logDamaged whether entries were discarded after hardState was saved
+ * @param logDamaged whether entries or a checkpoint were discarded after hardState was saved
  */
 record VoteFile(byte[] hardState, boolean logDamaged) {
     static final int MAX_HARD_STATE_BYTES = 256;

@@ -101,7 +101,7 @@ final class CheckpointFaultTest {
     }
 
     @Test
-    void reportsDamageUntilNewCheckpointIsDurable() throws IOException {
+    void recordsDamageOnceAndKeepsFilesUntilNewCheckpointIsDurable() throws IOException {
         Map<String, byte[]> contents = createCheckpointFiles();
         String rowsName = contents.keySet().stream()
                 .filter(FileKind.ROWS::matchesName)
@@ -111,10 +111,13 @@ final class CheckpointFaultTest {
             scenario.files.restoreFiles(contents);
             scenario.files.flipBit(rowsName, 0);
             scenario.reopenStore();
+            assertTrue(scenario.store.wasDamaged());
             scenario.files.flipBit(rowsName, 0);
             scenario.files.losePower();
             scenario.reopenStore();
-            assertTrue(scenario.store.wasDamaged());
+            assertFalse(scenario.store.wasDamaged());
+            assertEquals(1, scenario.recordedDamageCount);
+            assertEquals(LogPosition.ORIGIN, scenario.store.getCheckpointPosition());
             assertEquals(contents.size(), scenario.files.listFiles().size(), "the damaged files are kept");
 
             scenario.writeCheckpoint();
@@ -191,7 +194,7 @@ final class CheckpointFaultTest {
     }
 
     private static CheckpointedShardStore openStore(MemoryFileSystem files) throws IOException {
-        return CheckpointedShardStore.open(new ManualDisk(files), StoreScenario.MEMORY_BYTES, 1);
+        return CheckpointedShardStore.open(new ManualDisk(files), StoreScenario.MEMORY_BYTES, 1, () -> {});
     }
 
     private static MemoryFileSystem createFileSystem(Map<String, byte[]> contents) {

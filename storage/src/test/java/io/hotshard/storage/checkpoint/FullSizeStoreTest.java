@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
@@ -46,7 +47,7 @@ final class FullSizeStoreTest {
     void answersOldIdsAfterReopenAndTransfer(@TempDir Path firstDirectory, @TempDir Path secondDirectory)
             throws IOException {
         ManualDisk disk = new ManualDisk(new LocalFileSystem(firstDirectory));
-        try (ShardStore store = CheckpointedShardStore.open(disk, MEMORY_BYTES, 1)) {
+        try (ShardStore store = CheckpointedShardStore.open(disk, MEMORY_BYTES, 1, Assertions::fail)) {
             addResults(store.getResults(), disk);
             writeCheckpoint(store, disk);
             checkResults(store.getResults(), disk);
@@ -57,8 +58,8 @@ final class FullSizeStoreTest {
 
         long startNs = System.nanoTime();
         ManualDisk receiverDisk = new ManualDisk(new LocalFileSystem(secondDirectory));
-        try (ShardStore store = CheckpointedShardStore.open(disk, MEMORY_BYTES, 2);
-                ShardStore receiver = CheckpointedShardStore.open(receiverDisk, MEMORY_BYTES, 3)) {
+        try (ShardStore store = CheckpointedShardStore.open(disk, MEMORY_BYTES, 2, Assertions::fail);
+                ShardStore receiver = CheckpointedShardStore.open(receiverDisk, MEMORY_BYTES, 3, Assertions::fail)) {
             printThroughput("open", countBytes(firstDirectory, ""), startNs);
             checkResults(store.getResults(), disk);
 
@@ -72,7 +73,7 @@ final class FullSizeStoreTest {
     @Test
     void reloadsRows(@TempDir Path directory) throws IOException {
         ManualDisk disk = new ManualDisk(new LocalFileSystem(directory));
-        try (ShardStore store = CheckpointedShardStore.open(disk, MEMORY_BYTES, 1)) {
+        try (ShardStore store = CheckpointedShardStore.open(disk, MEMORY_BYTES, 1, Assertions::fail)) {
             for (int index = 0; index < ROW_COUNT; index++) {
                 store.getRows().put(mixBits(index / 4), index % 2, index, 0, RESULT_BYTES, index % 256, 32, null);
             }
@@ -81,7 +82,7 @@ final class FullSizeStoreTest {
             printThroughput("write rows", countBytes(directory, ""), startNs);
         }
         long startNs = System.nanoTime();
-        try (ShardStore store = CheckpointedShardStore.open(disk, MEMORY_BYTES, 1)) {
+        try (ShardStore store = CheckpointedShardStore.open(disk, MEMORY_BYTES, 1, Assertions::fail)) {
             printThroughput("load rows", countBytes(directory, ""), startNs);
             assertEquals(ROW_COUNT, store.getRows().getRowCount());
         }

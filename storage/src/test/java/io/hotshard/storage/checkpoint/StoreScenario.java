@@ -40,6 +40,7 @@ final class StoreScenario implements AutoCloseable {
     final MemoryFileSystem files;
     ManualDisk disk;
     CheckpointedShardStore store;
+    int recordedDamageCount;
 
     private final SplittableRandom random;
     private final List<Batch> log = new ArrayList<>();
@@ -218,7 +219,7 @@ final class StoreScenario implements AutoCloseable {
 
     private void openStore() throws IOException {
         disk = new ManualDisk(files);
-        store = CheckpointedShardStore.open(disk, MEMORY_BYTES, random.nextLong());
+        store = CheckpointedShardStore.open(disk, MEMORY_BYTES, random.nextLong(), () -> recordedDamageCount++);
     }
 
     private void replayAfterCheckpoint() {
