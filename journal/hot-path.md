@@ -66,3 +66,8 @@ latency was 13 to 17 ms against 11 to 13.
   also borrow for every rejection, which is most of an on-sale.
 - **One outbox row per batch** in place of one per loan: about 5% of the loop, but a loan that spans batches then has
   several rows, and a resend must merge them.
+
+## A backlog is a time, not a count
+A backlog lengthens the batch interval. It was first defined as 1,000 queued calls. At 250,000 calls/s one interval's
+arrivals exceed that, so the interval grew, which made the bursts larger: `sellout` had a median of 10 ms at a quarter of
+its capacity. Now the queue must have been non-empty for 20 ms, and the median is 5.4 ms at 500,000/s (one run each).

@@ -46,6 +46,9 @@ final class Leader {
     private static final int MAX_ROUNDS_PER_SLICE = 64;
 
     private static final int CALLS_PER_TURN = 32;
+    /** A queue that has not been empty for this long is a backlog, and not one batch interval's arrivals. */
+    private static final long MIN_BACKLOG_NS = 20_000_000;
+
     private static final long TIMER_INTERVAL_NS = 10_000_000;
 
     private final int shardId;
@@ -63,6 +66,7 @@ final class Leader {
     private final AdmissionQueue.CallHandler callHandler = this::startCall;
     private long catalogVersion;
     private long nextTimerNs;
+    private long lastDrainedNs;
 
     Leader(
             EngineContext context,
@@ -195,8 +199,11 @@ final class Leader {
             nowNs = clock.getMonotonicNs();
         }
         executor.clearOverrun();
+        if (queue.isEmpty()) {
+            lastDrainedNs = nowNs;
+        }
         if (!replica.isTransferringLeadership() && pipeline.getCloseDeadlineNs() <= nowNs) {
-            pipeline.closeBatch(nowNs, queue.hasBacklog());
+            pipeline.closeBatch(nowNs, nowNs - lastDrainedNs > MIN_BACKLOG_NS);
         }
     }
 

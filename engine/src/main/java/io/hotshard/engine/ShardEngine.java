@@ -41,6 +41,8 @@ public final class ShardEngine implements StateMachine {
      */
     private static final long BACKLOG_GRACE_NS = 3_000_000_000L;
 
+    private static final int MIN_BACKLOG_CALLS = 1000;
+
     private final EngineContext context;
     private final RefusalPacer refusals = new RefusalPacer();
     private final AdmissionQueue queue;
@@ -216,7 +218,7 @@ public final class ShardEngine implements StateMachine {
     }
 
     private void detectOverload(long nowNs) {
-        if (remainingGraceNs > 0 && queue.hasBacklog()) {
+        if (remainingGraceNs > 0 && queue.getQueuedCallCount() >= MIN_BACKLOG_CALLS) {
             remainingGraceNs -= nowNs - lastPollNs;
         } else {
             queue.advanceTime(nowNs);

@@ -12,7 +12,6 @@ import java.util.function.BiConsumer;
  * bounded in bytes, and an {@link OverloadDetector} bounds each queue's delay. See journal/admission.md.
  */
 public final class AdmissionQueue {
-    private static final int MIN_BACKLOG_CALLS = 1000;
     /** High priority gets most turns, but not all. */
     private static final int HIGH_PRIORITY_TURNS = 8;
 
@@ -36,11 +35,6 @@ public final class AdmissionQueue {
 
     public boolean isEmpty() {
         return totals.queuedCallCount == 0;
-    }
-
-    /** Returns whether more calls wait than arrive between two batches of a shard that keeps up. */
-    public boolean hasBacklog() {
-        return totals.queuedCallCount >= MIN_BACKLOG_CALLS;
     }
 
     public int getQueuedCallCount() {

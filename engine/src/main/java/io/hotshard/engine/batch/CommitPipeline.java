@@ -124,7 +124,7 @@ public final class CommitPipeline {
         return batchesInFlight.size() < MAX_PACED_BATCHES_IN_FLIGHT ? nextCloseNs : Long.MAX_VALUE;
     }
 
-    /** backlogged is whether many calls wait for the executor. */
+    /** backlogged is whether the executor is behind. */
     public void closeBatch(long nowNs, boolean backlogged) {
         Batch batch = openBatch;
         batch.logged = !effects.isEmpty() || metadata.needsLogging();
