@@ -66,7 +66,12 @@ public final class WorkloadFile {
     /** Scales the phases so that they last durationSeconds in total, apart from rounding. */
     public WorkloadFile setDuration(int durationSeconds) {
         Ranges.requireRange("duration", durationSeconds, 1, Integer.MAX_VALUE);
+        // fault.atSeconds may be valid only for the new duration.
+        JsonNode fault = root.remove("fault");
         Workload workload = parseWorkload();
+        if (fault != null) {
+            root.set("fault", fault);
+        }
         double scale = (double) durationSeconds / workload.getDurationSeconds();
         for (int index = 0; index < workload.phases().size(); index++) {
             long seconds = Math.round(workload.phases().get(index).durationSeconds() * scale);

@@ -58,6 +58,14 @@ class WorkloadFileTest {
     }
 
     @Test
+    void faultTimeIsValidatedAgainstScaledDuration() {
+        WorkloadFile file =
+                WorkloadFile.read("churn").setValue("fault.action", "EXTERNAL").setValue("fault.atSeconds", 40);
+        assertEquals(40, file.setDuration(120).parseWorkload().fault().atSeconds());
+        assertThrows(IllegalArgumentException.class, () -> file.setDuration(20).parseWorkload());
+    }
+
+    @Test
     void enlargedEventHasSeatsForEveryAttemptAtSectionPrices() {
         Workload workload =
                 WorkloadFile.read("sales").setValue("hot.rate", 2_000_000).parseWorkload();
