@@ -71,7 +71,7 @@ isolated from the machine's load.
   Probes of silent links are link frames, so they are relayed too.
 
 ## Limits
-- Nothing has been measured on real machines.
+- On real machines, the trees were compared only at 30 servers: see [scale-runs.md](scale-runs.md).
 - The start-up warm-up does not run relay code. Only the pings of a ready tree warm it before a sale.
 - The cluster simulator does not run relays yet; only `RelayRouterTest` drives them deterministically.
 - The root still decodes every sender's frame, about 250,000 a second. Relays save packets, not that work.

@@ -56,3 +56,8 @@ range of 0.44 to 1.02. Latency was not measured per server. The default stays.
   1.46 GB exceeds 90% of 70% of 8 GiB. The runs raised it to 6.8 GB, and the repaired nodes then had 6.5 GiB resident.
 - **An audit without `--history-size` exports the whole history** of a cluster that has one. The first background run
   omitted it, and its audit was stopped after two minutes.
+- **Bursts switched relays on.** During the on-sale on 300 servers, 46 ordinary nodes built a relay tree, although the
+  skew of the background should put only a few over the limit. The rate was judged per window of 50 ms, so the burst
+  after a network delay was enough. With the smoothed rate, 7 did during `churn`. The workloads differ, so the effect on
+  latency was not isolated.
+- **`--duration 120 --fault-at 40` was refused**, because the time was validated before the duration was scaled.
