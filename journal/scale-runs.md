@@ -1,7 +1,9 @@
 # Runs on rented machines
 
 The results are in [performance-at-scale.md](../docs/performance-at-scale.md). This file has the comparisons that chose
-the settings. All are single runs on 30 two-core servers with 40 GB, 300 clients and 20,000 background calls/s.
+the settings. They are single runs on 30 two-core servers with 40 GB, 300 clients and 20,000 background calls/s.
+All passed their audits. The first `churn` was invalid for a send lag of 11 ms, and the overloaded one for that and for
+its shed requests.
 
 ## Where the time goes
 
