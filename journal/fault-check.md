@@ -45,19 +45,39 @@ healthy with no operator action. It was also healthy after the control: only a c
 | 4,000 + 4,000 | 35 to 67 ms | 284 ms | 0 | passed, 449,222 answers |
 | 15,000 + 10,000 | 61 to 322 ms | 283 ms | 121,062, so the run is invalid as a benchmark | passed, 940,578 answers |
 
+## Repetition on 492f4e7
+
+The machine sizes, settings and workloads were the same, with the warm-up off. Run 6 continued on the data of run 5.
+
+| Run | Faults | Calls | Violations |
+|---|---|---|---|
+| 5, 215 s | Those of run 1 | 693,640 | 0 |
+| 6, 165 s | 44 completed `isolate` and undo commands, during: power loss of one node and of all; two-way and one-way partitions; a pause; three corrupted checkpoint manifests on one node; a rolling restart by SIGTERM, one node every 15 s | 623,695 | 0 |
+| Control, 24 s | All five disks restored from copies 11 s old, which the fault model excludes | 35,640 | 8,487 |
+
+After runs 5 and 6 every request got a result and `status` was healthy with no operator action. Two more `isolate`
+commands failed while all nodes were down.
+
+The control without fsync gave no verdict this time. After the power loss every replica reported a damaged log, so no
+shard resumed, and the run was ended before the checker's recovery timeout. The restored disks replaced it. So the
+repetition shows that the checker detects lost writes, but only the first control shows it for a missing fsync.
+
+These runs do not test that a shard never waits or aborts, the time of scheduled calls, access control or sustained overload.
+
 ## Findings
 
 1. **Range moves multiply stored results.** After run 4, the shards that had exchanged a partition 20 times had 1,200
    to 1,900 result files and the others at most 35, and retries ran at 1,000 to 3,000/s for 15 s instead of over
    10,000/s. From the code: the source keeps its copies, the destination does not deduplicate, and the next move sends
-   every copy, so their number follows the Fibonacci sequence. The copies are equal, so no answer is wrong. Open.
+   every copy, so their number follows the Fibonacci sequence. The copies are equal, so no answer is wrong. Fixed
+   ([range-moves.md](range-moves.md)): after run 6, the home shard had at most 146 files and the other shards at most 98.
 2. **A new leader is slow for 14 s** at the higher rate: as few as 4,050 paid orders/s against 11,400 before. It leads
    two shards, and its gradual recovery suggests JIT compilation on 2 cores, which was not profiled. Open.
 3. `status` said only "electing a leader" while a needed replica answered the operator but was cut off from its peers.
    It now points to the network.
 4. A node whose clock preceded the certificates logged only "General OpenSslEngine problem". It now logs the root
    cause; the clock fault was not repeated after that change.
-5. Nodes log no elections, so their logs do not explain a failover. Open.
+5. Nodes log no elections, so their logs do not explain a failover. A node now logs each term that it leads.
 
-Not run on real machines: 5 replicas, corrupted files, a wrong clock on a majority, the HTTP API, relays, `deploy`,
-`add-node`, `remove-node` and rolling restarts.
+Not checked in these runs: data shards of 5 replicas, corrupted logs, a wrong clock on a majority, the HTTP API, relays, `deploy`,
+`add-node`, `remove-node` and rolling restarts with the warm-up on.
