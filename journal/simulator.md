@@ -112,3 +112,6 @@ Four seeds failed, for three causes. Two were in the engine:
   commit, but the replica threw. It now ignores a return that does not fit.
 - **A backlog of result files stopped scheduled calls** (`list-append` 33265). They store no result, so now only a full
   disk stops them.
+
+With all three fixes, the same 100,000 seeds pass on 057eafa: 60,000 of `list-append`, 36,000 of `ticketing`, and 2,500 and
+1,500 with the control plane. They hold 78 million results and 2.2 million faults.
