@@ -31,7 +31,6 @@ final class SimulatedAgent implements NodeHost, Disk {
     private final Map<String, Long> appliedSettingVersions = new HashMap<>();
     private @Nullable NodeAgent agent;
     private long lastDiskTaskNs;
-    private int busyPercent;
 
     SimulatedAgent(SimulatedCluster cluster, SimulatedNode node, ControlOptions options, SplittableRandom random) {
         this.cluster = cluster;
@@ -54,10 +53,6 @@ final class SimulatedAgent implements NodeHost, Disk {
     /** Returns the version of a setting that the running process has applied, or 0. */
     long getAppliedSettingVersion(String name) {
         return appliedSettingVersions.getOrDefault(name, 0L);
-    }
-
-    void setBusyPercent(int percent) {
-        busyPercent = percent;
     }
 
     void startAgent() {
@@ -158,6 +153,6 @@ final class SimulatedAgent implements NodeHost, Disk {
 
     @Override
     public int measureBusyPercent() {
-        return busyPercent;
+        return 0; // The simulator does not model CPU load.
     }
 }
