@@ -53,3 +53,11 @@ a correct system, but it can miss anomalies that only a combination of concurren
 
 Against 8 local nodes, loading 2,000,000 wallets and 6,001 events took 4.5 and 5.7 s, and auditing 2 million answers
 took 5.7 and 7.1 s.
+
+## Open findings
+
+- After a 15 s restart of all nodes, one on-sale sold only 0.49 of its orders across shards, although two thirds of the
+  wallets were on other shards. In the backlog, purchases that need no loan take the last seats first. Checking the
+  fraction only before the fault hid this, so `BenchCommandTest` also requires more than 0.5 over the whole run, and
+  can fail after a long outage until the backlog is served fairly.
+- One of three runs of `churn --rate 20000` shed 84,219 calls during a new cluster's first load. The cause is unknown.

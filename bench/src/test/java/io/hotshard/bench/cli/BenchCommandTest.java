@@ -105,8 +105,8 @@ class BenchCommandTest {
                 fault.get("lastPaidOrderAtMs").asLong() > fault.get("faultAtMs").asLong() + 500,
                 "no seat was sold after the fault: " + fault);
         assertEquals(SEAT_COUNT, report.at("/audit/hotSoldSeatCount").asInt());
-        // Two thirds of the wallets are on other shards. In the backlog after the fault, purchases that need no loan
-        // take the last seats first, so the fraction there depends on the length of the outage.
+        // Two thirds of the wallets are on other shards.
+        assertTrue(report.at("/hotEvent/crossShardFraction").asDouble() > 0.5, fault.toString());
         assertTrue(fault.get("crossShardFractionBeforeFault").asDouble() > 0.6, fault.toString());
         assertTrue(fault.get("crossShardOrderCountAfterFault").asLong() > 0, fault.toString());
         assertTrue(
