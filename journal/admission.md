@@ -60,15 +60,16 @@ elected or 250 ms pass: four probes a second per client, and no polling delay.
 process, flat from 16 million on. 100,000 retries of all ages returned their original results in 3.3 s after a kill of
 the leader, and in 2.7 s after a restart of all nodes, which took 6.8 s.
 
-The budget is soft: with 2 MiB and a busy disk, one run peaked at 2.5 MiB, because a leader refuses writes only once it
-is over. The check first demanded the exact budget at all times. It now demands that after the writes, and allows 8 MiB
-more during them.
+At first a leader refused writes only once it was over the budget, and a follower never waited. With 2 MiB and a busy
+disk, one run peaked at 2.5 MiB. Allowing 8 MiB more in the check was wrong: it also hid a peak of 3.5 MiB during the log
+replay after a restart. The check demands the exact budget at all times. Now no batch is admitted or applied while over
+half of the budget waits for file writes. The half is reasoned, not compared, and the figures above precede it.
 
 ## Remaining limits
 
 - Authenticated connections are bounded one by one (1 MiB of input, 512 KiB of unread replies) and by their number, but
   not by a common budget.
-- A follower does not slow down when its result files are behind, so only its disk bounds its excess over the budget.
+- Result memory is checked between batches, so one batch with results of more than half the budget can exceed it.
 - Time in socket buffers and in the hand-off to the shard's thread does not count toward a call's delay.
 - Turns are counted in calls, so a partition with expensive calls gets more than half of the executor's time.
 

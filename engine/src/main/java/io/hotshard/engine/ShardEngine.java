@@ -180,6 +180,11 @@ public final class ShardEngine implements StateMachine {
     }
 
     @Override
+    public boolean isBacklogged() {
+        return context.store().getResults().isBacklogged();
+    }
+
+    @Override
     public void startLeading(long term) {
         remainingGraceNs = BACKLOG_GRACE_NS;
         LOGGER.info("shardId={} is led by this node in term={}", context.shardId(), term);

@@ -102,7 +102,7 @@ final class Applier {
         long minIndex = appliedPosition.index() + (backlog > MAX_BACKLOG_ENTRIES ? newlyCommittedCount : 0) + 1;
         long deadlineNs = clock.getMonotonicNs() + SLICE_NS;
         while (appliedPosition.index() < commitIndex) {
-            LogEntry entry = takeNextEntry();
+            LogEntry entry = stateMachine.isBacklogged() ? null : takeNextEntry();
             if (entry == null) {
                 return false;
             }

@@ -10,6 +10,9 @@ public interface StateMachine {
      */
     void applyBatch(LogPosition position, byte[] batch);
 
+    /** Returns whether {@link #applyBatch} must wait for disk tasks that are already submitted. */
+    boolean isBacklogged();
+
     /** This replica leads, has committed an entry of term, and has applied all earlier batches. */
     void startLeading(long term);
 

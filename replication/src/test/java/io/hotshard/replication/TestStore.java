@@ -91,6 +91,11 @@ final class TestStore implements StateMachine, CheckpointTransfer {
     }
 
     @Override
+    public boolean isBacklogged() {
+        return false;
+    }
+
+    @Override
     public void startLeading(long term) {
         assertFalse(leading, "startLeading while leading");
         assertTrue(node.replica.getCommitIndex() >= checkpoint.endPosition().index(), "checkpoint end committed");

@@ -21,9 +21,6 @@ final class MemoryMonitor implements AutoCloseable {
     /** The largest Java heap, plus the JVM's code, stacks and buffers. */
     private static final long MAX_OTHER_BYTES = 1536 * MIB;
 
-    /** A shard refuses writes only once it is over its budget, so the batches in flight can add this much. */
-    private static final long MAX_TRANSIENT_EXCESS_BYTES = 8 * MIB;
-
     private static final int SAMPLE_INTERVAL_MS = 250;
     private static final Duration SETTLE_TIMEOUT = Duration.ofSeconds(30);
 
@@ -53,7 +50,7 @@ final class MemoryMonitor implements AutoCloseable {
         if (peakResultBytes.get() == 0 || peakResidentBytes.get() == 0) {
             violations.add("no node's memory could be sampled");
         }
-        if (peakResultBytes.get() > budgetBytes + MAX_TRANSIENT_EXCESS_BYTES) {
+        if (peakResultBytes.get() > budgetBytes) {
             violations.add("results used " + peakResultBytes + " bytes of resultMemoryBytes=" + budgetBytes);
         }
         if (peakResidentBytes.get() > budgetBytes + MAX_OTHER_BYTES) {

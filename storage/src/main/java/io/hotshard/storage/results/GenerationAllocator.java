@@ -83,6 +83,20 @@ final class GenerationAllocator {
         return allocatedBytes > budgetBytes;
     }
 
+    /** Returns the memory that cannot be reused until files are written. */
+    long getPinnedBytes() {
+        long pinnedBytes = 0;
+        for (int index = 0; index < generations.size(); index++) {
+            Generation generation = generations.get(index);
+            pinnedBytes += generation.isPinned() ? generation.getMemoryBytes() : 0;
+        }
+        return pinnedBytes;
+    }
+
+    long getBudgetBytes() {
+        return budgetBytes;
+    }
+
     long getAllocatedBytes() {
         return allocatedBytes;
     }

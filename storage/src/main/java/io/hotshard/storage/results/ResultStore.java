@@ -48,7 +48,7 @@ public interface ResultStore {
     /** Allows the removal of results whose request ID has a timestamp below the committed expiry floor. */
     void expireBefore(long floorMs);
 
-    /** Returns whether memory is over budget because files are not written fast enough; writes should be refused. */
+    /** Returns whether over half of the memory budget waits for file writes; no batch should begin until it ends. */
     boolean isBacklogged();
 
     long getMemoryBytes();

@@ -171,7 +171,8 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
 
     @Override
     public boolean isBacklogged() {
-        return allocator.isOverBudget();
+        // The other half of the budget is for the open generations and the batch in progress.
+        return allocator.getPinnedBytes() > allocator.getBudgetBytes() / 2;
     }
 
     @Override
