@@ -113,13 +113,11 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
         Throwable failure = request.decoderResult().cause();
         boolean keepAlive = failure == null && HttpUtil.isKeepAlive(request);
         boolean omitBody = request.method().equals(HttpMethod.HEAD);
-        HttpVersion version = failure == null && request.protocolVersion().minorVersion() == 0
-                ? HttpVersion.HTTP_1_0
-                : HttpVersion.HTTP_1_1;
+        HttpVersion requestVersion = request.protocolVersion();
         CompletionStage<ApiResponse> source = failure == null
                 ? router.routeRequest(request)
                 : CompletableFuture.completedFuture(ErrorResponses.createDecoderRefusal(failure));
-        source.thenApply(response -> encodeResponse(response, version, keepAlive))
+        source.thenApply(response -> encodeResponse(response, requestVersion, keepAlive))
                 .thenAcceptAsync(
                         response ->
                                 writeResponse(context, omitBody ? response.replace(Unpooled.EMPTY_BUFFER) : response),
@@ -131,16 +129,17 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
                 });
     }
 
-    private static FullHttpResponse encodeResponse(ApiResponse source, HttpVersion version, boolean keepAlive) {
-        FullHttpResponse response =
-                new DefaultFullHttpResponse(version, source.status(), Unpooled.wrappedBuffer(source.body()));
+    private static FullHttpResponse encodeResponse(ApiResponse source, HttpVersion requestVersion, boolean keepAlive) {
+        FullHttpResponse response = new DefaultFullHttpResponse(
+                HttpVersion.HTTP_1_1, source.status(), Unpooled.wrappedBuffer(source.body()));
         response.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, source.contentType())
                 .setInt(HttpHeaderNames.CONTENT_LENGTH, source.body().length)
                 .set(HttpHeaderNames.DATE, Date.from(Instant.now()))
                 .set("x-content-type-options", "nosniff");
         source.headers().forEach(response.headers()::set);
-        HttpUtil.setKeepAlive(response, keepAlive);
+        // An HTTP/1.0 client must be told that the connection stays open, and an HTTP/1.1 client that it closes.
+        HttpUtil.setKeepAlive(response.headers(), keepAlive ? requestVersion : HttpVersion.HTTP_1_1, keepAlive);
         return response;
     }
 

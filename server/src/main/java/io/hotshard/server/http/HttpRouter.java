@@ -98,11 +98,15 @@ public final class HttpRouter {
         }
     }
 
-    /** A server must accept the form of target that a client sends to a proxy (RFC 9112, 3.2.2). */
+    /** A server must accept the form of target that a client sends to a proxy (RFC 9112, 3.2.2; RFC 9110, 4.2). */
     private static URI parseAbsoluteUri(String text) {
         URI uri = URI.create(text);
-        if (uri.getRawAuthority() == null) {
-            throw new IllegalArgumentException("it is neither a path nor an absolute URL");
+        String authority = uri.getRawAuthority();
+        if (authority == null || !text.matches("(?i)https?://.*")) {
+            throw new IllegalArgumentException("it is neither a path nor an absolute HTTP URL");
+        }
+        if (authority.startsWith(":") || authority.contains("@")) {
+            throw new IllegalArgumentException("its authority must have a host and no user information");
         }
         return uri;
     }

@@ -8,10 +8,14 @@ import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Fails the requests that Netty's decoder accepts although RFC 9112 (2.3, 3.2 and 6.1) does not. */
 final class RequestValidator extends ChannelInboundHandlerAdapter {
+    /** RFC 3986's host and port. java.net.URI would refuse valid names, such as those with an underscore. */
+    private static final Pattern HOST_AND_PORT = Pattern.compile("(\\[[\\w.~%:-]+]|[\\w.~%!$&'()*+,;=-]*)(:\\d*)?");
+
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         if (message instanceof HttpRequest request && request.decoderResult().isSuccess()) {
@@ -28,9 +32,12 @@ final class RequestValidator extends ChannelInboundHandlerAdapter {
         if (version.majorVersion() != 1) {
             return "version=" + version + " is not supported; use HTTP/1.1";
         }
-        int hostCount = request.headers().getAll(HttpHeaderNames.HOST).size();
-        if (hostCount > 1 || (hostCount == 0 && version.minorVersion() > 0)) {
-            return "it has " + hostCount + " Host headers instead of one";
+        List<String> hosts = request.headers().getAll(HttpHeaderNames.HOST);
+        if (hosts.size() > 1 || (hosts.isEmpty() && version.minorVersion() > 0)) {
+            return "it has " + hosts.size() + " Host headers instead of one";
+        }
+        if (!hosts.isEmpty() && !HOST_AND_PORT.matcher(hosts.getFirst()).matches()) {
+            return "Host=" + hosts.getFirst() + " is not of the form HOST[:PORT]";
         }
         List<String> codings = request.headers().getAll(HttpHeaderNames.TRANSFER_ENCODING);
         if (!codings.isEmpty() && !HttpHeaderValues.CHUNKED.contentEqualsIgnoreCase(String.join(",", codings))) {

@@ -61,6 +61,9 @@ class HttpPipelineTest {
         "http://node:1/admin?a=b,Bearer admin-token,200",
         "http://node:1/admin,'',401",
         "http://node,'',404",
+        "ftp://node/admin,Bearer admin-token,400",
+        "http://:1/admin,Bearer admin-token,400",
+        "http://user@node/admin,Bearer admin-token,400",
         "node:1,'',400"
     })
     void invokesRouteOnlyIfAuthorized(String path, String authorization, int expectedStatus) {
@@ -158,14 +161,43 @@ class HttpPipelineTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"HTTP/1.0,HTTP/1.0", "HTTP/1.1,HTTP/1.1", "HTTP/1.2,HTTP/1.1"})
-    void answersWithDateAndImplementedVersion(String requestVersion, String expectedVersion) {
+    @ValueSource(strings = {"HTTP/1.0", "HTTP/1.1", "HTTP/1.2"})
+    void answersWithDateAndHighestImplementedVersion(String requestVersion) {
         peer.sendText("GET /absent " + requestVersion + "\r\nHost: node\r\n\r\n");
         ByteBuf response = peer.channel.readOutbound();
         String text = response.toString(StandardCharsets.UTF_8);
         response.release();
-        assertTrue(text.startsWith(expectedVersion + " 404"), text);
+        assertTrue(text.startsWith("HTTP/1.1 404"), text);
         assertTrue(text.matches("(?s).*\r\ndate: \\w{3}, \\d\\d \\w{3} \\d{4} [\\d:]{8} GMT\r\n.*"), text);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"keep-alive,keep-alive,true", "upgrade,close,false"})
+    void keepsHttp10ConnectionOnlyOnRequest(String connection, String expectedConnection, boolean expectedOpen) {
+        peer.sendText("GET /absent HTTP/1.0\r\nConnection: " + connection + "\r\n\r\n");
+        assertEquals(expectedConnection, peer.readResponse().headers().get("Connection"));
+        peer.advanceTime(Duration.ofSeconds(2));
+        assertEquals(expectedOpen, peer.channel.isOpen());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\r\nPOST /echo/ HTTP/1.1\r\nHost: db_1.example:7401\r\nContent-Length: 1\r\n\r\nx",
+                "POST /echo/ HTTP/1.1\r\nHost: [::1]:7401\r\nName: folded\r\n value\r\nContent-Length: 1\r\n\r\nx",
+                "POST /echo/ HTTP/1.1\r\nHost:\r\nTransfer-Encoding: Chunked\r\n\r\n1;name=value\r\nx\r\n0\r\n\r\n",
+                "POST /echo/ HTTP/1.0\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\nx"
+            })
+    void acceptsUnusualValidRequest(String text) {
+        peer.sendText(text);
+        assertEquals("\"1\"", peer.readResponse().body());
+    }
+
+    @Test
+    void takesNoTrailerForHeader() {
+        peer.sendText("GET /admin HTTP/1.1\r\nHost: node\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n"
+                + "Authorization: Bearer " + HttpPeer.ADMIN_TOKEN + "\r\n\r\n");
+        assertEquals(401, peer.readResponse().status());
     }
 
     @Test
@@ -187,6 +219,14 @@ class HttpPipelineTest {
                 "POST /echo/ HTTP/1.1\r\nHost: a\r\nContent-Length: 5\r\nTransfer-Encoding: chunked\r\n\r\n0\r\n\r\n",
                 "POST /echo/ HTTP/1.1\r\nHost: node\r\nContent-Length: 1\r\nContent-Length: 2\r\n\r\nxx",
                 "POST /echo/ HTTP/1.1\r\nHost : node\r\n\r\n",
+                "POST /echo/ HTTP/1.1\r\nHost: node other\r\n\r\n",
+                "POST /echo/ HTTP/1.1\r\nHost: node:port\r\n\r\n",
+                "POST /echo/ HTTP/1.1\r\nHost: user@node/path\r\n\r\n",
+                "POST /echo/ HTTP/1.1\r\n Name: value\r\nHost: node\r\n\r\n",
+                "POST /echo/ HTTP/1.1\r\nHost: node\r\nName: a\rb\r\n\r\n",
+                "POST /echo/ HTTP/1.1\r\nHost: node\r\nName: a\0b\r\n\r\n",
+                "POST /echo/ HTTP/1.1\r\nHost: node\r\nContent-Length: 18446744073709551617\r\n\r\nx",
+                "POST /echo/ HTTP/1.1\r\nHost: node\r\nTransfer-Encoding: chunked\r\n\r\n100000001\r\nx\r\n0\r\n\r\n",
                 "POST /echo/ HTTP/1.1\r\nHost: node\r\nContent-Length: -1\r\n\r\n",
                 "POST /echo/ HTTP/1.1\r\nHost: node\r\nTransfer-Encoding: chunked\r\n\r\nzz\r\n"
             })
