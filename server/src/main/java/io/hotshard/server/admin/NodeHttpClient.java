@@ -70,7 +70,24 @@ public final class NodeHttpClient {
     public Response sendPost(
             ClusterFile.Node node, String path, Map<String, String> headers, String contentType, byte[] body)
             throws IOException {
+        return sendBody(openConnection(node, path), headers, contentType, body);
+    }
+
+    /**
+     * Sends the request at most once, whereas sendPost silently repeats it if the connection closes before a response.
+     * A response with status 401 loses its body.
+     */
+    public Response sendPostOnce(ClusterFile.Node node, String path, Map<String, String> headers, String json)
+            throws IOException {
+        byte[] body = json.getBytes(StandardCharsets.UTF_8);
         HttpURLConnection connection = openConnection(node, path);
+        connection.setFixedLengthStreamingMode(body.length);
+        return sendBody(connection, headers, "application/json", body);
+    }
+
+    private static Response sendBody(
+            HttpURLConnection connection, Map<String, String> headers, String contentType, byte[] body)
+            throws IOException {
         connection.setRequestProperty("Content-Type", contentType);
         headers.forEach(connection::setRequestProperty);
         connection.setDoOutput(true);

@@ -1,10 +1,14 @@
 package io.hotshard.server.cli;
 
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.HotshardException;
+import io.hotshard.api.Outcome;
 import io.hotshard.api.RequestId;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.admin.NodeHttpClient.Response;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -45,7 +49,7 @@ final class CallCommand extends ClusterCommand {
                 cluster.nodes().stream().limit(MAX_ATTEMPTED_NODES).toList()) {
             try {
                 Response response =
-                        http.sendPost(node, path, Map.of("Idempotency-Key", requestId.toString()), argumentsJson);
+                        http.sendPostOnce(node, path, Map.of("Idempotency-Key", requestId.toString()), argumentsJson);
                 return printResponse(response, requestId, !errors.isEmpty());
             } catch (IOException e) {
                 errors.add(node.httpUrl() + ": " + e.getMessage());
@@ -59,6 +63,10 @@ final class CallCommand extends ClusterCommand {
         if (response.isOk()) {
             getOutput().println(response.getText());
             return SUCCESS;
+        }
+        if (response.statusCode() == HttpURLConnection.HTTP_UNAUTHORIZED) {
+            throw new HotshardException(
+                    ErrorCode.UNAUTHENTICATED, Outcome.NOT_APPLIED, "the cluster refused the cluster file's token");
         }
         getErrorOutput().println(response.getText());
         if (hasUnansweredAttempt || !response.getText().contains("\"outcome\":\"NOT_APPLIED\"")) {
