@@ -18,8 +18,10 @@ import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Converts a node's status to Prometheus metrics. The request path keeps no counters besides those of the status. */
 final class Metrics {
@@ -29,24 +31,31 @@ final class Metrics {
     private final List<ShardStatus> shards;
     private final MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
 
-    private Metrics(NodeStatus status) {
+    private Metrics(NodeStatus status, @Nullable Instant certificateExpiry) {
         shards = status.shards();
         addNodeGauge("client_connections", "Authenticated client connections", status.clientConnectionCount());
         addNodeGauge(
                 "closed_replicas",
                 "Replicas that are loading or have failed",
                 status.closedShards().size());
+        if (certificateExpiry != null) {
+            addNodeGauge(
+                    "certificate_expiry_timestamp_seconds",
+                    "When the certificate of the node or of its authority expires",
+                    certificateExpiry.getEpochSecond());
+        }
         addReplicaMetrics();
         addEngineMetrics();
         addReplyCounter();
         addLatencyHistogram();
     }
 
-    static ApiResponse createResponse(NodeStatus status) {
+    /** certificateExpiry is null without TLS. */
+    static ApiResponse createResponse(NodeStatus status, @Nullable Instant certificateExpiry) {
         PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         try {
-            writer.write(text, new Metrics(status).snapshots.build());
+            writer.write(text, new Metrics(status, certificateExpiry).snapshots.build());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -147,7 +156,7 @@ final class Metrics {
         snapshots.metricSnapshot(histogram.build());
     }
 
-    private void addNodeGauge(String name, String help, int value) {
+    private void addNodeGauge(String name, String help, long value) {
         snapshots.metricSnapshot(GaugeSnapshot.builder()
                 .name(PREFIX + name)
                 .help(help)

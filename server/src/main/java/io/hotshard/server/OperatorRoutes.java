@@ -13,11 +13,13 @@ import io.hotshard.server.http.HttpRouter;
 import io.hotshard.server.node.Node;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,9 +29,11 @@ final class OperatorRoutes {
     private static final int MAX_FAULT_MS = 60_000;
 
     private final Node node;
+    private final @Nullable Instant certificateExpiry;
 
-    OperatorRoutes(Node node) {
+    OperatorRoutes(Node node, @Nullable Instant certificateExpiry) {
         this.node = node;
+        this.certificateExpiry = certificateExpiry;
     }
 
     void addTo(HttpRouter router) {
@@ -43,7 +47,7 @@ final class OperatorRoutes {
                 HttpMethod.GET,
                 "/metrics",
                 Access.PUBLIC,
-                _ -> node.collectStatus().thenApplyAsync(Metrics::createResponse));
+                _ -> node.collectStatus().thenApplyAsync(status -> Metrics.createResponse(status, certificateExpiry)));
         router.addRoute(
                 HttpMethod.GET,
                 AdminPaths.STATUS,

@@ -21,6 +21,7 @@ import io.hotshard.server.node.NodeTls;
 import io.hotshard.storage.Prefaulter;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -85,7 +86,7 @@ public final class Server implements AutoCloseable {
             ApplicationHost applications = new ApplicationHost(
                     foundingApplication, data.getPath().resolve("application"), cluster, config.nodeId());
             server = new Server(config, cluster, applications, data, tls);
-            server.serveHttp(config.credentials());
+            server.serveHttp(config.credentials(), tls == null ? null : directory.readCertificateExpiry());
             server.warmUps.startFirst(server::isLoadingReplicas);
             applications.followDeployments(server.node, server.warmUps::followApplication);
         } catch (IOException | RuntimeException e) {
@@ -123,11 +124,11 @@ public final class Server implements AutoCloseable {
                 || status.shards().stream().anyMatch(shard -> shard.replica().role() == ReplicaStatus.Role.REJOINING);
     }
 
-    private void serveHttp(Credentials credentials) {
+    private void serveHttp(Credentials credentials, @Nullable Instant certificateExpiry) {
         HttpRouter router = new HttpRouter(credentials.applicationToken(), credentials.adminToken());
         new FunctionRoutes(applications::getFrontEndCatalog, this::getCurrentLoopClient).addTo(router);
         applications.addRoutes(router);
-        new OperatorRoutes(node).addTo(router);
+        new OperatorRoutes(node, certificateExpiry).addTo(router);
         console.addTo(router);
         node.bindHttpPort(pipeline -> HttpPipeline.installHandlers(pipeline, router));
     }

@@ -16,7 +16,9 @@ import io.hotshard.ticketing.Functions;
 import io.hotshard.ticketing.TransferFundsRequest;
 import io.hotshard.ticketing.WalletRequest;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -92,6 +94,18 @@ public final class TestCluster implements AutoCloseable {
 
     public void deleteData(int nodeId) throws IOException {
         ScratchCluster.deleteRecursively(getNodeDirectory(nodeId).path().resolve("data"));
+    }
+
+    /** Copies the node's files from the output of a certificate renewal. */
+    public void installCertificates(int nodeId, Path renewedDirectory) throws IOException {
+        for (String name : List.of("ca.crt", "node.crt", "node.key")) {
+            Files.copy(
+                    NodeDirectory.locateInCluster(renewedDirectory, nodeId)
+                            .path()
+                            .resolve(name),
+                    getNodeDirectory(nodeId).path().resolve(name),
+                    StandardCopyOption.REPLACE_EXISTING);
+        }
     }
 
     public NodeDirectory getNodeDirectory(int nodeId) {

@@ -32,6 +32,7 @@ import picocli.CommandLine.ScopeType;
             IsolateCommand.class,
             AddNodeCommand.class,
             RemoveNodeCommand.class,
+            RenewCertificatesCommand.class,
             RecoverCommand.class
         })
 public final class Main {

@@ -1,18 +1,28 @@
 package io.hotshard.server.config;
 
 import io.netty.util.NetUtil;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigInteger;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
 import java.security.PublicKey;
 import java.security.SecureRandom;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.Date;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -49,19 +59,26 @@ final class CertificateAuthority {
     private final X500Name name;
     private final KeyPair keyPair;
     private final PemIdentity identity;
+    private final Instant issueTime;
 
     CertificateAuthority(UUID clusterId) throws IOException, GeneralSecurityException {
-        name = new X500Name("CN=Hotshard " + clusterId);
-        keyPair = generateKeyPair();
+        this(new X500Name("CN=Hotshard " + clusterId), generateKeyPair(), Instant.now());
+    }
+
+    private CertificateAuthority(X500Name name, KeyPair keyPair, Instant issueTime)
+            throws IOException, GeneralSecurityException {
+        this.name = name;
+        this.keyPair = keyPair;
+        this.issueTime = issueTime;
         X509v3CertificateBuilder certificate = startCertificate(name, keyPair.getPublic())
                 .addExtension(Extension.basicConstraints, true, new BasicConstraints(0))
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign));
         identity = signCertificate(certificate, keyPair);
     }
 
-    /** Loads the authority that {@link #getIdentity} described. */
-    CertificateAuthority(PemIdentity identity) throws IOException, GeneralSecurityException {
+    private CertificateAuthority(PemIdentity identity) throws IOException, GeneralSecurityException {
         this.identity = identity;
+        issueTime = Instant.now();
         X509CertificateHolder certificate = parsePem(identity.certificate(), X509CertificateHolder.class);
         name = certificate.getSubject();
         JcaPEMKeyConverter converter =
@@ -69,6 +86,53 @@ final class CertificateAuthority {
         keyPair = new KeyPair(
                 converter.getPublicKey(certificate.getSubjectPublicKeyInfo()),
                 converter.getPrivateKey(parsePem(identity.privateKey(), PrivateKeyInfo.class)));
+        PemIdentity probe = signCertificate(startCertificate(name, keyPair.getPublic()), keyPair);
+        parseCertificate(probe.certificate()).verify(keyPair.getPublic());
+    }
+
+    /** Loads the authority of a directory that 'init' created, and checks that its key matches its certificate. */
+    static CertificateAuthority loadAuthority(Path directory) {
+        try {
+            return new CertificateAuthority(new PemIdentity(
+                    Files.readString(directory.resolve(ClusterInitializer.CA_CERTIFICATE_NAME)),
+                    Files.readString(directory.resolve(ClusterInitializer.CA_KEY_NAME))));
+        } catch (IOException | GeneralSecurityException e) {
+            throw new ConfigurationException(
+                    "issuing a certificate needs the cluster's ca.crt and ca.key in " + directory + "; restore them ("
+                            + e + ")",
+                    e);
+        }
+    }
+
+    /** Returns this authority with a validity from newIssueTime. Both trust each other's certificates. */
+    CertificateAuthority renewAuthority(Instant newIssueTime) throws IOException, GeneralSecurityException {
+        return new CertificateAuthority(name, keyPair, newIssueTime);
+    }
+
+    /** Returns the PEM certificates of bundle, with this authority's in place of the one that has its key. */
+    String replaceInBundle(String bundle) throws IOException, GeneralSecurityException {
+        StringBuilder result = new StringBuilder();
+        for (Certificate certificate : parseCertificates(bundle)) {
+            boolean hasOwnKey = certificate.getPublicKey().equals(keyPair.getPublic());
+            result.append(hasOwnKey ? identity.certificate() : formatPem(certificate));
+        }
+        if (result.indexOf(identity.certificate()) < 0) {
+            throw new GeneralSecurityException("a cluster file's caCertificate is not the authority of ca.crt");
+        }
+        return result.toString();
+    }
+
+    /** Returns the first certificate of pem. */
+    static X509Certificate parseCertificate(String pem) throws CertificateException {
+        return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(openText(pem));
+    }
+
+    private static Collection<? extends Certificate> parseCertificates(String pem) throws CertificateException {
+        return CertificateFactory.getInstance("X.509").generateCertificates(openText(pem));
+    }
+
+    private static InputStream openText(String pem) {
+        return new ByteArrayInputStream(pem.getBytes(StandardCharsets.US_ASCII));
     }
 
     PemIdentity getIdentity() {
@@ -98,13 +162,12 @@ final class CertificateAuthority {
 
     private X509v3CertificateBuilder startCertificate(X500Name subject, PublicKey publicKey)
             throws IOException, GeneralSecurityException {
-        Instant now = Instant.now();
         JcaX509ExtensionUtils extensions = new JcaX509ExtensionUtils();
         return new JcaX509v3CertificateBuilder(
                         name,
                         new BigInteger(127, random),
-                        Date.from(now.minus(MAX_CLOCK_SKEW)),
-                        Date.from(now.plus(VALIDITY)),
+                        Date.from(issueTime.minus(MAX_CLOCK_SKEW)),
+                        Date.from(issueTime.plus(VALIDITY)),
                         subject,
                         publicKey)
                 .addExtension(Extension.subjectKeyIdentifier, false, extensions.createSubjectKeyIdentifier(publicKey))

@@ -6,12 +6,10 @@ import io.hotshard.server.config.CertificateAuthority.PemIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,7 +40,7 @@ public record ClusterInitializer(
             // Conflicting declarations fail here, and not on every node.
             var _ = LoadedApplication.loadFile(applicationJar);
         }
-        createEmptyDirectory(directory);
+        ConfigFiles.createEmptyDirectory(directory);
         for (NodeConfig config : configs) {
             NodeDirectory nodeDirectory = NodeDirectory.locateInCluster(directory, config.nodeId());
             writeNodeDirectory(nodeDirectory, config, applicationJar);
@@ -54,7 +52,6 @@ public record ClusterInitializer(
         new ClusterFile(clusterFile.token(), null, caCertificate, clusterFile.nodes())
                 .writeFile(directory.resolve(CLIENT_FILE_NAME));
         clusterFile.writeFile(directory.resolve(CLUSTER_FILE_NAME));
-        ConfigFiles.syncPath(directory.resolve(".."));
         return clusterFile;
     }
 
@@ -75,13 +72,11 @@ public record ClusterInitializer(
 
     static void writeNodeDirectory(NodeDirectory directory, NodeConfig config, @Nullable Path applicationJar)
             throws IOException {
-        Files.createDirectory(
-                directory.path(), PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        ConfigFiles.createPrivateDirectory(directory.path());
         if (applicationJar != null) {
             ConfigFiles.writeBytes(directory.path().resolve(APPLICATION_JAR_NAME), Files.readAllBytes(applicationJar));
         }
         ConfigFiles.writeJson(directory.getConfigFile(), config);
-        ConfigFiles.syncPath(directory.path().resolve(".."));
     }
 
     private String writeCertificates(Path directory) throws IOException {
@@ -101,16 +96,6 @@ public record ClusterInitializer(
             return caCertificate;
         } catch (GeneralSecurityException e) {
             throw new IOException("cannot create certificates: " + e.getMessage(), e);
-        }
-    }
-
-    private static void createEmptyDirectory(Path directory) throws IOException {
-        Files.createDirectories(directory);
-        try (Stream<Path> entries = Files.list(directory)) {
-            if (entries.findAny().isPresent()) {
-                throw new ConfigurationException(
-                        "directory " + directory + " is not empty; give a new or empty directory for a new cluster");
-            }
         }
     }
 }

@@ -17,7 +17,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Reads and writes configuration files. They hold secrets, so only their owner can read them. */
 public final class ConfigFiles {
@@ -59,6 +61,24 @@ public final class ConfigFiles {
         syncPath(temporaryFile);
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         syncPath(directory);
+    }
+
+    /** Creates directory durably, or accepts an existing one that is empty. */
+    static void createEmptyDirectory(Path directory) throws IOException {
+        Files.createDirectories(directory);
+        try (Stream<Path> entries = Files.list(directory)) {
+            if (entries.findAny().isPresent()) {
+                throw new ConfigurationException("directory " + directory + " is not empty; give a new or empty one");
+            }
+        }
+        syncPath(directory.resolve(".."));
+    }
+
+    /** Creates directory durably, for its owner only. */
+    static void createPrivateDirectory(Path directory) throws IOException {
+        Files.createDirectory(
+                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+        syncPath(directory.resolve(".."));
     }
 
     /** Makes the content of a file, or the entries of a directory, durable. */

@@ -3,6 +3,10 @@ package io.hotshard.server.config;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.cert.CertificateException;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.List;
 
 /** The files of one node's configuration directory. */
 public record NodeDirectory(Path path) {
@@ -46,6 +50,21 @@ public record NodeDirectory(Path path) {
                     getConfigFile() + " does not exist; give a node directory that 'hotshard init' created");
         }
         return ConfigFiles.readJson(getConfigFile(), NodeConfig.class);
+    }
+
+    /** Returns when the node's certificate or that of its authority expires, whichever is first. */
+    public Instant readCertificateExpiry() throws IOException {
+        return Collections.min(List.of(readExpiry(getCertificateFile()), readExpiry(getCaCertificateFile())));
+    }
+
+    private static Instant readExpiry(Path file) throws IOException {
+        try {
+            return CertificateAuthority.parseCertificate(Files.readString(file))
+                    .getNotAfter()
+                    .toInstant();
+        } catch (CertificateException e) {
+            throw new IOException(file + " holds no certificate", e);
+        }
     }
 
     /** Returns an error about one key of the configuration file. */

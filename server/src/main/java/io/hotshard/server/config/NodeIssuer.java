@@ -2,13 +2,13 @@ package io.hotshard.server.config;
 
 import io.hotshard.client.ClusterFile;
 import io.hotshard.cluster.directory.NodeRecord;
-import io.hotshard.server.config.CertificateAuthority.PemIdentity;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the configurations of added nodes, and the cluster files, in a directory that 'init' created. */
@@ -23,7 +23,7 @@ public final class NodeIssuer {
         this.directory = directory;
         templateDirectory = NodeDirectory.locateTemplate(directory);
         template = templateDirectory.readConfig();
-        authority = template.cluster().usesTls() ? loadAuthority(directory) : null;
+        authority = template.cluster().usesTls() ? CertificateAuthority.loadAuthority(directory) : null;
     }
 
     /** Returns the directory's record of a new node. Throws ConfigurationException if the transport forbids address. */
@@ -49,23 +49,14 @@ public final class NodeIssuer {
 
     /** Changes clusterFile, and the client.json beside it if there is one. */
     public static void updateClusterFiles(Path clusterFile, UnaryOperator<ClusterFile> change) throws IOException {
-        for (Path file : List.of(clusterFile, clusterFile.resolveSibling(ClusterInitializer.CLIENT_FILE_NAME))) {
-            if (Files.exists(file)) {
-                change.apply(ClusterFile.readFile(file)).writeFile(file);
-            }
+        for (Path file : listClusterFiles(clusterFile)) {
+            change.apply(ClusterFile.readFile(file)).writeFile(file);
         }
     }
 
-    private static CertificateAuthority loadAuthority(Path directory) throws IOException {
-        try {
-            return new CertificateAuthority(new PemIdentity(
-                    Files.readString(directory.resolve(ClusterInitializer.CA_CERTIFICATE_NAME)),
-                    Files.readString(directory.resolve(ClusterInitializer.CA_KEY_NAME))));
-        } catch (IOException | GeneralSecurityException e) {
-            throw new ConfigurationException(
-                    "adding a node needs the cluster's ca.crt and ca.key in " + directory + "; restore them (" + e
-                            + ")",
-                    e);
-        }
+    static List<Path> listClusterFiles(Path clusterFile) {
+        return Stream.of(clusterFile, clusterFile.resolveSibling(ClusterInitializer.CLIENT_FILE_NAME))
+                .filter(Files::exists)
+                .toList();
     }
 }

@@ -25,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +45,12 @@ final class CommandLineTest {
             JsonNode result = runForJson(deposit);
             assertEquals(5, result.get("balanceCents").asInt());
             assertTrue(runForJson("status --json --cluster FILE").get("healthy").asBoolean());
+
+            Path wrongTokenFile = directory.resolve("wrong-token.json");
+            List<ClusterFile.Node> nodes =
+                    ClusterFile.readFile(directory.resolve("cluster.json")).nodes();
+            new ClusterFile("wrong", null, null, nodes).writeFile(wrongTokenFile);
+            assertFailure("call getWallet {} --cluster " + wrongTokenFile, "UNAUTHENTICATED");
 
             int leaderNodeId = runForJson("locate fan:7 --json --cluster FILE")
                     .required("leaderNodeId")
@@ -78,10 +85,10 @@ final class CommandLineTest {
     void callReportsUnknownOutcomeIfRefusalFollowsUnansweredAttempt() throws IOException {
         HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         byte[] refusal = "{\"error\":\"OVERLOADED\",\"outcome\":\"NOT_APPLIED\"}".getBytes(StandardCharsets.UTF_8);
+        AtomicBoolean dropsNextRequest = new AtomicBoolean();
         server.createContext("/", exchange -> {
-            // As 127.0.0.1 the server drops the connection, and as localhost it refuses the call.
             try (exchange) {
-                if (exchange.getRequestHeaders().getFirst("Host").startsWith("localhost")) {
+                if (!dropsNextRequest.getAndSet(false)) {
                     exchange.sendResponseHeaders(429, refusal.length);
                     exchange.getResponseBody().write(refusal);
                 }
@@ -99,8 +106,14 @@ final class CommandLineTest {
             assertEquals(
                     new String(refusal, StandardCharsets.UTF_8) + "\n",
                     runCommand("call write {} --cluster FILE").errorOutput());
+
+            // The JDK would repeat the dropped request by itself, and return only the refusal.
+            dropsNextRequest.set(true);
+            assertFailure("call write {} --cluster FILE", "no node answered");
+
             file.withNode(new ClusterFile.Node(0, "localhost:1", "http://127.0.0.1:" + port, null, null))
                     .writeFile(directory.resolve("cluster.json"));
+            dropsNextRequest.set(true);
             assertFailure("call write {} --cluster FILE", "may have taken effect");
         } finally {
             server.stop(0);
@@ -177,6 +190,9 @@ final class CommandLineTest {
             cluster.stopNode(0);
             cluster.waitForStatus(
                     current -> current.healthy() && current.operations().isEmpty());
+            Path renewedDirectory = directory.resolve("renewed");
+            runToSuccess("renew-certificates --cluster FILE --directory " + renewedDirectory);
+            cluster.installCertificates(3, renewedDirectory);
             cluster.stopNode(3);
             cluster.deleteData(3);
             cluster.startNode(3);

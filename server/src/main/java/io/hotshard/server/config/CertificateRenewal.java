@@ -1,0 +1,61 @@
+package io.hotshard.server.config;
+
+import io.hotshard.client.ClusterFile;
+import io.hotshard.client.net.Addresses;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.time.Instant;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/**
+ * Renews a cluster's certificates without contacting it, so also after they have expired. The authority keeps its name
+ * and its key, so old and new files trust each other and can be replaced in any order.
+ */
+public final class CertificateRenewal {
+    private CertificateRenewal() {}
+
+    /**
+     * Writes the certificate files of each node of clusterFilePath into outputDirectory, and then updates ca.crt and the
+     * cluster files. The nodes' directories of 'init' are left alone, since they still hold the first-start marker.
+     */
+    public static void renewCertificates(Path clusterFilePath, Path outputDirectory, Instant issueTime)
+            throws IOException {
+        ClusterFile cluster = ClusterFile.readFile(clusterFilePath);
+        Path directory = clusterFilePath.toAbsolutePath().resolveSibling("");
+        if (cluster.caCertificate() == null) {
+            throw new ConfigurationException(clusterFilePath + " has no caCertificate, so the cluster uses no TLS");
+        }
+        try {
+            CertificateAuthority authority =
+                    CertificateAuthority.loadAuthority(directory).renewAuthority(issueTime);
+            Map<Path, ClusterFile> renewedFiles = new LinkedHashMap<>();
+            for (Path path : NodeIssuer.listClusterFiles(clusterFilePath)) {
+                renewedFiles.put(path, replaceAuthority(ClusterFile.readFile(path), authority));
+            }
+            ConfigFiles.createEmptyDirectory(outputDirectory);
+            for (ClusterFile.Node node : cluster.nodes()) {
+                NodeDirectory nodeDirectory = NodeDirectory.locateInCluster(outputDirectory, node.id());
+                ConfigFiles.createPrivateDirectory(nodeDirectory.path());
+                String host = Addresses.parseAddress(node.address()).getHostString();
+                ClusterInitializer.writeCertificate(nodeDirectory, authority, node.id(), host);
+            }
+            ConfigFiles.writeText(
+                    directory.resolve(ClusterInitializer.CA_CERTIFICATE_NAME),
+                    authority.getIdentity().certificate());
+            for (Map.Entry<Path, ClusterFile> entry : renewedFiles.entrySet()) {
+                entry.getValue().writeFile(entry.getKey());
+            }
+        } catch (GeneralSecurityException e) {
+            throw new IOException("cannot renew the certificates: " + e.getMessage(), e);
+        }
+    }
+
+    private static ClusterFile replaceAuthority(ClusterFile file, CertificateAuthority authority)
+            throws IOException, GeneralSecurityException {
+        String bundle = authority.replaceInBundle(Objects.requireNonNullElse(file.caCertificate(), ""));
+        return new ClusterFile(file.token(), file.adminToken(), bundle, file.nodes());
+    }
+}
