@@ -120,6 +120,20 @@ lent rows and through a row's waiters. Both had been assumed short and had thous
 acquire searched again. da64024 replaced them with a sorted map and a hash set. On one machine the same load had shown
 only a backlog of 25 s, from calls whose clients had timed out; since 31a11bc such a call borrows no further rows.
 
+No simulation could show this, because code takes no simulated time. `ContentionCostTest` therefore instruments the
+engine's bytecode, counts branches and returns, and drains a backlog of 1,000 and of 8,000 calls in one partition:
+
+| Code | Steps per call at 1,000 | At 8,000 | Test (ratio below 1.5) |
+|---|---|---|---|
+| With the fix | 1,838 | 1,981 | passes |
+| da64024 reverted | 32,444 | 249,402 | fails |
+| Only the search of the waiters is linear (`scripts/mutate 'is searched for among'`) | 9,835 | 65,978 | fails |
+| Only the search of the rows is linear (the same command) | 9,645 | 65,663 | fails |
+
+It checks the cause and not the outage, and misses a loop inside the JDK that never calls the engine. Two options were only
+reasoned about: a limit on real time, which depends on the machine, and charging the steps to the simulated clock, whose
+verdict would depend on an assumed time per step.
+
 ### 65747bf
 
 The round trip was at least 4 ms. C now had three reserved nodes in the first three runs, and its hot event was isolated
