@@ -9,7 +9,7 @@ cancel_event() {
   local start_ms
   start_ms=$(get_time_ms)
   call_function cancelEvent "{\"eventId\": $event_id}" >/dev/null
-  until [[ $(call_function getAvailability "{\"eventId\": $event_id}") == *'"soldCount":0,'* ]]; do sleep 0.02; done
+  until [[ $(call_function getAvailability "{\"eventId\": $event_id}") == *'"soldCount":0,'* ]]; do sleep 0.1; done
   echo "All orders were refunded $(($(get_time_ms) - start_ms)) ms after cancelEvent"
 }
 

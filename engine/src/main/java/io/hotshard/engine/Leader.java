@@ -188,7 +188,9 @@ final class Leader {
         links.flushLinks(nowNs);
         executor.beginSlice();
         long sliceEndNs = nowNs + TIME_SLICE_NS;
-        for (int round = 0; canExecute && round < MAX_ROUNDS_PER_SLICE && nowNs < sliceEndNs && hasWork(); round++) {
+        for (int round = 0;
+                canExecute && round < MAX_ROUNDS_PER_SLICE && nowNs < sliceEndNs && hasWork(nowNs);
+                round++) {
             runRound(nowNs);
             nowNs = clock.getMonotonicNs();
         }
@@ -212,7 +214,7 @@ final class Leader {
         pipeline.releaseBatches(replica.getCommitIndex(), replica.getConfirmedRound(), nowNs);
         long deadlineNs = Math.min(links.flushLinks(nowNs), nextTimerNs);
         if (canExecute) {
-            deadlineNs = Math.min(deadlineNs, hasWork() ? nowNs : getNextMoveStepNs());
+            deadlineNs = Math.min(deadlineNs, hasWork(nowNs) ? nowNs : getNextPacedWorkNs());
         }
         return replica.isTransferringLeadership() ? deadlineNs : Math.min(deadlineNs, pipeline.getCloseDeadlineNs());
     }
@@ -234,12 +236,16 @@ final class Leader {
         return pipeline.isOpenBatchFull() ? Long.MAX_VALUE : moves.getNextStepNs();
     }
 
-    private boolean hasWork() {
+    private long getNextPacedWorkNs() {
+        return Math.min(getNextMoveStepNs(), canStartCall() ? executor.getDueCallStartNs() : Long.MAX_VALUE);
+    }
+
+    private boolean hasWork(long nowNs) {
         return canStartCall()
                 && (executor.canResumeCall()
                         || executor.countDecodedCalls() > 0
                         || !queue.isEmpty()
-                        || executor.hasDueCalls());
+                        || executor.getDueCallStartNs() <= nowNs);
     }
 
     /** A slow function ends the slice, because a round of such calls would outlast the election timeout. */
@@ -249,7 +255,7 @@ final class Leader {
 
     /** Gives each source of work a turn. Parked calls get the longest, because they hold other shards' rows. */
     private void runRound(long nowNs) {
-        if (executor.hasDueCalls()) {
+        if (executor.getDueCallStartNs() <= nowNs) {
             executor.queueDueCalls(CALLS_PER_TURN);
         }
         executor.prefetchAwakenedCalls(2 * CALLS_PER_TURN);

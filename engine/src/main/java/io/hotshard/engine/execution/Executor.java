@@ -76,7 +76,8 @@ public final class Executor {
         this.directory = directory;
         this.requests = new Requests(context, pipeline, metadata, statistics);
         this.decoder = new CallDecoder(runner, requests::failCaller);
-        this.scheduler = new Scheduler(context.shardId(), runner, pipeline.getEffects(), metadata, statistics);
+        this.scheduler =
+                new Scheduler(context.shardId(), context.clock(), runner, pipeline.getEffects(), metadata, statistics);
         this.parkedCalls = new ParkedCalls(loans);
         this.rowCache = new RowCache(pipeline.getEffects());
         this.transaction = new Transaction(rows, metadata, loans, scheduler, rowCache);
@@ -191,13 +192,16 @@ public final class Executor {
                     parkedCalls.removeCall(call);
                 }
             }
-            case DueCall dueCall -> executeDueCall(dueCall);
+            case DueCall dueCall -> scheduler.executePaced(dueCall, this::executeDueCall);
             case ExportCall exportCall -> executeExport(exportCall);
         }
     }
 
-    public boolean hasDueCalls() {
-        return scheduler.hasDueCalls() && parkedCalls.hasCapacityForDueCalls() && !writeLimits.isDiskFull();
+    /** Returns when {@link #queueDueCalls} should next run, or Long.MAX_VALUE if other events will prompt it. */
+    public long getDueCallStartNs() {
+        return parkedCalls.hasCapacityForDueCalls() && !writeLimits.isDiskFull()
+                ? scheduler.getNextStartNs()
+                : Long.MAX_VALUE;
     }
 
     /** Queues up to maxCallCount scheduled calls whose time has come, for {@link #resumeCall}. */

@@ -9,12 +9,14 @@ import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.SystemTables;
+import io.hotshard.protocol.Clock;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,25 +39,30 @@ final class Scheduler {
     private static final ScheduledCall FIRST_KEY = new ScheduledCall(Long.MIN_VALUE, 0);
 
     private final int shardId;
+    private final Clock clock;
     private final FunctionRunner runner;
     private final EffectWriter effects;
     private final ShardMetadata metadata;
     private final CallStatistics statistics;
+    private final DueCallPacer pacer = new DueCallPacer();
     private final ByteWriter scratch = new ByteWriter();
     /** The calls below this key have been handed out. */
     private ScheduledCall cursor = FIRST_KEY;
     /** No call that has yet to be handed out is due before this. */
     private long nextDueMs = Long.MIN_VALUE;
 
+    private boolean isExecutingDueCall;
     private long postponedCallCount;
 
     Scheduler(
             int shardId,
+            Clock clock,
             FunctionRunner runner,
             EffectWriter effects,
             ShardMetadata metadata,
             CallStatistics statistics) {
         this.shardId = shardId;
+        this.clock = clock;
         this.runner = runner;
         this.effects = effects;
         this.metadata = metadata;
@@ -75,6 +82,9 @@ final class Scheduler {
             // The cursor has passed a call of a range that is still arriving.
             cursor = key;
         }
+        if (!isExecutingDueCall) {
+            pacer.prepayCall();
+        }
         return key;
     }
 
@@ -84,12 +94,15 @@ final class Scheduler {
         nextDueMs = Long.MIN_VALUE;
     }
 
-    boolean hasDueCalls() {
-        return nextDueMs <= metadata.getTimeMs();
+    /** Returns the monotonic time from which due calls may start, or Long.MAX_VALUE if none is due. */
+    long getNextStartNs() {
+        return nextDueMs <= metadata.getTimeMs() ? pacer.getNextStartNs() : Long.MAX_VALUE;
     }
 
     /** Skips the calls whose function or arguments catalog lacks. They stay pending until a deploy restores those. */
     List<DueCall> takeDueCalls(Catalog catalog, int maxCallCount, LongPredicate isServed) {
+        long nowNs = clock.getMonotonicNs();
+        int callCount = pacer.countStartableCalls(maxCallCount, nowNs);
         Map<ScheduledCall, byte[]> dueRows = new LinkedHashMap<>();
         nextDueMs = Long.MAX_VALUE;
         effects.getRows()
@@ -99,7 +112,7 @@ final class Scheduler {
                         cursor.timeMs(),
                         cursor.callId(),
                         (_, _, timeMs, callId, value, length) -> {
-                            if (timeMs > metadata.getTimeMs() || dueRows.size() == maxCallCount) {
+                            if (timeMs > metadata.getTimeMs() || dueRows.size() == callCount) {
                                 nextDueMs = timeMs;
                                 return false;
                             }
@@ -112,7 +125,7 @@ final class Scheduler {
             catalog.getMonitor().beginExecution();
             try {
                 if (isServed.test(SystemTables.readHomeHash(row, 0))) {
-                    calls.add(decodeCall(catalog, key, new ByteReader(row)));
+                    calls.add(decodeCall(catalog, key, new ByteReader(row), nowNs));
                 }
             } catch (MalformedDataException e) {
                 if (Long.bitCount(++postponedCallCount) == 1) {
@@ -125,6 +138,17 @@ final class Scheduler {
             }
         });
         return calls;
+    }
+
+    /** Runs execution, which executes call once, and charges its cost. */
+    void executePaced(DueCall call, Consumer<DueCall> execution) {
+        long startNs = clock.getMonotonicNs();
+        isExecutingDueCall = true;
+        execution.accept(call);
+        isExecutingDueCall = false;
+        if (!call.prepaid) {
+            pacer.chargeExecution(startNs, clock.getMonotonicNs(), call.reservation != null);
+        }
     }
 
     /** Returns false once a function has cancelled the call. */
@@ -174,7 +198,7 @@ final class Scheduler {
                 .get(SystemTables.PARTITION_HASH, SystemTables.SCHEDULED_CALLS, key.timeMs(), key.callId(), scratch);
     }
 
-    private static DueCall decodeCall(Catalog catalog, ScheduledCall key, ByteReader row) {
+    private DueCall decodeCall(Catalog catalog, ScheduledCall key, ByteReader row, long nowNs) {
         row.skipBytes(Long.BYTES);
         int functionId = row.readInt();
         TransactionFunction<?, ?> function = catalog.findFunction(functionId);
@@ -182,6 +206,7 @@ final class Scheduler {
             throw new MalformedDataException("the application has no function with functionId=" + functionId);
         }
         int argumentBytes = row.getRemainingBytes();
-        return new DueCall(key, catalog, function, function.getArgumentCodec().decode(row), argumentBytes);
+        Record arguments = function.getArgumentCodec().decode(row);
+        return new DueCall(key, pacer.chargeStart(nowNs), catalog, function, arguments, argumentBytes);
     }
 }

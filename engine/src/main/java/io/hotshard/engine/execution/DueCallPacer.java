@@ -1,0 +1,56 @@
+package io.hotshard.engine.execution;
+
+/**
+ * Limits the load that a backlog of scheduled calls puts on their shard and on its lenders, because clients wait for the
+ * same threads. Each execution delays the start of further calls by its cost. See journal/tasks.md.
+ *
+ * <p>A call that a client schedules prepays the start of one due call, so no rate of clients' calls outruns the pace.
+ */
+final class DueCallPacer {
+    /** Calls that are not prepaid execute for at most one part in this many of the time. */
+    private static final int TIME_SHARE_DIVISOR = 5;
+    /** Stands for a call's work outside its execution: the log, the followers and the deletion of its row. */
+    private static final long CALL_COST_NS = 4_000;
+    /** A loan costs two commits on the lender's replicas. */
+    private static final long LOAN_COST_NS = 36_000;
+    /** Unused time counts for this long, because a shard's thread wakes about once per batch. */
+    private static final long MAX_CREDIT_NS = 2_000_000;
+    /** Bounds the delay after a slow execution or a pause of the process, counted from the start of the execution. */
+    private static final long MAX_DEBT_NS = 50_000_000;
+
+    private static final int MAX_PREPAID_CALL_COUNT = 1024;
+
+    private long nextStartNs = Long.MIN_VALUE;
+    private int prepaidCallCount;
+
+    void prepayCall() {
+        prepaidCallCount = Math.min(prepaidCallCount + 1, MAX_PREPAID_CALL_COUNT);
+    }
+
+    /** Returns the time from which {@link #countStartableCalls} is positive. */
+    long getNextStartNs() {
+        return prepaidCallCount > 0 ? Long.MIN_VALUE : nextStartNs;
+    }
+
+    int countStartableCalls(int maxCallCount, long nowNs) {
+        return nowNs >= nextStartNs ? maxCallCount : Math.min(prepaidCallCount, maxCallCount);
+    }
+
+    /** Returns whether the call is prepaid. If not, its executions and loans must be charged too. */
+    boolean chargeStart(long nowNs) {
+        if (prepaidCallCount > 0) {
+            prepaidCallCount--;
+            return true;
+        }
+        chargeCost(CALL_COST_NS, nowNs);
+        return false;
+    }
+
+    void chargeExecution(long startNs, long endNs, boolean requestedLoan) {
+        chargeCost((endNs - startNs) * TIME_SHARE_DIVISOR + (requestedLoan ? LOAN_COST_NS : 0), startNs);
+    }
+
+    private void chargeCost(long costNs, long nowNs) {
+        nextStartNs = Math.min(Math.max(nextStartNs, nowNs - MAX_CREDIT_NS) + costNs, nowNs + MAX_DEBT_NS);
+    }
+}
