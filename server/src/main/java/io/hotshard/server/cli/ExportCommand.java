@@ -1,11 +1,10 @@
 package io.hotshard.server.cli;
 
-import io.hotshard.api.Catalog;
 import io.hotshard.api.Table;
+import io.hotshard.client.ClusterFile;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.protocol.json.RecordJson;
-import io.hotshard.server.application.LoadedApplication;
-import io.hotshard.server.deploy.Deployer;
+import io.hotshard.server.deploy.TableResolver;
 import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -34,25 +33,15 @@ final class ExportCommand extends ClusterCommand {
 
     @Override
     public Integer call() throws IOException {
-        Catalog catalog = loadApplication().catalog();
-        Table<?> table = catalog.findTable(tableName);
-        if (table == null) {
-            throw new IllegalArgumentException("table '" + tableName + "' is not one of " + catalog.getTables());
-        }
+        ClusterFile cluster = readClusterFile();
+        Table<?> table = TableResolver.resolveTable(cluster, tableName, applicationJar);
         // Unlike System.out, this stream reports a full disk or a closed pipe.
         OutputStream output = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), BUFFER_BYTES);
-        try (HotshardClient client = HotshardClient.connect(readClusterFile())) {
+        try (HotshardClient client = HotshardClient.connect(cluster)) {
             client.exportTable(table, row -> writeRow(output, row));
         }
         output.flush();
         return SUCCESS;
-    }
-
-    private LoadedApplication loadApplication() throws IOException {
-        byte[] deployedJar = applicationJar == null ? new Deployer(readClusterFile(), _ -> {}).fetchActiveJar() : null;
-        return deployedJar == null
-                ? LoadedApplication.loadFile(applicationJar)
-                : LoadedApplication.loadJar(deployedJar, 0);
     }
 
     private static void writeRow(OutputStream output, Record row) {

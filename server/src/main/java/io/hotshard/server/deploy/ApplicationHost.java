@@ -82,7 +82,10 @@ public final class ApplicationHost implements AutoCloseable {
                 .addTo(router);
     }
 
-    /** Applies each new deployment to node, in the background. It retries until it succeeds or another arrives. onFollowed then receives the application that the shards run, whether or not that has changed. */
+    /**
+     * Applies each new deployment to node, in the background. It retries until it succeeds or another arrives.
+     * onFollowed then receives the application that the shards run, whether or not that has changed.
+     */
     public void followDeployments(Node node, Consumer<LoadedApplication> onFollowed) {
         node.addSettingListener(SETTING_NAME, (setting, onApplied) -> {
             latestSetting = setting.value();

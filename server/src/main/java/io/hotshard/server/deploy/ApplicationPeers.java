@@ -22,6 +22,8 @@ final class ApplicationPeers {
     /** Enough that one is likely to be up. A node that misses a part fetches it from the others. */
     private static final int SAMPLE_SIZE = 8;
 
+    private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(5);
+
     private final Supplier<List<ClusterFile.Node>> nodes;
     private final NodeHttpClient http;
 
@@ -36,6 +38,11 @@ final class ApplicationPeers {
                 new NodeHttpClient(cluster, Objects.requireNonNullElse(cluster.adminToken(), cluster.token()), timeout);
     }
 
+    /** Creates the client of a command, which asks the nodes of the cluster file. */
+    ApplicationPeers(ClusterFile cluster) {
+        this(cluster, cluster::nodes, COMMAND_TIMEOUT);
+    }
+
     /** Returns the newest deployment that a sample of the nodes has applied. */
     Deployment fetchDeployment() throws IOException {
         return Collections.max(
@@ -43,7 +50,17 @@ final class ApplicationPeers {
                 Comparator.comparingLong(Deployment::revision));
     }
 
-    Schema fetchFoundingSchema() throws IOException {
+    /** Returns the distinct schemas that have run up to deployment. */
+    List<Schema> fetchSchemaHistory(Deployment deployment) throws IOException {
+        Blob history = deployment.schemaHistory();
+        return history == null
+                ? List.of(fetchFoundingSchema())
+                : Deployment.MAPPER
+                        .readValue(history.readContent(this::fetchPart), Deployment.SchemaHistory.class)
+                        .schemas();
+    }
+
+    private Schema fetchFoundingSchema() throws IOException {
         return askUntilAnswered(node ->
                 Deployment.MAPPER.readValue(fetchBody(node, ApplicationRoutes.FOUNDING_SCHEMA_PATH), Schema.class));
     }

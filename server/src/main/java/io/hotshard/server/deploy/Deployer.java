@@ -14,14 +14,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces the application of a running cluster. Each step is one change of the {@link Deployment}, which all live
- * nodes apply before the next. The cluster serves in every intermediate state, so an interrupted deploy can be repeated.
+ * nodes apply before the next. The cluster serves in every intermediate state, so an interrupted deploy can be
+ * repeated.
  */
 public final class Deployer {
-    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration STEP_TIMEOUT = Duration.ofSeconds(60);
     private static final int MAX_REPORTED_PROBLEMS = 20;
 
@@ -31,7 +30,7 @@ public final class Deployer {
 
     public Deployer(ClusterFile cluster, Consumer<String> progress) {
         this.admin = new AdminClient(cluster);
-        this.nodes = new ApplicationPeers(cluster, cluster::nodes, REQUEST_TIMEOUT);
+        this.nodes = new ApplicationPeers(cluster);
         this.progress = progress;
     }
 
@@ -39,7 +38,7 @@ public final class Deployer {
     public long deployJar(byte[] jar, boolean allowRemovals) throws IOException {
         Schema schema = Schema.describeCatalog(LoadedApplication.loadJar(jar, 0).catalog());
         Deployment deployment = fetchDeployment();
-        List<Schema> history = new ArrayList<>(fetchHistory(deployment));
+        List<Schema> history = new ArrayList<>(nodes.fetchSchemaHistory(deployment));
         Schema activeSchema = history.get(deployment.engines().schemaIndex());
         requireNoProblems(SchemaComparison.findProblems(history, activeSchema, schema, allowRemovals), deployment);
 
@@ -61,24 +60,9 @@ public final class Deployer {
         return release.version();
     }
 
-    /** Returns the jar that the shards run, or null if there has been no deploy. */
-    public byte @Nullable [] fetchActiveJar() throws IOException {
-        Blob jar = nodes.fetchDeployment().engines().jar();
-        return jar == null ? null : jar.readContent(nodes::fetchPart);
-    }
-
     private Deployment fetchDeployment() throws IOException {
         SettingRecord setting = admin.findSetting(ApplicationHost.SETTING_NAME);
         return setting == null ? Deployment.INITIAL : Deployment.decodeJson(setting.value());
-    }
-
-    private List<Schema> fetchHistory(Deployment deployment) throws IOException {
-        Blob history = deployment.schemaHistory();
-        return history == null
-                ? List.of(nodes.fetchFoundingSchema())
-                : Deployment.MAPPER
-                        .readValue(history.readContent(nodes::fetchPart), SchemaHistory.class)
-                        .schemas();
     }
 
     private Blob uploadContent(byte[] content) throws IOException {

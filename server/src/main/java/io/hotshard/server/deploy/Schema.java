@@ -69,7 +69,7 @@ public record Schema(List<TableSchema> tables, List<FunctionSchema> functions) {
                                 && old.countResultConstants() < function.countResultConstants()));
     }
 
-    private static TableSchema describeTable(Table<?> table) {
+    static TableSchema describeTable(Table<?> table) {
         List<Component> components = RecordSchema.getSchema(table.getRowType()).components();
         List<Component> keys = Stream.of(PartitionId.class, Key.class)
                 .flatMap(annotation -> components.stream()

@@ -1,0 +1,44 @@
+package io.hotshard.server.deploy;
+
+import io.hotshard.api.Table;
+import io.hotshard.client.ClusterFile;
+import io.hotshard.server.application.LoadedApplication;
+import io.hotshard.server.config.ConfigurationException;
+import io.hotshard.server.deploy.Schema.TableSchema;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the declaration that decodes the rows of a running cluster's table. */
+public final class TableResolver {
+    private TableResolver() {}
+
+    /**
+     * Returns the table from jarFile, or if that is null from the deployed jar or else the bundled application. Rows
+     * are requested by table ID, so a declaration that the cluster has never run would read another table or none.
+     */
+    public static Table<?> resolveTable(ClusterFile cluster, String tableName, @Nullable Path jarFile)
+            throws IOException {
+        ApplicationPeers nodes = new ApplicationPeers(cluster);
+        Deployment deployment = nodes.fetchDeployment();
+        List<TableSchema> clusterTables = nodes.fetchSchemaHistory(deployment).stream()
+                .flatMap(schema -> schema.tables().stream())
+                .toList();
+        List<String> tableNames =
+                clusterTables.stream().map(TableSchema::name).distinct().toList();
+        if (!tableNames.contains(tableName)) {
+            throw new ConfigurationException("table '" + tableName + "' is not one of " + tableNames);
+        }
+        Blob deployedJar = deployment.engines().jar();
+        LoadedApplication application = jarFile == null && deployedJar != null
+                ? LoadedApplication.loadJar(deployedJar.readContent(nodes::fetchPart), 0)
+                : LoadedApplication.loadFile(jarFile);
+        Table<?> table = application.catalog().findTable(tableName);
+        if (table == null || !clusterTables.contains(Schema.describeTable(table))) {
+            throw new ConfigurationException(
+                    "give --application with a jar that declares table '" + tableName + "' as the cluster does");
+        }
+        return table;
+    }
+}
