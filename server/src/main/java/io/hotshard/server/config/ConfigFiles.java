@@ -57,9 +57,13 @@ public final class ConfigFiles {
     public static void writeBytes(Path file, byte[] content) throws IOException {
         Path directory = file.toAbsolutePath().resolveSibling(".");
         Path temporaryFile = Files.createTempFile(directory, "config", ".tmp");
-        Files.write(temporaryFile, content);
-        syncPath(temporaryFile);
-        Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        try {
+            Files.write(temporaryFile, content);
+            syncPath(temporaryFile);
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+        } finally {
+            Files.deleteIfExists(temporaryFile);
+        }
         syncPath(directory);
     }
 

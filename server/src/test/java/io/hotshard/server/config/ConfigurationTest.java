@@ -42,6 +42,15 @@ public final class ConfigurationTest {
     Path directory;
 
     @Test
+    void failedWriteLeavesNoTemporaryFile() throws IOException {
+        Path subdirectory = Files.createDirectory(directory.resolve("node.json"));
+        assertThrows(IOException.class, () -> ConfigFiles.writeText(subdirectory, "secret"));
+        try (Stream<Path> entries = Files.list(directory)) {
+            assertEquals(List.of(subdirectory), entries.toList());
+        }
+    }
+
+    @Test
     void remoteHostsGetTlsAndOwnerOnlySecrets() throws IOException {
         ClusterFile cluster = writeCluster("a.invalid", "b.invalid:8000", "[2001:db8::1]:9000/west");
         assertEquals(
