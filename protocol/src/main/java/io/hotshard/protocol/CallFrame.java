@@ -17,7 +17,10 @@ import java.util.Arrays;
  * the shard queue a call fairly without decoding it, and has no effect on its result.
  */
 public final class CallFrame {
-    /** Names no function. A client calls it to find the leader, which alone does not answer UNAVAILABLE. Another replica withholds its answer for a while, in case it is elected. */
+    /**
+     * Names no function. A client calls it to find the leader, which alone does not answer UNAVAILABLE. Another replica
+     * withholds its answer for a while, in case it is elected.
+     */
     public static final int PROBE_FUNCTION_ID = 0;
 
     /** The size of callId, functionId and requestId. */

@@ -24,7 +24,10 @@ public record ClusterOptions(
         ShardOptions shardOptions,
         @Nullable ControlPlane controlPlane,
         @Nullable RelayOptions relayOptions) {
-    /** The first foundingNodeCount nodes found the cluster. The others run, and wait to be added. The founders are in zoneCount zones. */
+    /**
+     * The first foundingNodeCount nodes found the cluster. The others run, and wait to be added. The founders are in
+     * zoneCount zones.
+     */
     public record ControlPlane(int foundingNodeCount, int zoneCount, ControlOptions options) {}
 
     private static final int KIB = 1024;

@@ -152,9 +152,9 @@ final class SimulatedOperator {
                 submitCommand(new Command.PutSetting(
                         SETTING_NAME, new byte[] {(byte) random.nextInt()}, Command.PutSetting.ANY_VERSION));
             case DESTROY_NODE -> {
-                SimulatedNode victim = cluster.getNodes().get(destroyableNodeId);
-                if (reserveDiskDamage(victim)) {
-                    victim.destroyMachine();
+                SimulatedNode destroyedNode = cluster.getNodes().get(destroyableNodeId);
+                if (reserveDiskDamage(destroyedNode)) {
+                    destroyedNode.destroyMachine();
                 }
             }
             case EMPTY_DATA_DIRECTORY -> {

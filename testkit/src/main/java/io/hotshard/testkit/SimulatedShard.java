@@ -111,7 +111,9 @@ final class SimulatedShard {
         }
     }
 
-    /** Compares the rows of the followers that have applied a leader's whole log, and so have passed any fuzzy state. */
+    /**
+     * Compares the rows of the followers that have applied a leader's whole log, and so have passed any fuzzy state.
+     */
     void checkCaughtUpFollowers() {
         ReplicaHost leader = findLeader();
         if (leader == null) {

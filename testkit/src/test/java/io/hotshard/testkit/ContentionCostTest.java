@@ -36,7 +36,10 @@ final class ContentionCostTest {
                 "stepsPerCall grew from " + smallStepsPerCall + " to " + largeStepsPerCall);
     }
 
-    /** The acquires of callCount rows of one partition all wait for one scan, are repeated, and are then granted at once. */
+    /**
+     * The acquires of callCount rows of one partition all wait for one scan, are repeated, and are then granted at
+     * once.
+     */
     static final class Backlog implements IntConsumer {
         @Override
         public void accept(int callCount) {

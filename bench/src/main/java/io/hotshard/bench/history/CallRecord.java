@@ -38,7 +38,10 @@ public class CallRecord {
     public int amountCents;
     /** The order or hold that the call names, or 0 if the generator had none. */
     public long subjectId;
-    /** The new order or hold, the balance, the number of taken seats, or the length of an order list (NONE if it has several pages). */
+    /**
+     * The new order or hold, the balance, the number of taken seats, or the length of an order list (NONE if it has
+     * several pages).
+     */
     public long resultValue;
     /** A hold's expiry time, from the start of the run. */
     public int expiresAtMs;

@@ -8,7 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.agrona.IoUtil;
 
-/** A local cluster on free ports whose processes and files are removed by {@link #close}, or when the JVM is stopped. */
+/**
+ * A local cluster on free ports whose processes and files are removed by {@link #close}, or when the JVM is stopped.
+ */
 public final class TemporaryCluster implements AutoCloseable {
     private final Path directory = Files.createTempDirectory("hotshard-").toRealPath();
 

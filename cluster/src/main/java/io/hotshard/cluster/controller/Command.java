@@ -25,7 +25,8 @@ public sealed interface Command {
     record EndIsolation(String partition) implements Command {}
 
     /**
-     * Distributes a value to all nodes; see {@link SettingRecord}. Unless the setting has this value already, it must be at expectedVersion, where 0 means absent.
+     * Distributes a value to all nodes; see {@link SettingRecord}. Unless the setting has this value already, it must
+     * be at expectedVersion, where 0 means absent.
      */
     record PutSetting(String name, byte[] value, long expectedVersion) implements Command {
         public static final long ANY_VERSION = -1;

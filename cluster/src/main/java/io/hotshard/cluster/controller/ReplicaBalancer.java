@@ -91,7 +91,9 @@ final class ReplicaBalancer {
                 .map(shard::withVoters);
     }
 
-    /** Searches breadth-first from leaders to their followers. The last step leaves a shorter chain for the next plan. */
+    /**
+     * Searches breadth-first from leaders to their followers. The last step leaves a shorter chain for the next plan.
+     */
     private Optional<ShardRecord> findLastStepOfChain(int sourceNodeId) {
         Map<Integer, List<ShardRecord>> shardsByLeader = movableShards.stream()
                 .collect(Collectors.groupingBy(shard -> shard.getVoterNodeIds().getFirst()));

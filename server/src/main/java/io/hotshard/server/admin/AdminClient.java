@@ -147,7 +147,9 @@ public final class AdminClient {
         return waitForStatus(ClusterStatus::healthy, timeout);
     }
 
-    /** Returns once no reachable node is warming up. Polls rarely, since each answer takes CPU time from the warm-up. */
+    /**
+     * Returns once no reachable node is warming up. Polls rarely, since each answer takes CPU time from the warm-up.
+     */
     public void waitUntilWarm(Duration timeout) throws IOException {
         waitUntil(this::getClusterStatus, status -> !status.hasWarmingNode(), WARM_UP_POLL_INTERVAL, timeout);
     }

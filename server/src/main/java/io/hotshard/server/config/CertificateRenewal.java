@@ -18,8 +18,8 @@ public final class CertificateRenewal {
     private CertificateRenewal() {}
 
     /**
-     * Writes the certificate files of each node of clusterFilePath into outputDirectory, and then updates ca.crt and the
-     * cluster files. The nodes' directories of 'init' are left alone, since they still hold the first-start marker.
+     * Writes the certificate files of each node of clusterFilePath into outputDirectory, and then updates ca.crt and
+     * the cluster files. The nodes' directories of 'init' are left alone, since they still hold the first-start marker.
      */
     public static void renewCertificates(Path clusterFilePath, Path outputDirectory, Instant issueTime)
             throws IOException {

@@ -13,7 +13,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The founding layout, which is equal on all nodes and never changes. A node's ID is its index in nodes, and the last reservedNodeCount nodes are reserved. */
+/**
+ * The founding layout, which is equal on all nodes and never changes. A node's ID is its index in nodes, and the last
+ * reservedNodeCount nodes are reserved.
+ */
 public record ClusterConfig(
         UUID id,
         long creationTimeMs,
