@@ -9,6 +9,9 @@ import io.hotshard.server.config.NodeAddress;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.Setting;
 import io.hotshard.server.config.Transport;
+import io.hotshard.server.http.FunctionRoutes;
+import io.hotshard.server.http.HttpPipeline;
+import io.hotshard.server.http.HttpRouter;
 import io.hotshard.server.node.DataDirectory;
 import io.hotshard.server.node.Node;
 import io.hotshard.server.node.NodeTls;
@@ -26,30 +29,46 @@ import org.jspecify.annotations.Nullable;
 
 /** Three nodes in this process, with real sockets and files, and credentials of their own. */
 final class ScratchCluster implements AutoCloseable {
-    private static final int NODE_COUNT = 3;
+    static final int NODE_COUNT = 3;
     private static final long MIB = 1024 * 1024;
     /** From this count on, the loops have all their roles. */
     private static final long MAX_LOOP_COUNT = 3;
 
+    /** Low enough that the warm-up's clients exceed it. */
+    private static final long RELAY_FRAMES_PER_SECOND = 500;
+
+    /**
+     * The properties of a cluster that select code paths.
+     *
+     * @param loopCount the scratch nodes hand frames between threads just as a node with this many loops does
+     */
+    record Layout(int shardCount, long loopCount, boolean usesRelays) {}
+
+    private record RunningNode(Node node, ForwardingClients forwardingClients) {
+        void close() {
+            forwardingClients.close();
+            node.close();
+        }
+    }
+
     private final Path directory;
     private final Catalog catalog;
-    private final long loopCount;
+    private final Layout layout;
     private final ClusterConfig cluster;
     private final Credentials credentials = Credentials.generateCredentials();
     private final @Nullable NodeTls tls;
     private final List<DataDirectory> dataDirectories = new ArrayList<>();
-    private final Queue<Node> nodes = new ArrayDeque<>();
+    private final Queue<RunningNode> nodes = new ArrayDeque<>();
     private int restartCount;
 
-    /** The nodes hand frames between threads just as a node with loopCount loops does. */
-    ScratchCluster(Path directory, Catalog catalog, long loopCount, @Nullable NodeTls tls) throws IOException {
+    ScratchCluster(Path directory, Catalog catalog, Layout layout, @Nullable NodeTls tls) throws IOException {
         this.directory = directory;
         this.catalog = catalog;
-        this.loopCount = loopCount;
+        this.layout = layout;
         this.tls = tls;
         List<NodeAddress> addresses = LoopbackPorts.findScratchAddresses(NODE_COUNT);
         this.cluster = ClusterConfig.createCluster(
-                addresses, NODE_COUNT, NODE_COUNT, tls == null ? Transport.LOOPBACK : Transport.TLS);
+                addresses, layout.shardCount(), NODE_COUNT, tls == null ? Transport.LOOPBACK : Transport.TLS);
     }
 
     void startNodes() throws IOException {
@@ -62,6 +81,15 @@ final class ScratchCluster implements AutoCloseable {
         }
     }
 
+    /** Makes the calls of the next durationMs a backlog. */
+    void stallExecutors(long durationMs) {
+        for (RunningNode running : nodes) {
+            running.node().collectStatus().join().shards().forEach(shard -> {
+                var _ = running.node().submitCommand(shard.shardId(), replica -> replica.stallExecutor(durationMs));
+            });
+        }
+    }
+
     /** Stops the node that has run longest, without a handover, and starts it again. */
     void restartNextNode() throws IOException {
         nodes.remove().close();
@@ -70,21 +98,33 @@ final class ScratchCluster implements AutoCloseable {
 
     private void startNode(int nodeId) throws IOException {
         NodeConfig config = createConfig(nodeId);
-        nodes.add(
-                Node.startNode(config.dataDirectory(), config, catalog, dataDirectories.get(nodeId), tls, () -> false));
+        Node node =
+                Node.startNode(config.dataDirectory(), config, catalog, dataDirectories.get(nodeId), tls, () -> false);
+        ForwardingClients forwardingClients = new ForwardingClients(node, getClusterFile());
+        nodes.add(new RunningNode(node, forwardingClients));
+        HttpRouter router = new HttpRouter(credentials.applicationToken(), credentials.adminToken());
+        new FunctionRoutes(() -> catalog, forwardingClients::getCurrentLoopClient).addTo(router);
+        new OperatorRoutes(node, null).addTo(router);
+        node.bindHttpPort(pipeline -> HttpPipeline.installHandlers(pipeline, router));
     }
 
     private NodeConfig createConfig(int nodeId) {
         // Small limits make segment rollovers, checkpoints and result spills happen within seconds.
         Map<String, Long> settings = Map.of(
                 Setting.EVENT_LOOP_COUNT.getKey(),
-                Math.min(loopCount, MAX_LOOP_COUNT),
+                Math.min(layout.loopCount(), MAX_LOOP_COUNT),
                 Setting.LOG_SEGMENT_BYTES.getKey(),
                 MIB,
                 Setting.MIN_CHECKPOINT_INTERVAL_BYTES.getKey(),
                 2 * MIB,
                 Setting.RESULT_MEMORY_BYTES.getKey(),
-                4 * MIB);
+                4 * MIB,
+                Setting.RELAY_MIN_NODE_COUNT.getKey(),
+                layout.usesRelays() ? NODE_COUNT : NODE_COUNT + 1L,
+                Setting.RELAY_FRAMES_PER_SECOND.getKey(),
+                RELAY_FRAMES_PER_SECOND,
+                Setting.RELAY_FAN_IN.getKey(),
+                1L);
         return new NodeConfig(
                 NodeConfig.VERSION, nodeId, "warm-up." + nodeId, null, null, settings, credentials, cluster, null);
     }
@@ -96,7 +136,7 @@ final class ScratchCluster implements AutoCloseable {
     /** Stops the nodes and deletes their files. */
     @Override
     public void close() throws IOException {
-        nodes.forEach(Node::close);
+        nodes.forEach(RunningNode::close);
         for (DataDirectory data : dataDirectories) {
             data.close();
         }

@@ -1,8 +1,6 @@
 package io.hotshard.server;
 
 import io.hotshard.client.ClusterFile;
-import io.hotshard.client.HotshardClient;
-import io.hotshard.client.core.ClientOptions;
 import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.server.admin.NodeStatus;
 import io.hotshard.server.application.LoadedApplication;
@@ -22,7 +20,6 @@ import io.hotshard.storage.Prefaulter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
@@ -40,14 +37,15 @@ public final class Server implements AutoCloseable {
     }
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
+    /** A replica that has more unapplied entries is replaying its log. */
+    private static final long MAX_LIVE_UNAPPLIED_ENTRY_COUNT = 100;
 
     private final DataDirectory data;
     private final ApplicationHost applications;
     private final WarmUps warmUps;
     private final Node node;
     private final ConsoleRoutes console;
-    /** One for each loop that serves HTTP, so that a forwarded call stays on its thread. */
-    private final List<HotshardClient> forwardingClients;
+    private final ForwardingClients forwardingClients;
 
     private Server(
             NodeConfig config,
@@ -68,9 +66,7 @@ public final class Server implements AutoCloseable {
                 data,
                 tls,
                 warmUps::isFirstPending);
-        this.forwardingClients = node.getClientEventLoops().stream()
-                .map(loop -> HotshardClient.create(cluster, ClientOptions.DEFAULT, loop))
-                .toList();
+        this.forwardingClients = new ForwardingClients(node, cluster);
     }
 
     /** Checks the configuration, and returns once the node listens on both ports. It then warms up. */
@@ -113,7 +109,7 @@ public final class Server implements AutoCloseable {
     public void close() throws IOException {
         applications.close();
         warmUps.cancelAndWait();
-        forwardingClients.forEach(HotshardClient::close);
+        forwardingClients.close();
         node.close();
         data.close();
     }
@@ -121,25 +117,21 @@ public final class Server implements AutoCloseable {
     private boolean isLoadingReplicas() {
         NodeStatus status = node.collectStatus().join();
         return !status.closedShards().isEmpty()
-                || status.shards().stream().anyMatch(shard -> shard.replica().role() == ReplicaStatus.Role.REJOINING);
+                || status.shards().stream().anyMatch(shard -> isCatchingUp(shard.replica()));
+    }
+
+    private static boolean isCatchingUp(ReplicaStatus replica) {
+        return replica.role() == ReplicaStatus.Role.REJOINING
+                || replica.lastIndex() - replica.appliedIndex() > MAX_LIVE_UNAPPLIED_ENTRY_COUNT;
     }
 
     private void serveHttp(Credentials credentials, @Nullable Instant certificateExpiry) {
         HttpRouter router = new HttpRouter(credentials.applicationToken(), credentials.adminToken());
-        new FunctionRoutes(applications::getFrontEndCatalog, this::getCurrentLoopClient).addTo(router);
+        new FunctionRoutes(applications::getFrontEndCatalog, forwardingClients::getCurrentLoopClient).addTo(router);
         applications.addRoutes(router);
         new OperatorRoutes(node, certificateExpiry).addTo(router);
         console.addTo(router);
         node.bindHttpPort(pipeline -> HttpPipeline.installHandlers(pipeline, router));
-    }
-
-    private HotshardClient getCurrentLoopClient() {
-        for (HotshardClient client : forwardingClients) {
-            if (client.getEventLoop().inEventLoop()) {
-                return client;
-            }
-        }
-        return forwardingClients.getFirst();
     }
 
     private static LoadedApplication loadApplication(NodeDirectory directory, NodeConfig config) throws IOException {

@@ -1,6 +1,7 @@
 package io.hotshard.server;
 
 import com.sun.management.ThreadMXBean;
+import io.hotshard.server.ScratchCluster.Layout;
 import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.Setting;
@@ -18,8 +19,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the application's typical calls through a scratch cluster, beside the real node and at the lowest priority,
- * until the JIT has compiled the paths of leaders, followers, loans and failovers. See journal/warm-up.md.
+ * Runs the application's typical calls through scratch clusters, beside the real node and at the lowest priority.
+ *
+ * <p>Compiled code is discarded at the first branch that its profile lacks. So the first cluster takes the rare branches:
+ * those of many shards, relays, backlogs, failovers, late requests and a shutdown. The second runs cheap, steady traffic
+ * until the JIT is idle. See journal/warm-up.md.
  */
 final class WarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
@@ -31,18 +35,31 @@ final class WarmUp {
     private static final long MAX_IDLE_ALLOCATED_BYTES = 2 << 20;
     private static final long MAX_IDLE_COMPILATION_MS = 150;
     /** Each wave is a burst of rounds. Light and heavy ones alternate, since they take different branches. */
-    private static final int[] WAVE_ROUND_COUNTS = {1, 2, 8, 1, 4, 32};
-    /** Early failovers put their branches in the profiles before C2 compiles. Later ones would only discard code. */
+    private static final int[] LIGHT_WAVE_ROUND_COUNTS = {1, 2, 8, 1, 4};
+
+    private static final int HEAVY_WAVE_ROUND_COUNT = 32;
+    /** With this many, the maps that are keyed by shard ID have collided and grown. */
+    private static final int MAX_SHARD_COUNT = 12;
+
     private static final int FAILOVER_COUNT = 3;
+    private static final long STALL_MS = 100;
+    private static final long LATE_REQUEST_AGE_MS = 5_000;
+
+    private enum Stage {
+        RARE_BRANCHES,
+        STEADY_TRAFFIC
+    }
 
     private final LoadedApplication application;
     private final @Nullable NodeTls tls;
     private final long minCallCount;
-    private final long loopCount;
+    private final Layout realLayout;
     private final long timeoutMs;
     private final CompletableFuture<Boolean> stopSignal = new CompletableFuture<>();
     private volatile boolean pending;
     private volatile @Nullable Thread thread;
+    private long resultCount;
+    private long httpResponseCount;
     private long nextSampleNs = System.nanoTime();
     private long nextSampleCallCount;
     private long sampledCompilationMs;
@@ -51,7 +68,10 @@ final class WarmUp {
         this.application = application;
         this.tls = tls;
         this.minCallCount = config.getSetting(Setting.WARM_UP_CALLS);
-        this.loopCount = config.getSetting(Setting.EVENT_LOOP_COUNT);
+        this.realLayout = new Layout(
+                config.cluster().shardCount(),
+                config.getSetting(Setting.EVENT_LOOP_COUNT),
+                config.cluster().nodes().size() >= config.getSetting(Setting.RELAY_MIN_NODE_COUNT));
         this.timeoutMs = config.getSetting(Setting.WARM_UP_MS);
         this.pending = timeoutMs > 0;
     }
@@ -94,7 +114,13 @@ final class WarmUp {
             if (!pending || application.application().createWarmUpCalls(0).isEmpty()) {
                 return 0;
             }
-            long resultCount = runCluster(directory);
+            long startNs = System.nanoTime();
+            if (runCluster(directory, Stage.RARE_BRANCHES)) {
+                runCluster(directory, Stage.STEADY_TRAFFIC);
+            }
+            long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
+            LOGGER.info(
+                    "Warmed up with {} calls and {} HTTP requests in {} ms", resultCount, httpResponseCount, elapsedMs);
             collectGarbageIfIdle();
             return resultCount;
         } catch (IOException | RuntimeException e) {
@@ -105,31 +131,69 @@ final class WarmUp {
         }
     }
 
-    private long runCluster(Path directory) throws IOException {
-        long startNs = System.nanoTime();
-        try (ScratchCluster cluster = new ScratchCluster(directory, application.catalog(), loopCount, tls)) {
+    long getHttpResponseCount() {
+        return httpResponseCount;
+    }
+
+    /** Returns whether both time and the application's rounds remain. */
+    private boolean runCluster(Path directory, Stage stage) throws IOException {
+        Layout layout = switch (stage) {
+            case RARE_BRANCHES ->
+                new Layout(
+                        Math.clamp(realLayout.shardCount(), ScratchCluster.NODE_COUNT, MAX_SHARD_COUNT),
+                        realLayout.loopCount(),
+                        realLayout.usesRelays());
+            case STEADY_TRAFFIC -> new Layout(ScratchCluster.NODE_COUNT, realLayout.loopCount(), false);
+        };
+        try (ScratchCluster cluster = new ScratchCluster(directory, application.catalog(), layout, tls)) {
             cluster.startNodes();
             try (WarmUpClients clients = new WarmUpClients(cluster.getClusterFile(), application.application())) {
-                runWaves(cluster, clients);
-                long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
-                LOGGER.info("Warmed up with {} calls in {} ms", clients.getResultCount(), elapsedMs);
-                return clients.getResultCount();
+                switch (stage) {
+                    case RARE_BRANCHES -> runFailovers(cluster, clients);
+                    case STEADY_TRAFFIC -> runUntilCompiled(clients);
+                }
+                resultCount += clients.getResultCount();
+                httpResponseCount += clients.getHttpResponseCount();
+                return canContinue(clients);
             }
         }
     }
 
-    private void runWaves(ScratchCluster cluster, WarmUpClients clients) throws IOException {
-        // Wave 0 is round 0, which creates the data that the others use.
-        for (int wave = 0; !stopSignal.isDone() && clients.hasMoreRounds(); wave++) {
-            CompletableFuture<?> results = clients.submitRounds(WAVE_ROUND_COUNTS[wave % WAVE_ROUND_COUNTS.length]);
-            if (wave % 2 == 0 && wave > 0 && wave <= 2 * FAILOVER_COUNT) {
-                cluster.restartNextNode();
-            }
-            CompletableFuture.anyOf(results, stopSignal).join();
-            if (hasCompilerBecomeIdle(clients.getResultCount()) && clients.getResultCount() >= minCallCount) {
+    private void runFailovers(ScratchCluster cluster, WarmUpClients clients) throws IOException {
+        for (int failover = 0; failover < FAILOVER_COUNT && runLightWaves(clients); failover++) {
+            cluster.stallExecutors(STALL_MS);
+            CompletableFuture<?> results =
+                    clients.submitRounds(HEAVY_WAVE_ROUND_COUNT, failover == 1 ? LATE_REQUEST_AGE_MS : 0);
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(STALL_MS));
+            cluster.restartNextNode();
+            waitForWave(results);
+        }
+    }
+
+    private void runUntilCompiled(WarmUpClients clients) {
+        while (runLightWaves(clients)) {
+            waitForWave(clients.submitRounds(HEAVY_WAVE_ROUND_COUNT, 0));
+            long callCount = resultCount + clients.getResultCount();
+            if (hasCompilerBecomeIdle(callCount) && callCount >= minCallCount) {
                 return;
             }
         }
+    }
+
+    /** Returns whether another wave may follow. The first wave is round 0, which creates the data that the others use. */
+    private boolean runLightWaves(WarmUpClients clients) {
+        for (int index = 0; index < LIGHT_WAVE_ROUND_COUNTS.length && canContinue(clients); index++) {
+            waitForWave(clients.submitRounds(LIGHT_WAVE_ROUND_COUNTS[index], 0));
+        }
+        return canContinue(clients);
+    }
+
+    private boolean canContinue(WarmUpClients clients) {
+        return !stopSignal.isDone() && clients.hasMoreRounds();
+    }
+
+    private void waitForWave(CompletableFuture<?> results) {
+        CompletableFuture.anyOf(results, stopSignal).join();
     }
 
     /**

@@ -20,12 +20,14 @@ import java.util.stream.Stream;
 
 /** Sends an application's warm-up calls as a crowd does: over many connections, in frames of all sizes, some twice. */
 final class WarmUpClients implements AutoCloseable {
-    private static final int CLIENT_COUNT = 24;
+    private static final int CLIENT_COUNT = 32;
     private static final int CALLS_PER_DUPLICATE = 64;
+    private static final int CALLS_PER_HTTP_CALL = 8;
 
     private final Application application;
     private final EventLoopGroup loop = Transports.createEventLoopGroup(1, "warm-up-clients");
     private final List<HotshardClient> clients;
+    private final WarmUpHttpClient httpClient;
     private final AtomicLong resultCount = new AtomicLong();
     private int nextRound;
     private boolean hasMoreRounds = true;
@@ -35,11 +37,15 @@ final class WarmUpClients implements AutoCloseable {
         this.clients = Stream.generate(() -> HotshardClient.create(cluster, ClientOptions.DEFAULT, loop))
                 .limit(CLIENT_COUNT)
                 .toList();
+        this.httpClient = new WarmUpHttpClient(cluster, loop);
     }
 
-    /** Submits the next rounds. The future completes when their calls and all follow-ups have ended. */
-    CompletableFuture<?> submitRounds(int roundCount) {
-        Wave wave = new Wave(new SplittableRandom(nextRound));
+    /**
+     * Submits the next rounds, with request IDs that are requestAgeMs old. The future completes when their calls and
+     * all follow-ups have ended.
+     */
+    CompletableFuture<?> submitRounds(int roundCount, long requestAgeMs) {
+        Wave wave = new Wave(new SplittableRandom(nextRound), requestAgeMs);
         List<List<Call<?, ?>>> rounds = Stream.generate(() -> application.createWarmUpCalls(nextRound++))
                 .limit(roundCount)
                 .takeWhile(calls -> !calls.isEmpty())
@@ -61,6 +67,10 @@ final class WarmUpClients implements AutoCloseable {
         return resultCount.get();
     }
 
+    long getHttpResponseCount() {
+        return httpClient.getOkResponseCount();
+    }
+
     @Override
     public void close() {
         clients.forEach(HotshardClient::close);
@@ -71,19 +81,24 @@ final class WarmUpClients implements AutoCloseable {
     private final class Wave {
         private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
         private final SplittableRandom random;
+        private final long requestAgeMs;
         /** The submission itself counts as one call. */
         private int pendingCount = 1;
 
-        Wave(SplittableRandom random) {
+        Wave(SplittableRandom random, long requestAgeMs) {
             this.random = random;
+            this.requestAgeMs = requestAgeMs;
         }
 
         void submitCalls(List<Call<?, ?>> calls) {
             for (Call<?, ?> call : calls) {
-                RequestId requestId = RequestId.create(System.currentTimeMillis(), random);
+                RequestId requestId = RequestId.create(System.currentTimeMillis() - requestAgeMs, random);
                 submitCall(call, requestId, false);
                 if (random.nextInt(CALLS_PER_DUPLICATE) == 0) {
                     submitCall(call, requestId, true);
+                }
+                if (random.nextInt(CALLS_PER_HTTP_CALL) == 0) {
+                    httpClient.offerCall(call, requestId);
                 }
             }
         }

@@ -131,6 +131,7 @@ final class WarmUpTest {
                 NodeTls.loadCertificates(node));
         assertTrue(warmUp.isPending());
         assertEquals(1 + 2L * (ROUND_COUNT - 1), warmUp.runOnScratchCluster(scratchDirectory));
+        assertTrue(warmUp.getHttpResponseCount() > 0);
         assertFalse(warmUp.isPending());
         assertFalse(Files.exists(scratchDirectory));
     }

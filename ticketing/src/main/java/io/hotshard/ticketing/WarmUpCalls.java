@@ -220,6 +220,8 @@ final class WarmUpCalls {
         calls.add(new Call<>(CHECKOUT_HOLD, new HoldRequest(STADIUM_ID, UNKNOWN_ID, pickFanId())));
         calls.add(new Call<>(REFUND_ORDER, new OrderRequest(STADIUM_ID, UNKNOWN_ID)));
         calls.add(new Call<>(GET_ORDER, new OrderRequest(STADIUM_ID, UNKNOWN_ID)));
+        calls.add(
+                new Call<>(TRANSFER_ORDER, new TransferOrderRequest(STADIUM_ID, UNKNOWN_ID, pickFanId(), POOR_FAN_ID)));
         calls.add(new Call<>(GET_WALLET, new WalletRequest(UNKNOWN_ID)));
         calls.add(new Call<>(TRANSFER_FUNDS, new TransferFundsRequest(POOR_FAN_ID, pickFanId(), DEPOSIT_CENTS)));
     }

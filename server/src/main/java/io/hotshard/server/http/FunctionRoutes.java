@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The routes that call and describe an application's functions. */
 public final class FunctionRoutes {
-    static final String FUNCTIONS_PATH = "/v1/functions/";
-    static final String REQUEST_ID_HEADER = "Idempotency-Key";
+    public static final String FUNCTIONS_PATH = "/v1/functions/";
+    public static final String REQUEST_ID_HEADER = "Idempotency-Key";
 
     /** The part of {@link HotshardClient} that the routes use. */
     interface FunctionCaller {

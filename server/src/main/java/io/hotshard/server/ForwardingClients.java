@@ -1,0 +1,32 @@
+package io.hotshard.server;
+
+import io.hotshard.client.ClusterFile;
+import io.hotshard.client.HotshardClient;
+import io.hotshard.client.core.ClientOptions;
+import io.hotshard.server.node.Node;
+import java.util.List;
+
+/** The clients that forward a node's HTTP calls: one for each loop that serves HTTP, so a call stays on its thread. */
+final class ForwardingClients implements AutoCloseable {
+    private final List<HotshardClient> clients;
+
+    ForwardingClients(Node node, ClusterFile cluster) {
+        this.clients = node.getClientEventLoops().stream()
+                .map(loop -> HotshardClient.create(cluster, ClientOptions.DEFAULT, loop))
+                .toList();
+    }
+
+    HotshardClient getCurrentLoopClient() {
+        for (HotshardClient client : clients) {
+            if (client.getEventLoop().inEventLoop()) {
+                return client;
+            }
+        }
+        return clients.getFirst();
+    }
+
+    @Override
+    public void close() {
+        clients.forEach(HotshardClient::close);
+    }
+}
