@@ -20,7 +20,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /** Injects a workload's fault into a local cluster during a run. */
 final class FaultInjector {
@@ -149,7 +148,7 @@ final class FaultInjector {
     private List<Integer> selectNodes(int hotShardId, int hotLeaderId, List<ShardSummary> shards) throws IOException {
         return switch (fault.target()) {
             case HOT_LEADER -> List.of(hotLeaderId);
-            case ALL_NODES -> IntStream.range(0, cluster.getNodeCount()).boxed().toList();
+            case ALL_NODES -> cluster.getNodeIds();
             // Fans are spread by hash, so every shard holds wallets.
             case WALLET_LEADER ->
                 List.of(shards.stream()

@@ -70,6 +70,11 @@ public final class LocalCluster implements AutoCloseable {
         return adminClient;
     }
 
+    /** The IDs have gaps once a node has been removed. */
+    public List<Integer> getNodeIds() {
+        return clusterFile.nodes().stream().map(ClusterFile.Node::id).toList();
+    }
+
     public int getNodeCount() {
         return clusterFile.nodes().size();
     }
@@ -174,10 +179,6 @@ public final class LocalCluster implements AutoCloseable {
     @Override
     public void close() throws IOException {
         killAllNodes();
-    }
-
-    private List<Integer> getNodeIds() {
-        return clusterFile.nodes().stream().map(ClusterFile.Node::id).toList();
     }
 
     private List<Integer> findStoppedNodeIds() {
