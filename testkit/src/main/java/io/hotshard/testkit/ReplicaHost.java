@@ -117,7 +117,7 @@ final class ReplicaHost {
 
     void closeReplica() {
         if (disk != null) {
-            disk.stop();
+            disk.stopTasks();
         }
         if (replica != null) {
             replica.close();

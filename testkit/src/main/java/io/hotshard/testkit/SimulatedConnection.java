@@ -55,7 +55,7 @@ final class SimulatedConnection implements Connector.Connection {
         toNode = new Stream(clientEndpoint, node.getNodeId());
         toClient = new Stream(node.getNodeId(), clientEndpoint);
         if (!node.isRunning()) {
-            reset();
+            resetConnection();
         }
     }
 
@@ -72,9 +72,9 @@ final class SimulatedConnection implements Connector.Connection {
     public void sendFrame(byte[] frame) {
         events.addToDigest(frame);
         if (!closedByClient) {
-            toNode.send(() -> {
+            toNode.sendInOrder(() -> {
                 if (node.getStartCount() != nodeStartCount) {
-                    reset();
+                    resetConnection();
                 } else if (!closedByNode) {
                     node.getTraffic().countClientFrame();
                     node.execute(() -> deliverFrame(frame));
@@ -91,11 +91,11 @@ final class SimulatedConnection implements Connector.Connection {
     @Override
     public void close() {
         closedByClient = true;
-        toNode.send(this::closeNodeSide);
+        toNode.sendInOrder(this::closeNodeSide);
     }
 
     /** Closes the node's end. */
-    void reset() {
+    void resetConnection() {
         closeNodeSide();
         sendToClient(() -> {
             closedByClient = true;
@@ -113,7 +113,7 @@ final class SimulatedConnection implements Connector.Connection {
                 if (node.knowsAllNodes()) {
                     throw e;
                 }
-                reset();
+                resetConnection();
             }
             return;
         }
@@ -133,7 +133,7 @@ final class SimulatedConnection implements Connector.Connection {
     }
 
     private void sendToClient(Runnable delivery) {
-        toClient.send(() -> {
+        toClient.sendInOrder(() -> {
             if (!closedByClient) {
                 delivery.run();
             }
@@ -153,7 +153,7 @@ final class SimulatedConnection implements Connector.Connection {
             this.receiver = receiver;
         }
 
-        void send(Runnable action) {
+        void sendInOrder(Runnable action) {
             deliveries.add(new Delivery(events.getMonotonicNs() + network.drawLatencyNs(), action));
             if (deliveries.size() == 1) {
                 scheduleDelivery();

@@ -45,7 +45,7 @@ final class SimulatedDisk implements Disk {
         }
     }
 
-    void stop() {
+    void stopTasks() {
         stopped = true;
     }
 

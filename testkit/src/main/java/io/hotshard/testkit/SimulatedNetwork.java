@@ -79,7 +79,7 @@ final class SimulatedNetwork {
         if (frameFilter.admitFrame(sender.getNodeId(), receiver.getNodeId(), frame)
                 && random.nextDouble() >= frameFaults.lossRate) {
             Runnable delivery = () -> receiver.receivePeerFrame(sender.getNodeId(), frame);
-            transmit(sender, receiver, delivery);
+            scheduleDelivery(sender, receiver, delivery);
             // Nothing sends a RELAY frame twice, and NOT_APPLIED for a relayed call depends on that.
             if (random.nextDouble() < frameFaults.duplicationRate && Frames.getType(frame) != FrameType.RELAY) {
                 events.schedule(events.drawDurationNs(0.01, MAX_FAULT_DELAY_MS), delivery);
@@ -97,13 +97,15 @@ final class SimulatedNetwork {
     void closeConnections(SimulatedNode node) {
         for (SimulatedNode peer : nodes) {
             if (peer != node) {
-                transmit(node, peer, () -> peer.handlePeerDisconnect(node.getNodeId()));
+                scheduleDelivery(node, peer, () -> peer.handlePeerDisconnect(node.getNodeId()));
             }
         }
-        connections.stream().filter(connection -> connection.getNode() == node).forEach(SimulatedConnection::reset);
+        connections.stream()
+                .filter(connection -> connection.getNode() == node)
+                .forEach(SimulatedConnection::resetConnection);
     }
 
-    private void transmit(SimulatedNode sender, SimulatedNode receiver, Runnable delivery) {
+    private void scheduleDelivery(SimulatedNode sender, SimulatedNode receiver, Runnable delivery) {
         int link = getLink(sender.getNodeId(), receiver.getNodeId());
         if (blockedLinks.get(link)) {
             return;

@@ -65,14 +65,17 @@ final class StateAudit {
                         () -> tables.exportTable(Tables.HOLDS, this::checkHold))
                 .parallel()
                 .forEach(Runnable::run);
-        missingOrders.stream().forEach(index -> report(Kind.LOST_ORDER, describeOrder(index) + " has no row"));
+        missingOrders.stream().forEach(index -> reportViolation(Kind.LOST_ORDER, describeOrder(index) + " has no row"));
         missingFanOrders.stream()
-                .forEach(index -> report(Kind.WRONG_ORDER_LIST, describeOrder(index) + " is not in its owner's list"));
+                .forEach(index ->
+                        reportViolation(Kind.WRONG_ORDER_LIST, describeOrder(index) + " is not in its owner's list"));
         missingWallets.stream()
-                .forEach(index -> report(Kind.WRONG_BALANCE, "fanId=" + dataset.getFanId(index) + " has no wallet"));
+                .forEach(index ->
+                        reportViolation(Kind.WRONG_BALANCE, "fanId=" + dataset.getFanId(index) + " has no wallet"));
         for (int index = 0; index < dataset.getEventCount(); index++) {
             if (missingEvents.get(index) || exportedSeatCounts[index] != dataset.getSeatCount(index)) {
-                report(Kind.WRONG_EVENT_TOTALS, "eventId=" + dataset.getEventId(index) + " lacks its row or seats");
+                reportViolation(
+                        Kind.WRONG_EVENT_TOTALS, "eventId=" + dataset.getEventId(index) + " lacks its row or seats");
             }
         }
     }
@@ -96,7 +99,7 @@ final class StateAudit {
         }
         int callIndex = ledger.findOrder(eventIndex, order.orderId());
         if (callIndex == NONE) {
-            report(Kind.UNACKNOWLEDGED_ORDER, order + " belongs to no acknowledged request");
+            reportViolation(Kind.UNACKNOWLEDGED_ORDER, order + " belongs to no acknowledged request");
             return;
         }
         missingOrders.clear(callIndex);
@@ -105,7 +108,8 @@ final class StateAudit {
                 || order.payerFanId() != dataset.getFanId(call.fanIndex)
                 || order.ownerFanId() != dataset.getFanId(ledger.getOwnerIndex(callIndex))
                 || order.refunded() != ledger.hasEnded(callIndex)) {
-            report(Kind.WRONG_ORDER, order + " differs from " + describeOrder(callIndex) + " and its later calls");
+            reportViolation(
+                    Kind.WRONG_ORDER, order + " differs from " + describeOrder(callIndex) + " and its later calls");
         }
     }
 
@@ -120,7 +124,7 @@ final class StateAudit {
                 || ledger.hasEnded(callIndex)
                 || ledger.getOwnerIndex(callIndex) != fanIndex
                 || !matchesSeatsAndTotal(ledger.history.getCall(callIndex), entry.seats(), entry.totalCents())) {
-            report(Kind.WRONG_ORDER_LIST, entry + " matches no live order of that fan");
+            reportViolation(Kind.WRONG_ORDER_LIST, entry + " matches no live order of that fan");
         } else {
             missingFanOrders.clear(callIndex);
         }
@@ -131,7 +135,7 @@ final class StateAudit {
         if (fanIndex != FOREIGN) {
             missingWallets.clear(fanIndex);
             if (wallet.balanceCents() != balancesCents[fanIndex]) {
-                report(Kind.WRONG_BALANCE, wallet + " should have balanceCents=" + balancesCents[fanIndex]);
+                reportViolation(Kind.WRONG_BALANCE, wallet + " should have balanceCents=" + balancesCents[fanIndex]);
             }
         }
     }
@@ -145,7 +149,7 @@ final class StateAudit {
                     || event.heldCount() != 0
                     || event.soldCount() != soldCount
                     || event.revenueCents() != revenuesCents[eventIndex]) {
-                report(
+                reportViolation(
                         Kind.WRONG_EVENT_TOTALS,
                         event + " should have heldCount=0, soldCount=" + soldCount + ", revenueCents="
                                 + revenuesCents[eventIndex]);
@@ -163,7 +167,7 @@ final class StateAudit {
         for (int seat = block.getFirstSeat(); seat < endSeat; seat++) {
             SeatState expected = soldSeatsByEvent[eventIndex].get(seat) ? SeatState.SOLD : SeatState.FREE;
             if (block.getState(seat) != expected) {
-                report(
+                reportViolation(
                         Kind.WRONG_SEAT_STATE,
                         "seat=" + seat + " of eventId=" + block.eventId() + " is " + block.getState(seat) + ", not "
                                 + expected);
@@ -173,7 +177,7 @@ final class StateAudit {
 
     private void checkHold(Hold hold) {
         if (dataset.findEventIndex(hold.eventId()) != FOREIGN) {
-            report(Kind.REMAINING_HOLD, hold + " has ended or expired, or was never acknowledged");
+            reportViolation(Kind.REMAINING_HOLD, hold + " has ended or expired, or was never acknowledged");
         }
     }
 
@@ -189,7 +193,7 @@ final class StateAudit {
         return "the order of " + ledger.describeCall(ledger.history.getCall(callIndex));
     }
 
-    private void report(Kind kind, String description) {
+    private void reportViolation(Kind kind, String description) {
         ledger.violations.addViolation(kind, description);
     }
 }

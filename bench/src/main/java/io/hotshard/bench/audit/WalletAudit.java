@@ -59,18 +59,18 @@ final class WalletAudit {
     private void checkAnswer(CallRecord call, Bounds balance, Bounds orderCount) {
         if (call.status == Status.INSUFFICIENT_FUNDS) {
             if (!balance.canBeAtMost(findMaxPriceCents(call) - 1, call.sendUs, call.replyUs)) {
-                report(Kind.UNJUSTIFIED_REJECTION, call, ", but the wallet had enough throughout");
+                reportViolation(Kind.UNJUSTIFIED_REJECTION, call, ", but the wallet had enough throughout");
             }
         } else if (call.operation == Operation.LIST_ORDERS) {
             if (call.resultValue != NONE && !orderCount.canBeEqual(call.resultValue, call.sendUs, call.replyUs)) {
-                report(Kind.WRONG_READ, call, " shows an impossible number of orders");
+                reportViolation(Kind.WRONG_READ, call, " shows an impossible number of orders");
             }
         } else if (isWalletRead(call)) {
             if (!balance.canBeEqual(call.resultValue, call.sendUs, call.replyUs)) {
-                report(Kind.WRONG_READ, call, " shows an impossible balance");
+                reportViolation(Kind.WRONG_READ, call, " shows an impossible balance");
             }
         } else if (!balance.canBeAtLeast(0, call.replyUs + 1, call.replyUs + 1)) {
-            report(Kind.WRONG_BALANCE, call, " overdrew the wallet");
+            reportViolation(Kind.WRONG_BALANCE, call, " overdrew the wallet");
         }
     }
 
@@ -147,7 +147,7 @@ final class WalletAudit {
         return dataset.computePriceCents(call.eventIndex, call.firstSeat, call.quantity);
     }
 
-    private void report(Kind kind, CallRecord call, String problem) {
+    private void reportViolation(Kind kind, CallRecord call, String problem) {
         ledger.violations.addViolation(kind, ledger.describeCall(call) + problem);
     }
 }

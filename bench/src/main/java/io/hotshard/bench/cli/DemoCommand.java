@@ -59,7 +59,7 @@ public final class DemoCommand implements Subcommand {
     }
 
     private static Workload createWorkload(int rate) {
-        return WorkloadFile.read("onsale")
+        return WorkloadFile.readWorkload("onsale")
                 .setDuration(DURATION_SECONDS)
                 .setValue("name", "demo")
                 .setValue("fans.count", rate * 5)

@@ -131,7 +131,7 @@ final class WorkloadOptions {
     }
 
     Workload createWorkload(String nameOrPath) {
-        WorkloadFile file = WorkloadFile.read(nameOrPath);
+        WorkloadFile file = WorkloadFile.readWorkload(nameOrPath);
         assignments.forEach((key, text) -> file.setValue(key, parseValue(text)));
         valuesByKey.forEach(file::setValue);
         if (durationSeconds != null) {

@@ -11,7 +11,7 @@ public record GeneratorShare(int generatorIndex, int generatorCount, int threadC
     private static final int MAX_DEFAULT_THREAD_COUNT = 16;
 
     /** Creates a share. A requestedThreadCount of 0 derives it from the peak rate and the processors. */
-    public static GeneratorShare create(
+    public static GeneratorShare createShare(
             Workload workload, int generatorIndex, int generatorCount, int requestedThreadCount) {
         double peakRate = workload.phases().stream()
                 .mapToDouble(phase -> workload.hot().rate() * phase.hotRateFactor()

@@ -50,34 +50,36 @@ public final class TicketingCalls {
         long recipientId = dataset.getFanId(call.recipientIndex);
         Submission submission = new Submission(client, call, callback);
         switch (call.operation) {
-            case PURCHASE_SEATS -> submission.submit(Functions.PURCHASE_SEATS, createSeatRequest(call, eventId, fanId));
-            case HOLD_SEATS -> submission.submit(Functions.HOLD_SEATS, createSeatRequest(call, eventId, fanId));
+            case PURCHASE_SEATS ->
+                submission.submitCall(Functions.PURCHASE_SEATS, createSeatRequest(call, eventId, fanId));
+            case HOLD_SEATS -> submission.submitCall(Functions.HOLD_SEATS, createSeatRequest(call, eventId, fanId));
             case RELEASE_HOLD ->
-                submission.submit(Functions.RELEASE_HOLD, new HoldRequest(eventId, call.subjectId, fanId));
+                submission.submitCall(Functions.RELEASE_HOLD, new HoldRequest(eventId, call.subjectId, fanId));
             case CHECKOUT_HOLD ->
-                submission.submit(Functions.CHECKOUT_HOLD, new HoldRequest(eventId, call.subjectId, fanId));
-            case REFUND_ORDER -> submission.submit(Functions.REFUND_ORDER, new OrderRequest(eventId, call.subjectId));
+                submission.submitCall(Functions.CHECKOUT_HOLD, new HoldRequest(eventId, call.subjectId, fanId));
+            case REFUND_ORDER ->
+                submission.submitCall(Functions.REFUND_ORDER, new OrderRequest(eventId, call.subjectId));
             case TRANSFER_ORDER ->
-                submission.submit(
+                submission.submitCall(
                         Functions.TRANSFER_ORDER,
                         new TransferOrderRequest(eventId, call.subjectId, fanId, recipientId));
             case DEPOSIT_FUNDS ->
-                submission.submit(Functions.DEPOSIT_FUNDS, new DepositRequest(fanId, call.amountCents));
+                submission.submitCall(Functions.DEPOSIT_FUNDS, new DepositRequest(fanId, call.amountCents));
             case TRANSFER_FUNDS ->
-                submission.submit(
+                submission.submitCall(
                         Functions.TRANSFER_FUNDS,
                         new TransferFundsRequest(
                                 fanId,
                                 recipientId,
                                 call.amountCents,
                                 call.homeAtRecipient ? TransferFundsRequest.Home.RECIPIENT : null));
-            case GET_WALLET -> submission.submit(Functions.GET_WALLET, new WalletRequest(fanId));
-            case GET_AVAILABILITY -> submission.submit(Functions.GET_AVAILABILITY, new EventRequest(eventId));
+            case GET_WALLET -> submission.submitCall(Functions.GET_WALLET, new WalletRequest(fanId));
+            case GET_AVAILABILITY -> submission.submitCall(Functions.GET_AVAILABILITY, new EventRequest(eventId));
             case GET_SEAT_MAP ->
-                submission.submit(
+                submission.submitCall(
                         Functions.GET_SEAT_MAP, new SeatMapRequest(eventId, Dataset.FIRST_SECTION_NAME, null));
-            case GET_ORDER -> submission.submit(Functions.GET_ORDER, new OrderRequest(eventId, call.subjectId));
-            case LIST_ORDERS -> submission.submit(Functions.LIST_ORDERS, new ListOrdersRequest(fanId));
+            case GET_ORDER -> submission.submitCall(Functions.GET_ORDER, new OrderRequest(eventId, call.subjectId));
+            case LIST_ORDERS -> submission.submitCall(Functions.LIST_ORDERS, new ListOrdersRequest(fanId));
         }
     }
 
@@ -187,7 +189,7 @@ public final class TicketingCalls {
 
     private record Submission(HotshardClient client, CallRecord call, CallCallback<Result<?>> callback) {
         @SuppressWarnings("unchecked") // A callback that takes any result takes this function's.
-        <A extends Record, V extends Record> void submit(TransactionFunction<A, V> function, A arguments) {
+        <A extends Record, V extends Record> void submitCall(TransactionFunction<A, V> function, A arguments) {
             RequestId requestId = function.isReadOnly() ? null : new RequestId(call.requestIdHigh, call.requestIdLow);
             client.submitCall(function, arguments, requestId, (CallCallback<Result<V>>) (CallCallback<?>) callback);
         }

@@ -45,7 +45,7 @@ public record FaultPeriod(
         return startUs != NEVER && !hasOccurred();
     }
 
-    public boolean overlaps(long fromUs, long toUs) {
+    public boolean overlapsInterval(long fromUs, long toUs) {
         return toUs >= startUs && fromUs <= faultUs + RECOVERY_US;
     }
 }

@@ -54,37 +54,37 @@ public final class Measurements {
             CallRecord call, boolean isHot, boolean isCrossShard, long scheduledUs, long nowUs, FaultPeriod fault) {
         Tally window = getWindowAt(nowUs);
         Tally function = getFunctionTally(isHot, call.operation);
-        function.incrementIf(true, call.status);
+        function.incrementCount(call.status);
         if (!call.status.isResult()) {
-            window.incrementIf(true, isHot ? Counter.HOT_ERRORS : Counter.BACKGROUND_ERRORS);
+            window.incrementCount(isHot ? Counter.HOT_ERRORS : Counter.BACKGROUND_ERRORS);
             return;
         }
         long latencyUs = nowUs - scheduledUs;
-        boolean isDuringFault = fault.overlaps(scheduledUs, nowUs);
+        boolean isDuringFault = fault.overlapsInterval(scheduledUs, nowUs);
         Tally period = isDuringFault ? faultTally : steadyTally;
         if (!isDuringFault) {
             function.recordLatency(Latency.RESULT, latencyUs);
         }
         boolean isWrite = call.operation.isWrite();
         if (!isHot) {
-            window.incrementIf(true, Counter.BACKGROUND_RESULTS);
-            window.incrementIf(isWrite, Counter.BACKGROUND_WRITES);
-            window.incrementIf(isWrite && call.isOk(), Counter.BACKGROUND_OK_WRITES);
+            window.incrementCount(Counter.BACKGROUND_RESULTS);
+            window.incrementCountIf(isWrite, Counter.BACKGROUND_WRITES);
+            window.incrementCountIf(isWrite && call.isOk(), Counter.BACKGROUND_OK_WRITES);
             recordLatency(window, period, Latency.BACKGROUND, latencyUs);
             return;
         }
-        window.incrementIf(true, Counter.HOT_RESULTS);
-        window.incrementIf(isWrite, Counter.DECISIONS);
-        window.incrementIf(isWrite && call.isOk(), Counter.STATE_CHANGES);
+        window.incrementCount(Counter.HOT_RESULTS);
+        window.incrementCountIf(isWrite, Counter.DECISIONS);
+        window.incrementCountIf(isWrite && call.isOk(), Counter.STATE_CHANGES);
         recordLatency(window, period, Latency.RESULT, latencyUs);
         if (!call.isOk()) {
             recordLatency(window, period, Latency.REJECTED, latencyUs);
         } else if (call.operation.createsOrder()) {
-            window.incrementIf(true, Counter.PAID_ORDERS);
-            window.incrementIf(isCrossShard, Counter.CROSS_SHARD_ORDERS);
+            window.incrementCount(Counter.PAID_ORDERS);
+            window.incrementCountIf(isCrossShard, Counter.CROSS_SHARD_ORDERS);
             boolean isBeforeFault = scheduledUs < fault.startUs();
-            window.incrementIf(isBeforeFault, Counter.PRE_FAULT_ORDERS);
-            window.incrementIf(isBeforeFault && isCrossShard, Counter.PRE_FAULT_CROSS_SHARD_ORDERS);
+            window.incrementCountIf(isBeforeFault, Counter.PRE_FAULT_ORDERS);
+            window.incrementCountIf(isBeforeFault && isCrossShard, Counter.PRE_FAULT_CROSS_SHARD_ORDERS);
             recordLatency(window, period, Latency.PAID, latencyUs);
             paidMilliseconds.set((int) (nowUs / 1_000));
         }
@@ -96,9 +96,9 @@ public final class Measurements {
     /** Also counts a hot purchase that was scheduled while a wallet shard was paused in its fan's group. */
     public void recordPurchaseInPause(CallRecord call, boolean isWalletPaused, long latencyUs) {
         Tally group = getWalletTally(isWalletPaused);
-        group.incrementIf(true, call.status.isResult() ? Counter.HOT_RESULTS : Counter.HOT_ERRORS);
+        group.incrementCount(call.status.isResult() ? Counter.HOT_RESULTS : Counter.HOT_ERRORS);
         if (call.isOk()) {
-            group.incrementIf(true, Counter.PAID_ORDERS);
+            group.incrementCount(Counter.PAID_ORDERS);
             group.recordLatency(Latency.PAID, latencyUs);
         }
     }

@@ -246,7 +246,7 @@ public final class ReportBuilder {
     }
 
     private boolean overlapsFault(int second) {
-        return fault.overlaps(second * 1_000_000L, (second + 1) * 1_000_000L - 1);
+        return fault.overlapsInterval(second * 1_000_000L, (second + 1) * 1_000_000L - 1);
     }
 
     private static double divideCounts(long numerator, long denominator) {

@@ -65,7 +65,11 @@ public final class Tally {
         return getHistogram(latency).getValueAtPercentile(percentile) / 1_000.0;
     }
 
-    void incrementIf(boolean condition, Enum<?> counter) {
+    void incrementCount(Enum<?> counter) {
+        counts[counter.ordinal()]++;
+    }
+
+    void incrementCountIf(boolean condition, Enum<?> counter) {
         counts[counter.ordinal()] += condition ? 1 : 0;
     }
 

@@ -134,7 +134,7 @@ public final class Benchmark {
     }
 
     private RunResult runLocalGenerator(RunPlan plan, RetryProcesses retries) throws IOException, InterruptedException {
-        GeneratorShare share = GeneratorShare.create(plan.workload(), 0, 1, requestedThreadCount);
+        GeneratorShare share = GeneratorShare.createShare(plan.workload(), 0, 1, requestedThreadCount);
         if (!isWarm) {
             log.println("Warming up the generator against a stub");
             LocalGenerator.warmUp(plan, share);

@@ -46,7 +46,7 @@ public final class GeneratorAgent {
 
     private void serveRun(GeneratorConnection connection) throws IOException, InterruptedException {
         RunPlan plan = Json.MAPPER.readValue(connection.input.readNBytes(connection.input.readInt()), RunPlan.class);
-        GeneratorShare share = GeneratorShare.create(
+        GeneratorShare share = GeneratorShare.createShare(
                 plan.workload(), connection.input.readInt(), connection.input.readInt(), requestedThreadCount);
         log.println("Running " + plan.workload().name() + " as " + share);
         if (!isWarm) {

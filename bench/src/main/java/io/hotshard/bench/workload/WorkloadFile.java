@@ -33,7 +33,7 @@ public final class WorkloadFile {
     }
 
     /** Reads a built-in workload by its name, or a file by its path. */
-    public static WorkloadFile read(String nameOrPath) {
+    public static WorkloadFile readWorkload(String nameOrPath) {
         ObjectNode root = BUILT_IN_NAMES.contains(nameOrPath) ? readResource(nameOrPath) : readFile(nameOrPath);
         root.putIfAbsent("name", root.textNode(nameOrPath));
         JsonNode background = root.path("background");

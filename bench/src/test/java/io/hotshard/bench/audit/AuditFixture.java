@@ -35,7 +35,7 @@ final class AuditFixture implements TableSource {
     static final int PRICE = 1_750;
     static final int BALANCE = 4_000;
 
-    final WorkloadFile workload = WorkloadFile.read("sales")
+    final WorkloadFile workload = WorkloadFile.readWorkload("sales")
             .setValue("fans.count", 4)
             .setValue("fans.balanceCents", BALANCE)
             .setValue("fans.insolventFraction", 0.25)

@@ -101,7 +101,12 @@ class ReportBuilderTest {
 
     private Report buildReport(String workloadName) {
         RunPlan plan = new RunPlan(
-                WorkloadFile.read(workloadName).setDuration(DURATION_SECONDS).parseWorkload(), 0, 1, 0);
+                WorkloadFile.readWorkload(workloadName)
+                        .setDuration(DURATION_SECONDS)
+                        .parseWorkload(),
+                0,
+                1,
+                0);
         return new ReportBuilder(plan, measurements, fault)
                 .buildReport(
                         List.of(),

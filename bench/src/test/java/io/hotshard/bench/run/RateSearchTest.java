@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class RateSearchTest {
     private final Workload workload =
-            WorkloadFile.read("sellout").setValue("hot.rate", 100).parseWorkload();
+            WorkloadFile.readWorkload("sellout").setValue("hot.rate", 100).parseWorkload();
 
     @Test
     void reportsHighestStepThatPassed() throws Exception {

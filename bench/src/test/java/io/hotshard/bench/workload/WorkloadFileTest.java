@@ -19,7 +19,8 @@ class WorkloadFileTest {
     @ParameterizedTest
     @FieldSource("io.hotshard.bench.workload.WorkloadFile#BUILT_IN_NAMES")
     void builtInPlanSurvivesJsonRoundTrip(String name) throws IOException {
-        RunPlan plan = RunPlan.createWithFreshIds(WorkloadFile.read(name).parseWorkload(), 7);
+        RunPlan plan =
+                RunPlan.createWithFreshIds(WorkloadFile.readWorkload(name).parseWorkload(), 7);
         assertEquals(plan, Json.MAPPER.readValue(Json.MAPPER.writeValueAsString(plan), RunPlan.class));
     }
 
@@ -44,14 +45,14 @@ class WorkloadFileTest {
         String path = Files.writeString(directory.resolve("bad.json"), json).toString();
         String message = assertThrows(
                         IllegalArgumentException.class,
-                        () -> WorkloadFile.read(path).parseWorkload())
+                        () -> WorkloadFile.readWorkload(path).parseWorkload())
                 .getMessage();
         assertTrue(message.contains(path) && message.contains(expectedText), message);
     }
 
     @Test
     void durationScalesEveryPhase() {
-        Workload workload = WorkloadFile.read("overload").setDuration(6).parseWorkload();
+        Workload workload = WorkloadFile.readWorkload("overload").setDuration(6).parseWorkload();
         assertEquals(
                 List.of(2, 2, 2),
                 workload.phases().stream().map(Workload.Phase::durationSeconds).toList());
@@ -59,16 +60,18 @@ class WorkloadFileTest {
 
     @Test
     void faultTimeIsValidatedAgainstScaledDuration() {
-        WorkloadFile file =
-                WorkloadFile.read("churn").setValue("fault.action", "EXTERNAL").setValue("fault.atSeconds", 40);
+        WorkloadFile file = WorkloadFile.readWorkload("churn")
+                .setValue("fault.action", "EXTERNAL")
+                .setValue("fault.atSeconds", 40);
         assertEquals(40, file.setDuration(120).parseWorkload().fault().atSeconds());
         assertThrows(IllegalArgumentException.class, () -> file.setDuration(20).parseWorkload());
     }
 
     @Test
     void enlargedEventHasSeatsForEveryAttemptAtSectionPrices() {
-        Workload workload =
-                WorkloadFile.read("sales").setValue("hot.rate", 2_000_000).parseWorkload();
+        Workload workload = WorkloadFile.readWorkload("sales")
+                .setValue("hot.rate", 2_000_000)
+                .parseWorkload();
         Dataset dataset = new Dataset(RunPlan.createWithFreshIds(workload, 0));
         int seatCount = 0;
         for (SectionSpec section : dataset.createSections(0)) {
