@@ -59,7 +59,8 @@ RFC 6585's statuses 429 and 431, RFC 3986's host grammar and the `Idempotency-Ke
   has `WWW-Authenticate` and 405 has `Allow` (9110 15.5).
 - **Certificates.** Both Netty clients pass the configured host with the `HTTPS` algorithm, which the OpenSSL engine honors,
   and `HttpsClient` sets it by itself. The clients trust only the cluster's authority. That has a path length of 0, and a
-  node's certificate can only authenticate a server. Node.js's source was not read.
+  node's certificate can only authenticate a server. Node.js's source was not read; in one run, the TypeScript
+  client refused a node under a host name that its certificate lacked.
 - **UUIDv7.** Java and TypeScript set the version and variant bits, and accept either case.
 
 ## Known deviations
