@@ -28,7 +28,6 @@ final class ShardRoute {
     private static final int TARGET_FRAME_BYTES = 64 * 1024;
 
     private static final long UNWRITABLE_DELAY_NS = MILLISECONDS.toNanos(1);
-    private static final Priority[] PRIORITIES = Priority.values();
 
     private final int shardId;
     private final int maxCallsPerFrame;
@@ -58,7 +57,7 @@ final class ShardRoute {
         this.maxCallsPerFrame = options.maxCallsPerFrame();
         this.batchIntervalNs = options.batchInterval().toNanos();
         this.frameWriter = frameWriter;
-        while (queuesByPriority.size() < PRIORITIES.length) {
+        while (queuesByPriority.size() < Priority.values().length) {
             queuesByPriority.add(new ArrayDeque<>());
         }
     }
@@ -85,7 +84,7 @@ final class ShardRoute {
 
     void enqueueCall(PendingCall<?> call) {
         call.shardId = shardId;
-        queuesByPriority.get(call.getPriority().ordinal()).add(call);
+        getQueue(call.getPriority()).add(call);
         queuedCount++;
         latestDeadlineNs = Math.max(latestDeadlineNs, call.deadlineNs);
     }
@@ -152,20 +151,33 @@ final class ShardRoute {
             return getNextBatchTimeNs();
         }
         lastBatchTimeNs = nowNs;
-        for (Priority priority : PRIORITIES) {
-            Queue<PendingCall<?>> queue = queuesByPriority.get(priority.ordinal());
-            while (!queue.isEmpty()) {
-                if (leader.getCalls().isExhausted()) {
-                    leader.closeConnection("the call IDs are exhausted");
-                    return nowNs;
-                }
-                if (!leader.isWritable()) {
-                    return nowNs + UNWRITABLE_DELAY_NS;
-                }
-                sendFrame(leader, priority, queue, nowNs);
+        while (queuedCount > 0) {
+            if (leader.getCalls().isExhausted()) {
+                leader.closeConnection("the call IDs are exhausted");
+                return nowNs;
             }
+            if (!leader.isWritable()) {
+                return nowNs + UNWRITABLE_DELAY_NS;
+            }
+            Priority priority = selectPriority();
+            sendFrame(leader, priority, getQueue(priority), nowNs);
         }
         return Long.MAX_VALUE;
+    }
+
+    /** A lost attempt keeps its precedence over later calls. Otherwise a new leader would serve no purchase before all refunds. */
+    private Priority selectPriority() {
+        PendingCall<?> highCall = getQueue(Priority.HIGH).peek();
+        PendingCall<?> normalCall = getQueue(Priority.NORMAL).peek();
+        if (highCall == null || normalCall == null) {
+            return highCall == null ? Priority.NORMAL : Priority.HIGH;
+        }
+        boolean hasPrecedence = normalCall.outcome == Outcome.UNKNOWN && normalCall.deadlineNs < highCall.deadlineNs;
+        return hasPrecedence ? Priority.NORMAL : Priority.HIGH;
+    }
+
+    private Queue<PendingCall<?>> getQueue(Priority priority) {
+        return queuesByPriority.get(priority.ordinal());
     }
 
     /**

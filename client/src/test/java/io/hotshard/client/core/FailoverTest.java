@@ -1,6 +1,7 @@
 package io.hotshard.client.core;
 
 import static io.hotshard.client.EchoApplication.ECHO;
+import static io.hotshard.client.EchoApplication.URGENT_ECHO;
 import static io.hotshard.client.core.FakeCluster.ONE_WAY_DELAY_NS;
 import static io.hotshard.client.core.FakeCluster.encodeError;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -9,10 +10,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
+import io.hotshard.api.Priority;
 import io.hotshard.client.EchoApplication.Message;
 import io.hotshard.client.core.FakeCluster.Attempt;
 import io.hotshard.client.core.FakeCluster.Completion;
 import io.hotshard.client.core.FakeCluster.NodeState;
+import io.hotshard.client.core.FakeCluster.ReceivedFrame;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.ShardRange;
@@ -57,6 +60,22 @@ class FailoverTest {
         cluster.advanceMs(30);
         assertAllSentOnceTo(2, calls);
         assertTrue(cluster.probeCount <= electionMs / 8, "probeCount=" + cluster.probeCount);
+    }
+
+    @Test
+    void repeatsLostAttemptBeforeLaterHighPriorityCall() {
+        cluster.leaderScript = attempt -> null;
+        cluster.submitCall(ECHO, new Message(1, ""), 1_000);
+        cluster.advanceMs(1);
+        cluster.submitCall(URGENT_ECHO, new Message(2, ""), 1_000);
+        cluster.advanceMs(1);
+        cluster.killNode(0);
+        cluster.frames.clear();
+        cluster.setLeader(1);
+        cluster.advanceMs(5);
+        assertEquals(
+                List.of(Priority.NORMAL, Priority.HIGH),
+                cluster.frames.stream().map(ReceivedFrame::priority).toList());
     }
 
     @Test
