@@ -7,6 +7,7 @@ import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.files.BlockChecksum;
 import io.hotshard.storage.files.FileAppender;
 import java.io.IOException;
+import java.util.Arrays;
 
 /** The disk task that writes the records before endOffset in an arena as one file in {@link ResultFileFormat}. */
 final class ResultFileWriter implements Disk.Task<ResultFileDescriptor> {
@@ -36,15 +37,15 @@ final class ResultFileWriter implements Disk.Task<ResultFileDescriptor> {
 
     @Override
     public ResultFileDescriptor run(FileSystem files) throws IOException {
-        int[] blockStarts = scanRecords();
-        int[] recordOffsets = groupRecordsByBlock(blockStarts);
+        findTimestampRange();
+        ByteWriter[] blocks = encodeRecords();
         ByteWriter blockOffsets = new ByteWriter((blockCount + 1) * Integer.BYTES);
         output.clear();
         output.writeInt(ResultFileFormat.MAGIC);
         output.writeInt(ResultFileFormat.VERSION);
         for (int blockIndex = 0; blockIndex < blockCount; blockIndex++) {
             blockOffsets.writeInt(getFileOffset());
-            encodeBlock(blockIndex, recordOffsets, blockStarts[blockIndex], blockStarts[blockIndex + 1]);
+            writeBlock(blockIndex, blocks[blockIndex]);
             if (output.getLength() >= APPEND_BYTES) {
                 appendOutput(files);
             }
@@ -55,67 +56,44 @@ final class ResultFileWriter implements Disk.Task<ResultFileDescriptor> {
         return new ResultFileDescriptor(appender.getDigest(), minTimestampMs, maxTimestampMs, hashSeed, blockCount);
     }
 
-    /** Finds the timestamp range. Returns for each block the number of records before it, and then the total. */
-    private int[] scanRecords() {
-        int[] blockStarts = new int[blockCount + 1];
+    private void findTimestampRange() {
         for (int offset = 0; offset < endOffset; offset = arena.getNextOffset(offset)) {
             long timestampMs = RequestId.getTimestampMs(arena.getRequestIdHigh(offset));
             minTimestampMs = Math.min(minTimestampMs, timestampMs);
             maxTimestampMs = Math.max(maxTimestampMs, timestampMs);
-            blockStarts[getBlockIndex(offset) + 1]++;
         }
-        for (int blockIndex = 0; blockIndex < blockCount; blockIndex++) {
-            blockStarts[blockIndex + 1] += blockStarts[blockIndex];
-        }
-        return blockStarts;
     }
 
-    private int[] groupRecordsByBlock(int[] blockStarts) {
-        int[] recordOffsets = new int[blockStarts[blockCount]];
-        int[] nextIndexes = blockStarts.clone();
+    /** Returns the records of each block. It reads the arena in order, because each random read would miss the cache. */
+    private ByteWriter[] encodeRecords() {
+        ByteWriter[] blocks = new ByteWriter[blockCount];
+        Arrays.setAll(blocks, _ -> new ByteWriter(ARENA_BYTES_PER_BLOCK));
+        long[] lastPartitionHashes = new long[blockCount];
         for (int offset = 0; offset < endOffset; offset = arena.getNextOffset(offset)) {
-            recordOffsets[nextIndexes[getBlockIndex(offset)]++] = offset;
+            int blockIndex = ResultFileFormat.getBlockIndex(arena.computeKeyHash(hashSeed, offset), blockCount);
+            long partitionHash = arena.getPartitionHash(offset);
+            boolean hasPartition =
+                    blocks[blockIndex].getLength() == 0 || partitionHash != lastPartitionHashes[blockIndex];
+            lastPartitionHashes[blockIndex] = partitionHash;
+            encodeRecord(offset, hasPartition, blocks[blockIndex]);
         }
-        return recordOffsets;
+        return blocks;
     }
 
-    private void encodeBlock(int blockIndex, int[] recordOffsets, int startIndex, int endIndex) {
-        int checksumOffset = output.reserveBytes(Integer.BYTES);
-        int recordsOffset = output.getLength();
-        output.reserveBytes(sumResultLengths(recordOffsets, startIndex, endIndex));
-        output.truncate(recordsOffset);
-        for (int index = startIndex; index < endIndex; index++) {
-            int offset = recordOffsets[index];
-            boolean hasPartition = index == startIndex
-                    || arena.getPartitionHash(offset) != arena.getPartitionHash(recordOffsets[index - 1]);
-            encodeRecord(offset, hasPartition);
-        }
-        long salt = ResultFileFormat.getBlockSalt(hashSeed, blockIndex);
-        int recordBytes = output.getLength() - recordsOffset;
-        output.setInt(checksumOffset, BlockChecksum.compute(salt, output.getArray(), recordsOffset, recordBytes));
-    }
-
-    /** Also prefetches the records: in this branch-free loop, their cache misses overlap. */
-    private int sumResultLengths(int[] recordOffsets, int startIndex, int endIndex) {
-        int totalLength = 0;
-        for (int index = startIndex; index < endIndex; index++) {
-            totalLength += arena.getResultLength(recordOffsets[index]);
-        }
-        return totalLength;
-    }
-
-    private void encodeRecord(int offset, boolean hasPartition) {
-        output.writeVarLong(2L * arena.getResultLength(offset) + (hasPartition ? 1 : 0));
+    private void encodeRecord(int offset, boolean hasPartition, ByteWriter block) {
+        block.writeVarLong(2L * arena.getResultLength(offset) + (hasPartition ? 1 : 0));
         if (hasPartition) {
-            output.writeLong(arena.getPartitionHash(offset));
+            block.writeLong(arena.getPartitionHash(offset));
         }
-        output.writeVarLong(arena.getRequestIdHigh(offset) - ResultFileFormat.getBaseRequestIdHigh(minTimestampMs));
-        output.writeLong(arena.getRequestIdLow(offset));
-        arena.copyResult(offset, output);
+        block.writeVarLong(arena.getRequestIdHigh(offset) - ResultFileFormat.getBaseRequestIdHigh(minTimestampMs));
+        block.writeLong(arena.getRequestIdLow(offset));
+        arena.copyResult(offset, block);
     }
 
-    private int getBlockIndex(int offset) {
-        return ResultFileFormat.getBlockIndex(arena.computeKeyHash(hashSeed, offset), blockCount);
+    private void writeBlock(int blockIndex, ByteWriter block) {
+        long salt = ResultFileFormat.getBlockSalt(hashSeed, blockIndex);
+        output.writeInt(BlockChecksum.compute(salt, block.getArray(), 0, block.getLength()));
+        output.writeBytes(block.getArray(), 0, block.getLength());
     }
 
     private int getFileOffset() {
