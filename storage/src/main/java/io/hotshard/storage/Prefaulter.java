@@ -4,7 +4,6 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -14,16 +13,12 @@ import org.jspecify.annotations.Nullable;
  * several transactions, and in a virtual machine a huge one can take milliseconds. This never changes the memory's
  * content, so it is safe while the memory is in use and after it has been freed.
  */
-@SuppressWarnings("restricted")
 public final class Prefaulter {
     public static final long HUGE_PAGE_BYTES = 2 * 1024 * 1024;
-    private static final long PAGE_BYTES = 4096;
     private static final int MADV_HUGEPAGE = 14;
     private static final int MADV_POPULATE_WRITE = 23;
-    private static final MethodHandle MADVISE = Linker.nativeLinker()
-            .downcallHandle(
-                    Linker.nativeLinker().defaultLookup().findOrThrow("madvise"),
-                    FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+    private static final MethodHandle MADVISE =
+            NativeAllocator.linkFunction("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
 
     private static volatile @Nullable Consumer<Runnable> executor;
 
@@ -34,10 +29,10 @@ public final class Prefaulter {
         executor = backgroundExecutor;
     }
 
-    public static void prefaultMemory(long address, long byteCount) {
+    static void prefaultMemory(long address, long byteCount) {
         Consumer<Runnable> current = executor;
         if (current != null && byteCount >= HUGE_PAGE_BYTES) {
-            current.accept(() -> mapPages(address & -PAGE_BYTES, address + byteCount));
+            current.accept(() -> mapPages(address, address + byteCount));
         }
     }
 

@@ -2,6 +2,7 @@ package io.hotshard.storage.results;
 
 import io.hotshard.api.RequestId;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.storage.NativeAllocator;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
@@ -24,7 +25,6 @@ final class Generation {
     private static final int NOT_FOUND = -1;
     private static final ValueLayout.OfLong GROUP = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
-    private final MemorySegment allocation;
     private final MemorySegment memory;
     private final MemorySegment tags;
     private final MemorySegment offsets;
@@ -53,22 +53,24 @@ final class Generation {
     @SuppressWarnings("UnusedVariable")
     private long prefetchSink;
 
-    /** slotCount is a power of two, and at least 8. */
-    Generation(int slotCount, int arenaBytes) {
+    /** Takes over sizeBytes of uninitialized memory from {@link NativeAllocator}. slotCount is a power of two, and at least 8. */
+    @SuppressWarnings("restricted")
+    Generation(long address, long sizeBytes, int slotCount) {
         long indexBytes = (long) slotCount * INDEX_BYTES_PER_SLOT;
-        this.allocation = ZeroPages.allocatePaddedSegment(indexBytes + arenaBytes);
-        this.memory = ZeroPages.mapAlignedSlice(allocation, indexBytes + arenaBytes);
+        this.memory = MemorySegment.ofAddress(address).reinterpret(sizeBytes);
         this.tags = memory.asSlice(0, slotCount);
         this.offsets = memory.asSlice(slotCount, indexBytes - slotCount);
         this.arena = new RecordArena(memory.asSlice(indexBytes));
-        this.arenaBytes = arenaBytes;
+        this.arenaBytes = Math.toIntExact(sizeBytes - indexBytes);
         this.groupMask = slotCount - GROUP_SIZE;
         this.maxRecordCount = slotCount * 5 / 8;
+        clear();
     }
 
     /** Uses native memory once. Linking the first access takes about 100 ms, which no request should wait for. */
     static void linkNativeAccess() {
-        Generation generation = new Generation(GROUP_SIZE, RecordArena.HEADER_BYTES + 1);
+        int sizeBytes = 128;
+        Generation generation = new Generation(NativeAllocator.allocate(sizeBytes, Long.BYTES), sizeBytes, GROUP_SIZE);
         generation.add(0, 0, 0, 0, new byte[1], 0, 1);
         generation.find(0, 0, 0, 0, new ByteWriter());
         generation.free();
@@ -165,7 +167,7 @@ final class Generation {
     }
 
     void free() {
-        ZeroPages.freeSegment(allocation);
+        NativeAllocator.free(memory.address());
     }
 
     /** Keeps the memory from being reused or freed until {@link #unpin}. */

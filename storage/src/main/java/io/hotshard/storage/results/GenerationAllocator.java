@@ -1,7 +1,9 @@
 package io.hotshard.storage.results;
 
+import io.hotshard.storage.NativeAllocator;
 import java.util.ArrayList;
 import java.util.List;
+import org.agrona.BitUtil;
 
 /** Sizes generations from the memory budget, and accounts for and frees them. Shard thread only. */
 final class GenerationAllocator {
@@ -24,6 +26,8 @@ final class GenerationAllocator {
     private final List<Generation> discardedGenerations = new ArrayList<>();
 
     private long allocatedBytes;
+    /** The memory of the next generation, or 0. It is within the budget, and its pages are mapped before a call needs them. */
+    private long spareAddress;
 
     GenerationAllocator(long budgetBytes) {
         this.budgetBytes = budgetBytes;
@@ -31,6 +35,7 @@ final class GenerationAllocator {
                 (int) Long.highestOneBit(Math.min(budgetBytes / MIN_GENERATION_COUNT, MAX_GENERATION_BYTES));
         this.slotCount = generationBytes / GENERATION_BYTES_PER_SLOT;
         this.arenaBytes = generationBytes - slotCount * Generation.INDEX_BYTES_PER_SLOT;
+        this.spareAddress = NativeAllocator.allocateAhead(generationBytes);
     }
 
     /** Returns whether a result needs a generation that is larger than the standard size. */
@@ -45,9 +50,12 @@ final class GenerationAllocator {
     /** Returns an empty generation with capacity for resultLength bytes, even if that exceeds the budget. */
     Generation allocateGeneration(int resultLength) {
         Generation generation =
-                new Generation(slotCount, Math.max(arenaBytes, RecordArena.HEADER_BYTES + resultLength));
+                isOversized(resultLength) ? createOversizedGeneration(resultLength) : takeSpareGeneration();
         generations.add(generation);
         allocatedBytes += generation.getMemoryBytes();
+        if (spareAddress == 0 && canAllocateWithinBudget()) {
+            spareAddress = NativeAllocator.allocateAhead(generationBytes);
+        }
         return generation;
     }
 
@@ -73,6 +81,8 @@ final class GenerationAllocator {
         generations.clear();
         discardedGenerations.clear();
         allocatedBytes = 0;
+        NativeAllocator.free(spareAddress);
+        spareAddress = 0;
     }
 
     boolean canAllocateWithinBudget() {
@@ -103,5 +113,17 @@ final class GenerationAllocator {
 
     int getSlotCount() {
         return slotCount;
+    }
+
+    private Generation takeSpareGeneration() {
+        long address = spareAddress != 0 ? spareAddress : NativeAllocator.allocateAhead(generationBytes);
+        spareAddress = 0;
+        return new Generation(address, generationBytes, slotCount);
+    }
+
+    private Generation createOversizedGeneration(int resultLength) {
+        int sizeBytes =
+                BitUtil.align(generationBytes - arenaBytes + RecordArena.HEADER_BYTES + resultLength, Long.BYTES);
+        return new Generation(NativeAllocator.allocate(sizeBytes, Long.BYTES), sizeBytes, slotCount);
     }
 }

@@ -6,6 +6,7 @@ import static io.hotshard.storage.rows.NativeMemory.getLong;
 import static io.hotshard.storage.rows.NativeMemory.setInt;
 import static io.hotshard.storage.rows.NativeMemory.setLong;
 
+import io.hotshard.storage.NativeAllocator;
 import io.hotshard.storage.Prefaulter;
 import org.agrona.collections.LongArrayList;
 
@@ -90,7 +91,7 @@ final class BlockAllocator implements AutoCloseable {
         while (listHeads[LARGE_BLOCK_LIST] != NULL) {
             freeLarge(listHeads[LARGE_BLOCK_LIST]);
         }
-        chunks.forEachOrderedLong(NativeMemory::free);
+        chunks.forEachOrderedLong(NativeAllocator::free);
         chunks.clear();
         usedBytes = 0;
     }
@@ -173,23 +174,22 @@ final class BlockAllocator implements AutoCloseable {
     }
 
     private void allocateSpareChunk() {
-        spareChunk = NativeMemory.allocate(chunkBytes, Math.min(chunkBytes, Prefaulter.HUGE_PAGE_BYTES));
+        spareChunk = NativeAllocator.allocateAhead(chunkBytes);
         chunks.addLong(spareChunk);
         if ((spareChunk + chunkBytes) >>> ADDRESS_BITS != 0) {
             throw new IllegalStateException("chunk=" + spareChunk + " exceeds " + ADDRESS_BITS + " bits");
         }
-        Prefaulter.prefaultMemory(spareChunk, chunkBytes);
     }
 
     private long allocateLarge(int blockBytes) {
-        long header = NativeMemory.allocate((long) LARGE_HEADER_BYTES + blockBytes, GRANULE_BYTES);
+        long header = NativeAllocator.allocate((long) LARGE_HEADER_BYTES + blockBytes, GRANULE_BYTES);
         addToList(LARGE_BLOCK_LIST, header);
         return header + LARGE_HEADER_BYTES;
     }
 
     private void freeLarge(long header) {
         removeFromList(LARGE_BLOCK_LIST, header);
-        NativeMemory.free(header);
+        NativeAllocator.free(header);
     }
 
     private void addToList(int listIndex, long element) {

@@ -1,13 +1,10 @@
 package io.hotshard.storage.rows;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
+import io.hotshard.storage.NativeAllocator;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.lang.invoke.MethodHandle;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
@@ -24,43 +21,16 @@ final class NativeMemory {
     private static final VarHandle INT = createHandle(ValueLayout.JAVA_INT_UNALIGNED);
     private static final VarHandle LONG = createHandle(ValueLayout.JAVA_LONG_UNALIGNED);
 
-    // An Arena would zero each allocation, and closing a shared one requires a handshake with every thread.
-    private static final MethodHandle ALIGNED_ALLOC =
-            linkFunction("aligned_alloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
-    private static final MethodHandle FREE = linkFunction("free", FunctionDescriptor.ofVoid(JAVA_LONG));
-
     private NativeMemory() {}
 
     /** Calls each handle once, since the first calls in a process take far longer than a request can wait. */
     static void linkCallSites() {
-        long address = allocate(Long.BYTES, Long.BYTES);
+        long address = NativeAllocator.allocate(Long.BYTES, Long.BYTES);
         writeBytes(address, new byte[Long.BYTES], 0, Long.BYTES);
         setUnsignedShort(address, getUnsignedShort(address));
         setInt(address, getInt(address));
         setLong(address, getLong(address));
-        free(address);
-    }
-
-    /** Returns uninitialized memory. alignment is a power of two, and byteCount is a multiple of it. */
-    static long allocate(long byteCount, long alignment) {
-        long address;
-        try {
-            address = (long) ALIGNED_ALLOC.invokeExact(alignment, byteCount);
-        } catch (Throwable e) {
-            throw new IllegalStateException("aligned_alloc failed for byteCount=" + byteCount, e);
-        }
-        if (address == NULL) {
-            throw new OutOfMemoryError("cannot allocate byteCount=" + byteCount + " of native memory for rows");
-        }
-        return address;
-    }
-
-    static void free(long address) {
-        try {
-            FREE.invokeExact(address);
-        } catch (Throwable e) {
-            throw new IllegalStateException("free failed for address=" + address, e);
-        }
+        NativeAllocator.free(address);
     }
 
     static int getUnsignedShort(long address) {
@@ -102,10 +72,5 @@ final class NativeMemory {
 
     private static VarHandle createHandle(ValueLayout layout) {
         return layout.withOrder(ByteOrder.LITTLE_ENDIAN).varHandle().withInvokeExactBehavior();
-    }
-
-    private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor);
     }
 }
