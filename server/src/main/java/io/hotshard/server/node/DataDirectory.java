@@ -128,10 +128,9 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     private FileSystem openSubdirectory(Path subdirectory) throws IOException {
-        if (!Files.isDirectory(subdirectory)) {
-            Files.createDirectories(subdirectory);
-            ConfigFiles.syncPath(path);
-        }
+        Files.createDirectories(subdirectory);
+        // Also if it exists, since the process that created it may have crashed before this sync.
+        ConfigFiles.syncPath(path);
         return new LocalFileSystem(subdirectory);
     }
 }
