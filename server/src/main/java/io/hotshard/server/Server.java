@@ -16,6 +16,7 @@ import io.hotshard.server.http.HttpRouter;
 import io.hotshard.server.node.DataDirectory;
 import io.hotshard.server.node.Node;
 import io.hotshard.server.node.NodeTls;
+import io.hotshard.server.node.ThreadScheduling;
 import io.hotshard.storage.Prefaulter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -31,8 +32,8 @@ public final class Server implements AutoCloseable {
     static {
         Executor executor = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().name("prefaulter").daemon().factory());
-        // Started by the first task of a scratch node, the thread would inherit the warm-up's low priority.
-        executor.execute(() -> {});
+        // Started by the first task of a scratch node, the thread would inherit the warm-up's still lower priority.
+        executor.execute(ThreadScheduling::markBackgroundThread);
         Prefaulter.startPrefaulting(executor::execute);
     }
 
@@ -98,6 +99,11 @@ public final class Server implements AutoCloseable {
                 config.getAddress().formatAddress(),
                 config.getAddress().formatHttpUrl(tls != null));
         return server;
+    }
+
+    /** See {@link Node#startCoreReservation}. */
+    public void startCoreReservation() {
+        node.startCoreReservation();
     }
 
     /** Hands the node's leaderships to other nodes, so that {@link #close} interrupts no shard. */

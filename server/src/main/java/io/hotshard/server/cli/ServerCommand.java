@@ -20,6 +20,7 @@ final class ServerCommand extends BaseCommand {
         Thread.setDefaultUncaughtExceptionHandler(ServerCommand::haltProcess);
         Path directory = Files.isRegularFile(configPath) ? configPath.resolveSibling(".") : configPath;
         Server server = Server.startServer(new NodeDirectory(directory));
+        server.startCoreReservation();
         // Everything acknowledged is on disk, so the process exits without closing its replicas.
         Runtime.getRuntime().addShutdownHook(new Thread(server::drainReplicas, "drain"));
         Thread.currentThread().join();

@@ -22,9 +22,8 @@ final class CpuMeter {
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getProcessCpuTime, coreCount);
     }
 
-    /** Returns a meter that only the calling thread may use. */
-    static CpuMeter createForCurrentThread() {
-        return new CpuMeter(ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime, 1);
+    static CpuMeter createForThread(Thread thread) {
+        return new CpuMeter(() -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()), 1);
     }
 
     /** Returns the utilization since the previous call, from 0 to 100. */

@@ -35,22 +35,23 @@ final class NodeLoop implements Executor {
     private static final long LOAD_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(200);
 
     private final ManualIoEventLoop eventLoop;
+    private final Thread thread;
     private final List<ReplicaHost> replicas = new ArrayList<>();
     private final Queue<Connection> unflushedConnections = new ArrayDeque<>();
 
     private volatile long taskBudgetNs = TASK_BUDGET_NS;
     private volatile int busyPercent;
 
-    private NodeLoop() {
+    private NodeLoop(String threadName) {
+        thread = new FastThreadLocalThread(this::runIterations, threadName);
         eventLoop = new ManualIoEventLoop(null, Transports.createIoHandlerFactory());
     }
 
     static NodeLoop startLoop(String threadName) {
-        NodeLoop loop = new NodeLoop();
-        Thread thread = new FastThreadLocalThread(loop::runIterations, threadName);
-        loop.eventLoop.setOwningThread(thread);
-        thread.setDaemon(true);
-        thread.start();
+        NodeLoop loop = new NodeLoop(threadName);
+        loop.eventLoop.setOwningThread(loop.thread);
+        loop.thread.setDaemon(true);
+        loop.thread.start();
         loop.execute(() -> ThreadScheduling.requestTimeSlice(TIME_SLICE_NS));
         return loop;
     }
@@ -68,6 +69,10 @@ final class NodeLoop implements Executor {
     /** Returns the share of a core that this loop used recently. */
     int getBusyPercent() {
         return busyPercent;
+    }
+
+    CpuMeter createCpuMeter() {
+        return CpuMeter.createForThread(thread);
     }
 
     boolean isCurrentThread() {
@@ -103,7 +108,7 @@ final class NodeLoop implements Executor {
     }
 
     private void runIterations() {
-        CpuMeter meter = CpuMeter.createForCurrentThread();
+        CpuMeter meter = createCpuMeter();
         var _ = eventLoop.scheduleWithFixedDelay(
                 () -> busyPercent = meter.measureBusyPercent(), LOAD_PERIOD_NS, LOAD_PERIOD_NS, TimeUnit.NANOSECONDS);
         while (!eventLoop.isTerminated()) {

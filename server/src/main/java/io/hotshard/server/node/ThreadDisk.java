@@ -14,9 +14,6 @@ import java.util.function.Consumer;
 
 /** Runs each queue on a thread of its own. The threads are never interrupted, since that would close their files. */
 final class ThreadDisk implements Disk {
-    /** The kernel's minimum. Commits wait for the log's thread, which runs only briefly between its requests. */
-    private static final long LOG_TIME_SLICE_NS = 100_000;
-
     private final FileSystem files;
     private final Executor shardThread;
     private final Consumer<Throwable> onFailure;
@@ -36,7 +33,10 @@ final class ThreadDisk implements Disk {
                         .daemon())
                 .map(thread -> Executors.newSingleThreadExecutor(thread.factory()))
                 .toList();
-        queues.get(Queue.LOG.ordinal()).execute(() -> ThreadScheduling.requestTimeSlice(LOG_TIME_SLICE_NS));
+        // Commits wait for the log's thread, which runs only briefly between its requests.
+        queues.get(Queue.LOG.ordinal())
+                .execute(() -> ThreadScheduling.requestTimeSlice(ThreadScheduling.MIN_TIME_SLICE_NS));
+        queues.get(Queue.BACKGROUND.ordinal()).execute(ThreadScheduling::markBackgroundThread);
     }
 
     @Override

@@ -14,6 +14,10 @@ import java.util.Map;
 /** Tells the kernel how to schedule the calling thread. On Linux, the JVM ignores {@link Thread#setPriority}. */
 @SuppressWarnings("restricted")
 public final class ThreadScheduling {
+    /** The kernel's minimum. */
+    static final long MIN_TIME_SLICE_NS = 100_000;
+
+    private static final int BACKGROUND_NICE_VALUE = 10;
     private static final int MAX_NICE_VALUE = 19;
     /** The C library has no function for sched_setattr before glibc 2.41. The number of sched_getattr is the next. */
     private static final Map<String, Long> SETATTR_NUMBERS_BY_PLATFORM =
@@ -32,11 +36,12 @@ public final class ThreadScheduling {
 
     /** Gives the calling thread, and all that it starts later, only the CPU time that others leave. Irreversible. */
     public static void lowerPriority() {
-        try {
-            int _ = (int) NICE.invokeExact(MAX_NICE_VALUE);
-        } catch (Throwable e) {
-            throw new IllegalStateException("nice failed for increment=" + MAX_NICE_VALUE, e);
-        }
+        addNiceValue(MAX_NICE_VALUE);
+    }
+
+    /** Gives the calling thread a tenth of a contended CPU. Commits then pass its work, which still ends. Irreversible. */
+    public static void markBackgroundThread() {
+        addNiceValue(BACKGROUND_NICE_VALUE);
     }
 
     /**
@@ -61,7 +66,15 @@ public final class ThreadScheduling {
         }
     }
 
-    private static MethodHandle findFunction(String name, FunctionDescriptor descriptor, Linker.Option... options) {
+    private static void addNiceValue(int increment) {
+        try {
+            int _ = (int) NICE.invokeExact(increment);
+        } catch (Throwable e) {
+            throw new IllegalStateException("nice failed for increment=" + increment, e);
+        }
+    }
+
+    static MethodHandle findFunction(String name, FunctionDescriptor descriptor, Linker.Option... options) {
         Linker linker = Linker.nativeLinker();
         return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
     }
