@@ -8,6 +8,7 @@ import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.files.DamagedFileException;
 import io.hotshard.storage.files.FileAllocator;
 import io.hotshard.storage.files.FileAppender;
+import io.hotshard.storage.files.FileDigest;
 import io.hotshard.storage.files.FileKind;
 import io.hotshard.storage.files.SharedFile;
 import io.hotshard.storage.rows.RowStore;
@@ -23,6 +24,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Stores the stream of a {@link CheckpointSource} under new file names. An invalid stream makes {@link #finish} report
  * false and changes nothing. No callback runs after {@link #abort}.
+ *
+ * <p>The READ queue decodes the rows while the BACKGROUND queue writes them, so little remains after the last chunk.
  */
 final class CheckpointSink implements CheckpointTransfer.Sink {
     private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointSink.class);
@@ -46,12 +49,20 @@ final class CheckpointSink implements CheckpointTransfer.Sink {
     private static final class IncomingFile {
         final SharedFile file;
         final FileAppender appender;
+        final FileDigest expectedDigest;
         long remainingBytes;
 
-        IncomingFile(SharedFile file, long sizeBytes) {
+        IncomingFile(SharedFile file, FileDigest expectedDigest) {
             this.file = file;
             this.appender = new FileAppender(file.getName());
-            this.remainingBytes = sizeBytes;
+            this.expectedDigest = expectedDigest;
+            this.remainingBytes = expectedDigest.sizeBytes();
+        }
+
+        void verifyDigest() throws DamagedFileException {
+            if (!appender.getDigest().equals(expectedDigest)) {
+                throw new DamagedFileException(file.getName(), appender.getDigest() + ", expected " + expectedDigest);
+            }
         }
     }
 
@@ -59,12 +70,14 @@ final class CheckpointSink implements CheckpointTransfer.Sink {
     private final FileAllocator allocator;
     private final Owner owner;
     private final ByteWriter header = new ByteWriter();
+    private final RowsFileDecoder decoder = new RowsFileDecoder("the received rows file");
+    /** The rows file is the first. */
+    private final List<IncomingFile> incomingFiles = new ArrayList<>();
+
     private final ArrayDeque<IncomingFile> incompleteFiles = new ArrayDeque<>();
     private State state = State.RECEIVING;
     /** Null until the manifest has arrived. */
     private @Nullable Checkpoint checkpoint;
-    /** Set by the loading task; the owner frees it if the replica stops before the task's callback. */
-    private volatile @Nullable RowStore loadedRows;
 
     CheckpointSink(Disk disk, FileAllocator allocator, Owner owner) {
         this.disk = disk;
@@ -98,18 +111,18 @@ final class CheckpointSink implements CheckpointTransfer.Sink {
         checkOpen();
         Checkpoint received = state == State.RECEIVING && incompleteFiles.isEmpty() ? checkpoint : null;
         state = State.FINISHING;
-        disk.submit(
-                Disk.Queue.BACKGROUND, files -> received != null && loadAndPublish(files, received), isPublished -> {
-                    RowStore rows = loadedRows;
-                    loadedRows = null;
-                    if (received != null && rows != null) {
-                        owner.installCheckpoint(received, rows);
-                    } else {
-                        discardFiles();
-                    }
-                    owner.onSinkClosed();
-                    onFinished.accept(isPublished);
-                });
+        Disk.Task<Boolean> publication = files -> received != null && verifyAndPublish(files, received);
+        Consumer<Boolean> onPublished = isPublished -> {
+            if (received != null && isPublished) {
+                owner.installCheckpoint(received, decoder.takeRows());
+            } else {
+                discardReceivedData();
+            }
+            owner.onSinkClosed();
+            onFinished.accept(isPublished);
+        };
+        // The empty task completes once all chunks are decoded.
+        disk.submit(Disk.Queue.READ, _ -> true, _ -> disk.submit(Disk.Queue.BACKGROUND, publication, onPublished));
     }
 
     @Override
@@ -117,17 +130,13 @@ final class CheckpointSink implements CheckpointTransfer.Sink {
         if (state != State.ABORTED) {
             checkOpen();
             state = State.ABORTED;
-            discardFiles();
+            discardReceivedData();
             owner.onSinkClosed();
         }
     }
 
-    void freeLoadedRows() {
-        RowStore rows = loadedRows;
-        loadedRows = null;
-        if (rows != null) {
-            rows.close();
-        }
+    void freeDecodedRows() {
+        decoder.close();
     }
 
     private void appendChunk(IncomingFile target, byte[] chunk, Consumer<Boolean> onCompleted) {
@@ -135,12 +144,30 @@ final class CheckpointSink implements CheckpointTransfer.Sink {
         if (target.remainingBytes == 0) {
             incompleteFiles.removeFirst();
         }
+        Consumer<Boolean> onWritten =
+                target == incomingFiles.getFirst() ? startDecoding(chunk, onCompleted) : onCompleted;
         target.file.submitWrite(
                 files -> {
                     target.appender.append(files, chunk, chunk.length);
                     return true;
                 },
-                onCompleted);
+                onWritten);
+    }
+
+    /** Returns the callback for the chunk's write. onCompleted runs after both that and the decoding. */
+    private Consumer<Boolean> startDecoding(byte[] chunk, Consumer<Boolean> onCompleted) {
+        int[] pendingTaskCount = {2};
+        Consumer<Boolean> onTaskCompleted = result -> {
+            if (--pendingTaskCount[0] == 0) {
+                onCompleted.accept(result);
+            }
+        };
+        Disk.Task<Boolean> decoding = _ -> {
+            decoder.decodeBytes(chunk, chunk.length);
+            return true;
+        };
+        disk.submit(Disk.Queue.READ, decoding, onTaskCompleted);
+        return onTaskCompleted;
     }
 
     private void receiveHeader(byte[] chunk) {
@@ -166,20 +193,23 @@ final class CheckpointSink implements CheckpointTransfer.Sink {
         for (Manifest.FileEntry entry : manifest.listFiles()) {
             SharedFile file = allocator.allocateFile(files.isEmpty() ? FileKind.ROWS : FileKind.RESULTS);
             files.add(file);
-            incompleteFiles.add(new IncomingFile(file, entry.digest().sizeBytes()));
+            incomingFiles.add(new IncomingFile(file, entry.digest()));
         }
+        incompleteFiles.addAll(incomingFiles);
         checkpoint = Checkpoint.create(manifest, files);
     }
 
-    private boolean loadAndPublish(FileSystem files, Checkpoint received) throws IOException {
-        Manifest manifest = received.createManifest();
+    private boolean verifyAndPublish(FileSystem files, Checkpoint received) throws IOException {
         try {
-            loadedRows = CheckpointLoader.loadRows(files, manifest);
+            for (IncomingFile file : incomingFiles) {
+                file.verifyDigest();
+            }
+            decoder.verifyBlocks();
         } catch (DamagedFileException damage) {
             LOGGER.warn("Discarding a received checkpoint: {}", damage.getMessage());
             return false;
         }
-        manifest.publish(files);
+        received.createManifest().publish(files);
         return true;
     }
 
@@ -188,7 +218,8 @@ final class CheckpointSink implements CheckpointTransfer.Sink {
         state = State.REJECTED;
     }
 
-    private void discardFiles() {
+    private void discardReceivedData() {
+        decoder.close();
         if (checkpoint != null) {
             checkpoint.releaseFiles();
         }

@@ -161,7 +161,7 @@ public final class CheckpointedShardStore implements ShardStore {
     @Override
     public void close() {
         if (sink != null) {
-            sink.freeLoadedRows();
+            sink.freeDecodedRows();
         }
         rows.close();
         results.close();

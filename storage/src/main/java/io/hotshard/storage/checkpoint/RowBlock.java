@@ -6,8 +6,6 @@ import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.files.BlockChecksum;
 import io.hotshard.storage.files.DamagedFileException;
 import io.hotshard.storage.files.FileAppender;
-import io.hotshard.storage.files.FileDigest;
-import io.hotshard.storage.files.VerifyingReader;
 import io.hotshard.storage.rows.RowLoader;
 import io.hotshard.storage.rows.RowStore;
 import java.io.IOException;
@@ -40,6 +38,9 @@ final class RowBlock {
     private static final int FLAG_BITS = 2;
 
     private final ByteWriter bytes = new ByteWriter();
+    /** While reading: the size at which the header, or once that is known the block, is complete. */
+    private int expectedBytes = HEADER_BYTES;
+
     private long partitionHash;
     private int tableId;
     private long firstKey;
@@ -49,14 +50,11 @@ final class RowBlock {
         clear();
     }
 
-    /** Verifies a rows file and passes its rows to loader. */
-    static void loadFile(FileSystem files, String name, FileDigest digest, RowLoader loader) throws IOException {
-        VerifyingReader reader = new VerifyingReader(name, digest);
+    /** Returns a block that lacks even its header, for {@link #receiveBytes}. */
+    static RowBlock createForReading() {
         RowBlock block = new RowBlock();
-        for (long blockIndex = 0; reader.getRemainingBytes() > 0; blockIndex++) {
-            block.decodeRows(block.readBlock(files, name, reader, blockIndex), loader);
-        }
-        loader.finishLoading();
+        block.bytes.clear();
+        return block;
     }
 
     void clear() {
@@ -95,33 +93,39 @@ final class RowBlock {
         appender.append(files, bytes.getArray(), bytes.getLength());
     }
 
-    private ByteReader readBlock(FileSystem files, String name, VerifyingReader reader, long blockIndex)
-            throws IOException {
-        ByteReader header = readBytes(files, reader, HEADER_BYTES);
-        int magic = header.readInt();
-        int version = header.readInt();
-        int length = header.readInt();
-        int expectedChecksum = header.readInt();
-        if (magic != MAGIC
-                || version != VERSION
-                || length < 0
-                || length > Math.min(MAX_LENGTH, reader.getRemainingBytes())) {
-            throw new DamagedFileException(
-                    name,
-                    "blockIndex=" + blockIndex + " has magic=" + magic + ", version=" + version + ", length=" + length);
-        }
-        ByteReader encodedRows = readBytes(files, reader, length);
-        if (BlockChecksum.compute(blockIndex, encodedRows.getArray(), 0, length) != expectedChecksum) {
-            throw new DamagedFileException(name, "checksum mismatch in blockIndex=" + blockIndex);
-        }
-        return encodedRows;
+    /** Copies up to length bytes of a file, as far as the header or the block lacks them, and returns their number. */
+    int receiveBytes(byte[] source, int offset, int length) {
+        int copiedBytes = Math.min(length, expectedBytes - bytes.getLength());
+        bytes.writeBytes(source, offset, copiedBytes);
+        return copiedBytes;
     }
 
-    private ByteReader readBytes(FileSystem files, VerifyingReader reader, int length) throws IOException {
+    /** If the block is complete, verifies it, passes its rows to loader, starts the next block and returns true. */
+    boolean decodeIfComplete(String fileName, long blockIndex, RowLoader loader) throws DamagedFileException {
+        if (bytes.getLength() < expectedBytes) {
+            return false;
+        }
+        ByteReader input = new ByteReader(bytes.getArray(), 0, bytes.getLength());
+        int magic = input.readInt();
+        int version = input.readInt();
+        int length = input.readInt();
+        int expectedChecksum = input.readInt();
+        if (magic != MAGIC || version != VERSION || length < 0 || length > MAX_LENGTH) {
+            throw new DamagedFileException(
+                    fileName,
+                    "blockIndex=" + blockIndex + " has magic=" + magic + ", version=" + version + ", length=" + length);
+        }
+        expectedBytes = HEADER_BYTES + length;
+        if (bytes.getLength() < expectedBytes) {
+            return false;
+        }
+        if (BlockChecksum.compute(blockIndex, bytes.getArray(), HEADER_BYTES, length) != expectedChecksum) {
+            throw new DamagedFileException(fileName, "checksum mismatch in blockIndex=" + blockIndex);
+        }
+        decodeRows(input, loader);
         bytes.clear();
-        bytes.reserveBytes(length);
-        reader.read(files, bytes.getArray(), length);
-        return new ByteReader(bytes.getArray(), 0, length);
+        expectedBytes = HEADER_BYTES;
+        return true;
     }
 
     private void decodeRows(ByteReader input, RowLoader loader) {

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.log.LogPosition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -107,6 +108,28 @@ final class CheckpointTransferTest {
         assertEquals(0, callbackCount.get());
         assertFalse(follower.store.isCheckpointInProgress());
         assertEquals(expectedNames, follower.files.listFiles());
+    }
+
+    @Test
+    void acknowledgesChunkOfRowsOnlyWhenItIsWrittenAndDecoded() {
+        for (Disk.Queue slowQueue : List.of(Disk.Queue.READ, Disk.Queue.BACKGROUND)) {
+            List<byte[]> chunks = readChunks(leader.store.openSource());
+            CheckpointTransfer.Sink sink = follower.store.openSink();
+            AtomicInteger callbackCount = new AtomicInteger();
+            int chunkCount = 0;
+            do {
+                follower.disk.runUntilIdle();
+                sink.writeChunk(chunks.get(chunkCount++), callbackCount::incrementAndGet);
+            } while (!follower.disk.hasPendingSteps(Disk.Queue.READ));
+
+            Disk.Queue fastQueue = slowQueue == Disk.Queue.READ ? Disk.Queue.BACKGROUND : Disk.Queue.READ;
+            while (follower.disk.runStep(fastQueue)) {
+                assertEquals(chunkCount - 1, callbackCount.get(), "slowQueue=" + slowQueue);
+            }
+            follower.disk.runUntilIdle();
+            assertEquals(chunkCount, callbackCount.get());
+            sink.abort();
+        }
     }
 
     @Test
