@@ -5,6 +5,8 @@ import io.hotshard.server.config.ConfigurationException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.ServiceLoader;
 import picocli.CommandLine;
@@ -19,8 +21,9 @@ import picocli.CommandLine.ScopeType;
         description = "A transactional database for crowds that contend for the same records.",
         mixinStandardHelpOptions = true,
         versionProvider = Main.VersionProvider.class,
-        scope = ScopeType.INHERIT,
-        subcommands = {
+        scope = ScopeType.INHERIT)
+public final class Main {
+    private static final List<Class<?>> BUILT_IN_COMMANDS = List.of(
             LocalCommand.class,
             InitCommand.class,
             ServerCommand.class,
@@ -33,22 +36,34 @@ import picocli.CommandLine.ScopeType;
             AddNodeCommand.class,
             RemoveNodeCommand.class,
             RenewCertificatesCommand.class,
-            RecoverCommand.class
-        })
-public final class Main {
+            RecoverCommand.class);
+
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine().execute(arguments));
+        System.exit(createCommandLine(arguments).execute(arguments));
     }
 
-    static CommandLine createCommandLine() {
+    static CommandLine createCommandLine(String... arguments) {
         CommandLine commandLine = new CommandLine(new Main());
-        ServiceLoader.load(Subcommand.class).forEach(commandLine::addSubcommand);
+        selectCommands(arguments).forEach(commandLine::addSubcommand);
         return commandLine
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionExceptionHandler(Main::reportFailure);
+    }
+
+    /** Returns only the command that arguments name, if any, because reflecting on all of them delays each start. */
+    private static List<Class<?>> selectCommands(String[] arguments) {
+        List<Class<?>> commands = new ArrayList<>(BUILT_IN_COMMANDS);
+        ServiceLoader.load(Subcommand.class).stream().forEach(provider -> commands.add(provider.type()));
+        for (Class<?> command : commands) {
+            if (arguments.length > 0
+                    && command.getAnnotation(Command.class).name().equals(arguments[0])) {
+                return List.of(command);
+            }
+        }
+        return commands;
     }
 
     /** Prints an expected failure as one message. A defect keeps its stack trace. */

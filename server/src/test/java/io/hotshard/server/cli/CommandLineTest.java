@@ -241,7 +241,7 @@ final class CommandLineTest {
                 .toArray(String[]::new);
         StringWriter output = new StringWriter();
         StringWriter errorOutput = new StringWriter();
-        int exitCode = Main.createCommandLine()
+        int exitCode = Main.createCommandLine(arguments)
                 .setOut(new PrintWriter(output))
                 .setErr(new PrintWriter(errorOutput))
                 .execute(arguments);
