@@ -27,22 +27,24 @@ import java.util.Queue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Three nodes in this process, with real sockets and files, and credentials of their own. */
+/** A few nodes in this process, with real sockets and files, and credentials of their own. */
 final class ScratchCluster implements AutoCloseable {
-    static final int NODE_COUNT = 3;
     private static final long MIB = 1024 * 1024;
     /** From this count on, the loops have all their roles. */
     private static final long MAX_LOOP_COUNT = 3;
 
     /** Low enough that the warm-up's clients exceed it. */
-    private static final long RELAY_FRAMES_PER_SECOND = 500;
+    private static final long RELAY_FRAMES_PER_SECOND = 250;
 
-    /**
-     * The properties of a cluster that select code paths.
-     *
-     * @param loopCount the scratch nodes hand frames between threads just as a node with this many loops does
-     */
-    record Layout(int shardCount, long loopCount, boolean usesRelays) {}
+    /** The properties of a cluster that select code paths. */
+    record Layout(int nodeCount, int shardCount, int replicaCount, boolean usesRelays) {
+        /** A relay must be idle and share no shard with its root. These nodes suffice for two levels of them. */
+        static final Layout RELAYED = new Layout(7, 2, 1, true);
+
+        static Layout createReplicated(int shardCount) {
+            return new Layout(3, shardCount, 3, false);
+        }
+    }
 
     private record RunningNode(Node node, ForwardingClients forwardingClients) {
         void close() {
@@ -54,6 +56,7 @@ final class ScratchCluster implements AutoCloseable {
     private final Path directory;
     private final Catalog catalog;
     private final Layout layout;
+    private final long loopCount;
     private final ClusterConfig cluster;
     private final Credentials credentials = Credentials.generateCredentials();
     private final @Nullable NodeTls tls;
@@ -61,24 +64,36 @@ final class ScratchCluster implements AutoCloseable {
     private final Queue<RunningNode> nodes = new ArrayDeque<>();
     private int restartCount;
 
-    ScratchCluster(Path directory, Catalog catalog, Layout layout, @Nullable NodeTls tls) throws IOException {
+    /** The nodes hand frames between threads just as a node with loopCount loops does. */
+    ScratchCluster(Path directory, Catalog catalog, Layout layout, long loopCount, @Nullable NodeTls tls)
+            throws IOException {
         this.directory = directory;
         this.catalog = catalog;
         this.layout = layout;
+        this.loopCount = loopCount;
         this.tls = tls;
-        List<NodeAddress> addresses = LoopbackPorts.findScratchAddresses(NODE_COUNT);
+        List<NodeAddress> addresses = LoopbackPorts.findScratchAddresses(layout.nodeCount());
         this.cluster = ClusterConfig.createCluster(
-                addresses, layout.shardCount(), NODE_COUNT, tls == null ? Transport.LOOPBACK : Transport.TLS);
+                addresses,
+                layout.shardCount(),
+                layout.replicaCount(),
+                tls == null ? Transport.LOOPBACK : Transport.TLS);
     }
 
     void startNodes() throws IOException {
         Files.createDirectories(directory);
-        for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+        for (int nodeId = 0; nodeId < layout.nodeCount(); nodeId++) {
             NodeConfig config = createConfig(nodeId);
             Path marker = Files.createFile(directory.resolve("first-start"));
             dataDirectories.add(DataDirectory.openDirectory(directory.resolve(config.dataDirectory()), config, marker));
             startNode(nodeId);
         }
+    }
+
+    boolean isRelaying() {
+        return nodes.stream()
+                .anyMatch(running ->
+                        !running.node().collectStatus().join().relayNodeIds().isEmpty());
     }
 
     /** Makes the calls of the next durationMs a backlog. */
@@ -93,7 +108,7 @@ final class ScratchCluster implements AutoCloseable {
     /** Stops the node that has run longest, without a handover, and starts it again. */
     void restartNextNode() throws IOException {
         nodes.remove().close();
-        startNode(restartCount++ % NODE_COUNT);
+        startNode(restartCount++ % layout.nodeCount());
     }
 
     private void startNode(int nodeId) throws IOException {
@@ -112,7 +127,7 @@ final class ScratchCluster implements AutoCloseable {
         // Small limits make segment rollovers, checkpoints and result spills happen within seconds.
         Map<String, Long> settings = Map.of(
                 Setting.EVENT_LOOP_COUNT.getKey(),
-                Math.min(layout.loopCount(), MAX_LOOP_COUNT),
+                Math.min(loopCount, MAX_LOOP_COUNT),
                 Setting.LOG_SEGMENT_BYTES.getKey(),
                 MIB,
                 Setting.MIN_CHECKPOINT_INTERVAL_BYTES.getKey(),
@@ -120,7 +135,7 @@ final class ScratchCluster implements AutoCloseable {
                 Setting.RESULT_MEMORY_BYTES.getKey(),
                 4 * MIB,
                 Setting.RELAY_MIN_NODE_COUNT.getKey(),
-                layout.usesRelays() ? NODE_COUNT : NODE_COUNT + 1L,
+                layout.usesRelays() ? 2L : Integer.MAX_VALUE,
                 Setting.RELAY_FRAMES_PER_SECOND.getKey(),
                 RELAY_FRAMES_PER_SECOND,
                 Setting.RELAY_FAN_IN.getKey(),

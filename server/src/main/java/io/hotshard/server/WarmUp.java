@@ -10,6 +10,8 @@ import io.hotshard.server.node.ThreadScheduling;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -22,8 +24,8 @@ import org.slf4j.LoggerFactory;
  * Runs the application's typical calls through scratch clusters, beside the real node and at the lowest priority.
  *
  * <p>Compiled code is discarded at the first branch that its profile lacks. So the first cluster takes the rare branches:
- * those of many shards, relays, backlogs, failovers, late requests and a shutdown. The second runs cheap, steady traffic
- * until the JIT is idle. See journal/warm-up.md.
+ * those of many shards, backlogs, failovers, late requests and a shutdown. If the real cluster can use relays, a second
+ * one does. The last runs cheap, steady traffic until the JIT is idle. See journal/warm-up.md.
  */
 final class WarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
@@ -41,19 +43,28 @@ final class WarmUp {
     /** With this many, the maps that are keyed by shard ID have collided and grown. */
     private static final int MAX_SHARD_COUNT = 12;
 
+    private static final int MIN_SHARD_COUNT = 3;
+
     private static final int FAILOVER_COUNT = 3;
+    private static final int RELAYED_CYCLE_COUNT = 5;
+    /** An application with few calls per round never gives a node enough frames to start its relays. */
+    private static final int MAX_RELAY_STAGE_CYCLE_COUNT = 15;
+
     private static final long STALL_MS = 100;
     private static final long LATE_REQUEST_AGE_MS = 5_000;
 
-    private enum Stage {
-        RARE_BRANCHES,
-        STEADY_TRAFFIC
+    @FunctionalInterface
+    private interface Traffic {
+        void runWaves(ScratchCluster cluster, WarmUpClients clients) throws IOException;
     }
+
+    private record Stage(Layout layout, Traffic traffic) {}
 
     private final LoadedApplication application;
     private final @Nullable NodeTls tls;
     private final long minCallCount;
-    private final Layout realLayout;
+    private final long loopCount;
+    private final List<Stage> stages = new ArrayList<>();
     private final long timeoutMs;
     private final CompletableFuture<Boolean> stopSignal = new CompletableFuture<>();
     private volatile boolean pending;
@@ -68,12 +79,15 @@ final class WarmUp {
         this.application = application;
         this.tls = tls;
         this.minCallCount = config.getSetting(Setting.WARM_UP_CALLS);
-        this.realLayout = new Layout(
-                config.cluster().shardCount(),
-                config.getSetting(Setting.EVENT_LOOP_COUNT),
-                config.cluster().nodes().size() >= config.getSetting(Setting.RELAY_MIN_NODE_COUNT));
+        this.loopCount = config.getSetting(Setting.EVENT_LOOP_COUNT);
         this.timeoutMs = config.getSetting(Setting.WARM_UP_MS);
         this.pending = timeoutMs > 0;
+        int shardCount = Math.clamp(config.cluster().shardCount(), MIN_SHARD_COUNT, MAX_SHARD_COUNT);
+        stages.add(new Stage(Layout.createReplicated(shardCount), this::runFailovers));
+        if (config.cluster().nodes().size() >= config.getSetting(Setting.RELAY_MIN_NODE_COUNT)) {
+            stages.add(new Stage(Layout.RELAYED, this::runThroughRelays));
+        }
+        stages.add(new Stage(Layout.createReplicated(MIN_SHARD_COUNT), (_, clients) -> runUntilCompiled(clients)));
     }
 
     boolean isPending() {
@@ -115,8 +129,10 @@ final class WarmUp {
                 return 0;
             }
             long startNs = System.nanoTime();
-            if (runCluster(directory, Stage.RARE_BRANCHES)) {
-                runCluster(directory, Stage.STEADY_TRAFFIC);
+            for (Stage stage : stages) {
+                if (!runStage(directory, stage)) {
+                    break;
+                }
             }
             long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNs);
             LOGGER.info(
@@ -136,22 +152,12 @@ final class WarmUp {
     }
 
     /** Returns whether both time and the application's rounds remain. */
-    private boolean runCluster(Path directory, Stage stage) throws IOException {
-        Layout layout = switch (stage) {
-            case RARE_BRANCHES ->
-                new Layout(
-                        Math.clamp(realLayout.shardCount(), ScratchCluster.NODE_COUNT, MAX_SHARD_COUNT),
-                        realLayout.loopCount(),
-                        realLayout.usesRelays());
-            case STEADY_TRAFFIC -> new Layout(ScratchCluster.NODE_COUNT, realLayout.loopCount(), false);
-        };
-        try (ScratchCluster cluster = new ScratchCluster(directory, application.catalog(), layout, tls)) {
+    private boolean runStage(Path directory, Stage stage) throws IOException {
+        try (ScratchCluster cluster =
+                new ScratchCluster(directory, application.catalog(), stage.layout(), loopCount, tls)) {
             cluster.startNodes();
             try (WarmUpClients clients = new WarmUpClients(cluster.getClusterFile(), application.application())) {
-                switch (stage) {
-                    case RARE_BRANCHES -> runFailovers(cluster, clients);
-                    case STEADY_TRAFFIC -> runUntilCompiled(clients);
-                }
+                stage.traffic().runWaves(cluster, clients);
                 resultCount += clients.getResultCount();
                 httpResponseCount += clients.getHttpResponseCount();
                 return canContinue(clients);
@@ -167,6 +173,16 @@ final class WarmUp {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(STALL_MS));
             cluster.restartNextNode();
             waitForWave(results);
+        }
+    }
+
+    private void runThroughRelays(ScratchCluster cluster, WarmUpClients clients) {
+        int relayedCycleCount = 0;
+        for (int cycle = 0; cycle < MAX_RELAY_STAGE_CYCLE_COUNT && runLightWaves(clients); cycle++) {
+            waitForWave(clients.submitRounds(HEAVY_WAVE_ROUND_COUNT, 0));
+            if (cluster.isRelaying() && ++relayedCycleCount == RELAYED_CYCLE_COUNT) {
+                return;
+            }
         }
     }
 

@@ -29,6 +29,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 final class WarmUpTest {
@@ -105,6 +106,24 @@ final class WarmUpTest {
         assertTrue(remainingChecks.await(TestCluster.TIMEOUT.toSeconds(), TimeUnit.SECONDS));
         warmUp.cancelAndWait();
         assertEquals(List.of(0L), warmedVersions);
+    }
+
+    @Test
+    @Timeout(value = 3, unit = TimeUnit.MINUTES)
+    void startsRelaysInRelayedLayout(@TempDir Path directory) throws IOException {
+        Application application = new TicketingApplication();
+        try (ScratchCluster cluster = new ScratchCluster(
+                directory.resolve("scratch"), new Catalog(application), ScratchCluster.Layout.RELAYED, 1, null)) {
+            cluster.startNodes();
+            try (WarmUpClients clients = new WarmUpClients(cluster.getClusterFile(), application)) {
+                assertFalse(cluster.isRelaying());
+                clients.submitRounds(1, 0).join();
+                while (!cluster.isRelaying()) {
+                    assertFalse(Thread.interrupted(), "the test timed out before a relay started");
+                    clients.submitRounds(8, 0).join();
+                }
+            }
+        }
     }
 
     /** Returns an application that has no warm-up calls, and adds its version to warmedVersions when asked for them. */
