@@ -4,9 +4,9 @@ import io.hotshard.api.Catalog;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.server.config.ClusterConfig;
 import io.hotshard.server.config.Credentials;
-import io.hotshard.server.config.LoopbackPorts;
 import io.hotshard.server.config.NodeAddress;
 import io.hotshard.server.config.NodeConfig;
+import io.hotshard.server.config.ScratchAddresses;
 import io.hotshard.server.config.Setting;
 import io.hotshard.server.config.Transport;
 import io.hotshard.server.http.FunctionRoutes;
@@ -62,6 +62,7 @@ final class ScratchCluster implements AutoCloseable {
     private final @Nullable NodeTls tls;
     private final List<DataDirectory> dataDirectories = new ArrayList<>();
     private final Queue<RunningNode> nodes = new ArrayDeque<>();
+    private final ScratchAddresses scratchAddresses = new ScratchAddresses();
     private int restartCount;
 
     /** The nodes hand frames between threads just as a node with loopCount loops does. */
@@ -72,7 +73,7 @@ final class ScratchCluster implements AutoCloseable {
         this.layout = layout;
         this.loopCount = loopCount;
         this.tls = tls;
-        List<NodeAddress> addresses = LoopbackPorts.findScratchAddresses(layout.nodeCount());
+        List<NodeAddress> addresses = scratchAddresses.reserveAddresses(layout.nodeCount());
         this.cluster = ClusterConfig.createCluster(
                 addresses,
                 layout.shardCount(),
@@ -152,6 +153,7 @@ final class ScratchCluster implements AutoCloseable {
     @Override
     public void close() throws IOException {
         nodes.forEach(RunningNode::close);
+        scratchAddresses.close();
         for (DataDirectory data : dataDirectories) {
             data.close();
         }

@@ -141,7 +141,7 @@ final class CertificateAuthority {
 
     /** Issues a certificate for host and for the loopback address on which the node warms up. */
     PemIdentity issueCertificate(int nodeId, String host) throws IOException, GeneralSecurityException {
-        GeneralName[] hosts = Stream.of(host, LoopbackPorts.SCRATCH_HOST)
+        GeneralName[] hosts = Stream.of(host, ScratchAddresses.HOST)
                 .distinct()
                 .map(CertificateAuthority::createHostName)
                 .toArray(GeneralName[]::new);

@@ -4,16 +4,12 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 
 /** Assigns the ports of a cluster that runs on one machine. */
 public final class LoopbackPorts {
-    /** A second loopback address, so that a warm-up cannot take the port of a local node that has yet to start. */
-    static final String SCRATCH_HOST = "127.0.0.2";
-
     /** Linux takes the ports of outgoing connections from 32768 on, so lower ones stay free while a node is down. */
     private static final int SEARCH_END_PORT = 32_768;
 
@@ -40,27 +36,6 @@ public final class LoopbackPorts {
         }
         throw new IOException("no " + 2 * nodeCount + " consecutive ports from " + SEARCH_START_PORT + " to "
                 + SEARCH_END_PORT + " are free");
-    }
-
-    /** Returns addresses on {@link #SCRATCH_HOST} whose ports are free now. */
-    public static List<NodeAddress> findScratchAddresses(int nodeCount) throws IOException {
-        List<ServerSocket> sockets = new ArrayList<>();
-        try {
-            while (sockets.size() < 2 * nodeCount) {
-                sockets.add(new ServerSocket(0, 1, InetAddress.ofLiteral(SCRATCH_HOST)));
-            }
-            return IntStream.range(0, nodeCount)
-                    .mapToObj(nodeId -> new NodeAddress(
-                            SCRATCH_HOST,
-                            sockets.get(2 * nodeId).getLocalPort(),
-                            sockets.get(2 * nodeId + 1).getLocalPort(),
-                            null))
-                    .toList();
-        } finally {
-            for (ServerSocket socket : sockets) {
-                socket.close();
-            }
-        }
     }
 
     public static boolean isPortFree(int port) {
