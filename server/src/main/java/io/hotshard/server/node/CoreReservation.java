@@ -18,6 +18,9 @@ final class CoreReservation {
     private static final int MIN_START_PERCENT = 70;
     private static final int MIN_CONTINUE_PERCENT = 55;
 
+    /** Above this, the client loop and the log threads do not fit on the other CPU. */
+    private static final int MAX_CLIENT_PERCENT = 65;
+
     private final int leaderThreadId;
     private final BitSet allCpus;
     private final BitSet reservedCpus = new BitSet();
@@ -44,23 +47,27 @@ final class CoreReservation {
             Thread.ofPlatform()
                     .name("core-reservation")
                     .daemon()
-                    .start(() -> reservation.followLoad(leaderLoop.createCpuMeter(), clientLoop.createCpuMeter()));
+                    .start(() -> reservation.followLoad(leaderLoop, clientLoop));
         }
     }
 
     static boolean shouldReserve(boolean reserved, int leaderBusyPercent, int clientBusyPercent) {
         return leaderBusyPercent >= (reserved ? MIN_CONTINUE_PERCENT : MIN_START_PERCENT)
-                && leaderBusyPercent > clientBusyPercent;
+                && clientBusyPercent <= MAX_CLIENT_PERCENT;
     }
 
-    private void followLoad(CpuMeter leaderMeter, CpuMeter clientMeter) {
+    private void followLoad(NodeLoop leaderLoop, NodeLoop clientLoop) {
+        CpuMeter leaderMeter = leaderLoop.createCpuMeter();
+        CpuMeter clientMeter = clientLoop.createCpuMeter();
         ThreadScheduling.requestTimeSlice(ThreadScheduling.MIN_TIME_SLICE_NS);
         // The first pass loads classes, which takes too long for the start of a sale.
         updateAffinities();
         while (true) {
             LockSupport.parkNanos((reserved ? RESERVED_PERIOD : SHARED_PERIOD).toNanos());
             boolean wasReserved = reserved;
-            reserved = shouldReserve(reserved, leaderMeter.measureBusyPercent(), clientMeter.measureBusyPercent());
+            // A saturated client loop can look idle for one short period.
+            int clientBusyPercent = Math.max(clientMeter.measureBusyPercent(), clientLoop.getBusyPercent());
+            reserved = shouldReserve(reserved, leaderMeter.measureBusyPercent(), clientBusyPercent);
             if (reserved || wasReserved) {
                 updateAffinities();
             }

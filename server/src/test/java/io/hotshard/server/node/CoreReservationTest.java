@@ -18,10 +18,10 @@ class CoreReservationTest {
         "false, 60, 40, false",
         "true, 60, 40, true",
         "true, 45, 30, false",
-        "false, 75, 88, false",
+        "false, 85, 75, false",
         "true, 60, 70, false"
     })
-    void reservesOnlyForLeaderLoopThatIsBusierThanClientLoop(
+    void reservesForBusyLeaderUnlessClientLoopIsBusy(
             boolean reserved, int leaderBusyPercent, int clientBusyPercent, boolean expected) {
         assertEquals(expected, CoreReservation.shouldReserve(reserved, leaderBusyPercent, clientBusyPercent));
     }
