@@ -16,7 +16,6 @@ import io.hotshard.server.http.HttpRouter;
 import io.hotshard.server.node.DataDirectory;
 import io.hotshard.server.node.Node;
 import io.hotshard.server.node.NodeTls;
-import io.hotshard.server.node.ThreadScheduling;
 import io.hotshard.storage.Prefaulter;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -32,8 +31,9 @@ public final class Server implements AutoCloseable {
     static {
         Executor executor = Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().name("prefaulter").daemon().factory());
-        // Started by the first task of a scratch node, the thread would inherit the warm-up's still lower priority.
-        executor.execute(ThreadScheduling::markBackgroundThread);
+        // Started by the first task of a scratch node, the thread would inherit the warm-up's low priority.
+        // It needs the normal one, because it holds a kernel lock that a shard thread needs to allocate memory.
+        executor.execute(() -> {});
         Prefaulter.startPrefaulting(executor::execute);
     }
 

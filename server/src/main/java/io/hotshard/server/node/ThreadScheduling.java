@@ -40,7 +40,7 @@ public final class ThreadScheduling {
     }
 
     /** Gives the calling thread a tenth of a contended CPU. Commits then pass its work, which still ends. Irreversible. */
-    public static void markBackgroundThread() {
+    static void markBackgroundThread() {
         addNiceValue(BACKGROUND_NICE_VALUE);
     }
 
