@@ -82,9 +82,10 @@ final class CheckpointScheduler {
     }
 
     /**
-     * A busy shard lets its log grow as long as its rows, which bounds the share of its thread and disk that checkpoints
-     * take. A quiet shard takes them early, because a restart loads rows several times faster than it replays them. So
-     * does a shard whose disk cannot hold a long log beside two checkpoints. See journal/checkpoints.md.
+     * A busy shard lets its log grow as long as its rows, which bounds the share of its thread and disk that
+     * checkpoints take. A quiet shard takes them early, because a restart loads rows several times faster than it
+     * replays them. So does a shard whose disk cannot hold a long log beside two checkpoints. See
+     * journal/checkpoints.md.
      */
     private boolean isCheckpointDue(long appliedIndex) {
         long checkpointIndex = store.getCheckpointPosition().index();

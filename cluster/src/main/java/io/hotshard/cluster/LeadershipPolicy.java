@@ -88,7 +88,9 @@ final class LeadershipPolicy {
         }
     }
 
-    /** After a failover, the hot shard's new node also leads a shard of its own, which takes up to half of the thread. */
+    /**
+     * After a failover, the hot shard's new node also leads a shard of its own, which takes up to half of the thread.
+     */
     private void yieldToHotShard(long nowNs) {
         if (engine.hasHotBacklog(nowNs)) {
             thread.reportHotBacklog(nowNs);

@@ -201,7 +201,9 @@ public final class ShardReplica implements AutoCloseable {
         engine.updateCatalog(catalog);
     }
 
-    /** Counts this replica's rows in budget, and stops their growth while it is exceeded. Call it before the first poll. */
+    /**
+     * Counts this replica's rows in budget, and stops their growth while it is exceeded. Call it before the first poll.
+     */
     public void joinMemoryBudget(RowMemoryBudget budget) {
         resources.setNodeBudget(budget);
     }

@@ -13,7 +13,9 @@ public interface ClientConnection {
         return false;
     }
 
-    /** Returns the interval of the packets that this connection's replies share with others', or 0 if it has its own. */
+    /**
+     * Returns the interval of the packets that this connection's replies share with others', or 0 if it has its own.
+     */
     default long getRelayIntervalNs() {
         return 0;
     }

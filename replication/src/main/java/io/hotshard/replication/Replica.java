@@ -81,7 +81,9 @@ public interface Replica {
     /** Sets what this replica reports to its leader. It keeps accepting entries. */
     void setOutOfMemory(boolean outOfMemory);
 
-    /** Returns the node ID of a reachable follower that reports being out of memory, or -1. Only a leader has followers. */
+    /**
+     * Returns the node ID of a reachable follower that reports being out of memory, or -1. Only a leader has followers.
+     */
     int findOutOfMemoryFollower();
 
     /** Lets this replica count as verified without proof. Acknowledged batches can be lost. */

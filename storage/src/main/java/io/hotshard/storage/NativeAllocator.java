@@ -6,7 +6,10 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 
-/** The C allocator. An Arena would zero each allocation, and closing a shared one requires a handshake with every thread. */
+/**
+ * The C allocator. An Arena would zero each allocation, and closing a shared one requires a handshake with every
+ * thread.
+ */
 @SuppressWarnings("restricted")
 public final class NativeAllocator {
     private static final MethodHandle ALIGNED_ALLOC =
@@ -29,7 +32,9 @@ public final class NativeAllocator {
         return address;
     }
 
-    /** Allocates byteCount bytes, a power of two, and starts to map their pages. Call it well before their first use. */
+    /**
+     * Allocates byteCount bytes, a power of two, and starts to map their pages. Call it well before their first use.
+     */
     public static long allocateAhead(long byteCount) {
         long address = allocate(byteCount, Math.min(byteCount, Prefaulter.HUGE_PAGE_BYTES));
         Prefaulter.prefaultMemory(address, byteCount);

@@ -1,6 +1,8 @@
 package io.hotshard.ticketing;
 
-/** An immutable array of 256 bits. A row without Java arrays is immutable, so the engine can cache it when it is hot. */
+/**
+ * An immutable array of 256 bits. A row without Java arrays is immutable, so the engine can cache it when it is hot.
+ */
 public record Bits256(long word0, long word1, long word2, long word3) {
     public static final Bits256 ZERO = new Bits256(0, 0, 0, 0);
     static final int WORD_COUNT = 4;

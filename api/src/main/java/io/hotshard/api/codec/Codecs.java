@@ -38,7 +38,9 @@ public final class Codecs {
         return createRecordCodec(recordType, Mode.EVOLVABLE);
     }
 
-    /** Returns a codec for untrusted input: only optional trailing components can be missing, and only zeros can remain. */
+    /**
+     * Returns a codec for untrusted input: only optional trailing components can be missing, and only zeros can remain.
+     */
     public static <T extends Record> Codec<T> getArgumentCodec(Class<T> recordType) {
         return createRecordCodec(recordType, Mode.ARGUMENTS);
     }

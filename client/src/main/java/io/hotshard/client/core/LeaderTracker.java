@@ -12,7 +12,9 @@ import org.jspecify.annotations.Nullable;
  * the hint can be stale, and every change sends all unanswered calls again.
  */
 final class LeaderTracker {
-    /** A leader that has calls and answers none of them for this long is silent, unless its recent replies were slow. */
+    /**
+     * A leader that has calls and answers none of them for this long is silent, unless its recent replies were slow.
+     */
     static final long SILENCE_NS = MILLISECONDS.toNanos(25);
 
     /** Below the default election timeout, so that probing starts before a silent leader can have a successor. */
@@ -91,7 +93,9 @@ final class LeaderTracker {
         waitStartTimeNs = nowNs;
     }
 
-    /** Where a usual reply takes longer than SILENCE_NS, a fixed limit would add a probe of each replica to each call. */
+    /**
+     * Where a usual reply takes longer than SILENCE_NS, a fixed limit would add a probe of each replica to each call.
+     */
     void recordLeaderReply(long nowNs) {
         long decayedNs = Math.max(SILENCE_NS, silenceNs - silenceNs / SILENCE_DECAY_REPLY_COUNT);
         long slowReplyNs = Math.min(MAX_SILENCE_NS, SILENCE_TO_REPLY_WAIT_RATIO * (nowNs - waitStartTimeNs));

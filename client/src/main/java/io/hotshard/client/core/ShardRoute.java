@@ -165,7 +165,10 @@ final class ShardRoute {
         return Long.MAX_VALUE;
     }
 
-    /** A lost attempt keeps its precedence over later calls. Otherwise a new leader would serve no purchase before all refunds. */
+    /**
+     * A lost attempt keeps its precedence over later calls. Otherwise a new leader would serve no purchase before all
+     * refunds.
+     */
     private Priority selectPriority() {
         PendingCall<?> highCall = getQueue(Priority.HIGH).peek();
         PendingCall<?> normalCall = getQueue(Priority.NORMAL).peek();
@@ -181,8 +184,9 @@ final class ShardRoute {
     }
 
     /**
-     * A batch leaves when the shard's replies arrive, so it reaches the shard at the same point of each of its intervals,
-     * and its packet carries the TCP acknowledgement. The timer is a little late, to let those replies come first.
+     * A batch leaves when the shard's replies arrive, so it reaches the shard at the same point of each of its
+     * intervals, and its packet carries the TCP acknowledgement. The timer is a little late, to let those replies come
+     * first.
      */
     private long getNextBatchTimeNs() {
         boolean answered = lastReplyTimeNs >= lastBatchTimeNs + shardBatchIntervalNs / 2;

@@ -15,7 +15,9 @@ public final class AdmissionQueue {
     /** High priority gets most turns, but not all. */
     private static final int HIGH_PRIORITY_TURNS = 8;
 
-    /** A new leader ignores priorities for this long. The retries that it gets have already waited through an outage. */
+    /**
+     * A new leader ignores priorities for this long. The retries that it gets have already waited through an outage.
+     */
     private static final long ARRIVAL_ORDER_PERIOD_NS = 500_000_000;
 
     private static final long GRACE_PERIOD_NS = 3_000_000_000L;
@@ -72,9 +74,9 @@ public final class AdmissionQueue {
     }
 
     /**
-     * Serves the next 3 s of backlog instead of shedding it, unless calls come near their timeouts. A new leader's first backlog
-     * consists of a failover's retries or the start of a sale, and meets cold caches and code, so the rate at which it
-     * is first served is not the shard's capacity.
+     * Serves the next 3 s of backlog instead of shedding it, unless calls come near their timeouts. A new leader's
+     * first backlog consists of a failover's retries or the start of a sale, and meets cold caches and code, so the
+     * rate at which it is first served is not the shard's capacity.
      */
     public void startTerm(long nowNs) {
         arrivalOrderEndNs = nowNs + ARRIVAL_ORDER_PERIOD_NS;

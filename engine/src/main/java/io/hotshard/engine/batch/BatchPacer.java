@@ -47,13 +47,17 @@ final class BatchPacer {
         shortened = true;
     }
 
-    /** Reports that nothing arrived during the last commit. A caller that awaits each result then has no batch to share. */
+    /**
+     * Reports that nothing arrived during the last commit. A caller that awaits each result then has no batch to share.
+     */
     void markIdle() {
         baseIntervalNs = minIntervalNs;
         closeTimeNs = idleCloseTimeNs;
     }
 
-    /** Starts and returns the interval after the batch with these replies. backlogged is whether the executor is behind. */
+    /**
+     * Starts and returns the interval after the batch with these replies. backlogged is whether the executor is behind.
+     */
     long startInterval(ReplyBuffer replies, boolean backlogged, long nowNs) {
         // Commits slow down when cores or disks are busy, and fewer batches then relieve both.
         baseIntervalNs = Math.max(minIntervalNs, Math.min(commitLatencyNs.getAsLong() * 3 / 2, MAX_COMMIT_INTERVAL_NS));

@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Makes each request take effect at most once, and gives all its attempts the same reply.
  *
- * <p>A stored result is {@code epoch:1 fingerprint:4 reply}. While an attempt waits, for rows or for the disk, it is the
- * request's only candidate: later attempts attach to it.
+ * <p>A stored result is {@code epoch:1 fingerprint:4 reply}. While an attempt waits, for rows or for the disk, it is
+ * the request's only candidate: later attempts attach to it.
  */
 final class Requests {
     private static final int HEADER_BYTES = 1 + Integer.BYTES;

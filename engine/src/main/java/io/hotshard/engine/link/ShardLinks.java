@@ -84,7 +84,10 @@ public final class ShardLinks {
         return link;
     }
 
-    /** Sends message once the open batch has committed. Batches are already paced, so an urgent one then waits no longer. */
+    /**
+     * Sends message once the open batch has committed. Batches are already paced, so an urgent one then waits no
+     * longer.
+     */
     public void sendAfterCommit(ShardLink link, LinkMessage message) {
         HeldMessages held = link.heldMessages;
         if (held == null || held.batchNumber != pipeline.getOpenBatchNumber() || held.isFull()) {

@@ -9,8 +9,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Addresses for the nodes of a warm-up. Each port stays bound to a socket that does not listen. A node can then listen on
- * it, also after a restart, but the kernel gives it to no other process.
+ * Addresses for the nodes of a warm-up. Each port stays bound to a socket that does not listen. A node can then listen
+ * on it, also after a restart, but the kernel gives it to no other process.
  */
 public final class ScratchAddresses implements Closeable {
     /** A second loopback address, so that a warm-up cannot take the port of a local node that has yet to start. */

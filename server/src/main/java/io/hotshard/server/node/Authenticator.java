@@ -107,7 +107,7 @@ final class Authenticator {
                 connection.setAdministrator(administrator);
                 connection.sendFrame(router.getDirectoryFrame());
                 NodeRelay.Session session = peers.getRelay().openSession(connection);
-                channel.pipeline().replace(this, null, new ClientHandler(connection, router, session, administrator));
+                channel.pipeline().replace(this, null, new ClientHandler(connection, router, session));
             }
         }
 

@@ -15,14 +15,10 @@ final class ClientHandler extends FrameHandler {
     private final FrameRouter router;
     private final NodeRelay.Session session;
 
-    private final boolean administrator;
-
-    ClientHandler(Connection connection, FrameRouter router, NodeRelay.Session session, boolean administrator) {
+    ClientHandler(Connection connection, FrameRouter router, NodeRelay.Session session) {
         super(connection);
         this.router = router;
         this.session = session;
-
-        this.administrator = administrator;
     }
 
     @Override
@@ -32,7 +28,7 @@ final class ClientHandler extends FrameHandler {
             case RELAY -> session.relayCalls(frame);
             case DIRECTORY_REQUEST -> connection.sendFrame(router.getDirectoryFrame());
             case EXPORT -> {
-                if (administrator) {
+                if (connection.isAdministrator()) {
                     router.routeClientFrame(connection, frame);
                 } else {
                     connection.sendFrame(ReplyFrame.refuseFrame(frame, EXPORT_REFUSAL));

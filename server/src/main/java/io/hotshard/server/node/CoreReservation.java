@@ -6,8 +6,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 
 /**
- * Gives a busy leader loop one of a process's two CPUs to itself. Otherwise each result spill or compilation takes a third
- * of that loop's time, and leaves a queue that drains slowly. See journal/threading.md.
+ * Gives a busy leader loop one of a process's two CPUs to itself. Otherwise each result spill or compilation takes a
+ * third of that loop's time, and leaves a queue that drains slowly. See journal/threading.md.
  */
 final class CoreReservation {
     /** A stadium sells out in 300 ms, so the reservation must start much sooner. */

@@ -16,8 +16,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 
 /**
- * A node's replica state, locked against a second process: one directory per shard, one for the agent, and an empty file whose name
- * identifies the cluster and the node. No damage to the content of a file can change that name.
+ * A node's replica state, locked against a second process: one directory per shard, one for the agent, and an empty
+ * file whose name identifies the cluster and the node. No damage to the content of a file can change that name.
  */
 public final class DataDirectory implements AutoCloseable {
     private static final String OWNER_PREFIX = "owner-";

@@ -39,7 +39,9 @@ public final class ThreadScheduling {
         addNiceValue(MAX_NICE_VALUE);
     }
 
-    /** Gives the calling thread a tenth of a contended CPU. Commits then pass its work, which still ends. Irreversible. */
+    /**
+     * Gives the calling thread a tenth of a contended CPU. Commits then pass its work, which still ends. Irreversible.
+     */
     static void markBackgroundThread() {
         addNiceValue(BACKGROUND_NICE_VALUE);
     }

@@ -33,7 +33,9 @@ public interface Log {
     @Nullable
     LogEntry findCachedEntry(long index);
 
-    /** Returns the retained entries of {@link LogEntry#PINNED_TYPE} in order. They stay in memory, also after opening. */
+    /**
+     * Returns the retained entries of {@link LogEntry#PINNED_TYPE} in order. They stay in memory, also after opening.
+     */
     List<LogEntry> getPinnedEntries();
 
     /** Allows entries through index to leave memory once they are durable. */

@@ -2,7 +2,9 @@ package io.hotshard.storage.log;
 
 import org.agrona.collections.IntArrayList;
 
-/** Locates the current entries of one segment. They have consecutive indexes, but truncations leave gaps in the file. */
+/**
+ * Locates the current entries of one segment. They have consecutive indexes, but truncations leave gaps in the file.
+ */
 final class Segment {
     private final SegmentFile file;
     private final long sequence;

@@ -53,7 +53,10 @@ final class Generation {
     @SuppressWarnings("UnusedVariable")
     private long prefetchSink;
 
-    /** Takes over sizeBytes of uninitialized memory from {@link NativeAllocator}. slotCount is a power of two, and at least 8. */
+    /**
+     * Takes over sizeBytes of uninitialized memory from {@link NativeAllocator}. slotCount is a power of two, and at
+     * least 8.
+     */
     @SuppressWarnings("restricted")
     Generation(long address, long sizeBytes, int slotCount) {
         long indexBytes = (long) slotCount * INDEX_BYTES_PER_SLOT;

@@ -26,7 +26,10 @@ final class GenerationAllocator {
     private final List<Generation> discardedGenerations = new ArrayList<>();
 
     private long allocatedBytes;
-    /** The memory of the next generation, or 0. It is within the budget, and its pages are mapped before a call needs them. */
+    /**
+     * The memory of the next generation, or 0. It is within the budget, and its pages are mapped before a call needs
+     * them.
+     */
     private long spareAddress;
 
     GenerationAllocator(long budgetBytes) {

@@ -64,7 +64,9 @@ final class ResultFileWriter implements Disk.Task<ResultFileDescriptor> {
         }
     }
 
-    /** Returns the records of each block. It reads the arena in order, because each random read would miss the cache. */
+    /**
+     * Returns the records of each block. It reads the arena in order, because each random read would miss the cache.
+     */
     private ByteWriter[] encodeRecords() {
         ByteWriter[] blocks = new ByteWriter[blockCount];
         Arrays.setAll(blocks, _ -> new ByteWriter(ARENA_BYTES_PER_BLOCK));

@@ -19,8 +19,9 @@ public interface ResultStore {
     Lookup find(long partitionHash, long requestIdHigh, long requestIdLow, ByteWriter output);
 
     /**
-     * Searches the files, after {@link #find} returned MAYBE_ON_DISK. If the callback receives an empty array, no result
-     * existed at the time of this call; the caller must keep the request from executing in between. A stored result is never empty.
+     * Searches the files, after {@link #find} returned MAYBE_ON_DISK. If the callback receives an empty array, no
+     * result existed at the time of this call; the caller must keep the request from executing in between. A stored
+     * result is never empty.
      */
     void findOnDisk(long partitionHash, long requestIdHigh, long requestIdLow, Consumer<byte[]> onCompleted);
 

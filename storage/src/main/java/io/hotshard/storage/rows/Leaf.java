@@ -184,7 +184,9 @@ final class Leaf {
         return slot;
     }
 
-    /** Gives a row an uninitialized payload for valueLength, or changes nothing and returns false if it does not fit. */
+    /**
+     * Gives a row an uninitialized payload for valueLength, or changes nothing and returns false if it does not fit.
+     */
     static boolean tryResizeRow(long leaf, long slot, int valueLength) {
         int oldBytes = getPayloadBytes(getLengthCode(slot));
         int newBytes = getPayloadBytes(valueLength);

@@ -4,8 +4,8 @@ import static io.hotshard.storage.rows.NativeMemory.getLong;
 import static io.hotshard.storage.rows.NativeMemory.setLong;
 
 /**
- * Operates on the trees that order the leaves of partitions with two or more leaves. An entry holds a leaf reference and
- * the inclusive lower bound of its keys. The first entry's bound precedes every key.
+ * Operates on the trees that order the leaves of partitions with two or more leaves. An entry holds a leaf reference
+ * and the inclusive lower bound of its keys. The first entry's bound precedes every key.
  */
 final class LeafIndex extends EntryTree {
     static final int ENTRY_BYTES = 32;
@@ -90,7 +90,9 @@ final class LeafIndex extends EntryTree {
         return insertAfterPath(root, prepareEntry(leaf, tableId, firstKey, secondKey));
     }
 
-    /** Removes the leaf whose range contains the key. Returns the new root word, which is a leaf if only one remains. */
+    /**
+     * Removes the leaf whose range contains the key. Returns the new root word, which is a leaf if only one remains.
+     */
     long removeLeaf(long root, int tableId, long firstKey, long secondKey) {
         long entry = findEntry(root, tableId, firstKey, secondKey);
         if (getTableId(entry) == TABLE_ID_BEFORE_ALL) {

@@ -7,8 +7,8 @@ import io.hotshard.api.Table;
 import java.util.Arrays;
 
 /**
- * Decides the size of leaves: grows, compacts, splits, shrinks and removes the cursor's leaf. A leaf is normally only as
- * large as its rows, so memory use depends little on the insertion order and sparse leaves need no merging.
+ * Decides the size of leaves: grows, compacts, splits, shrinks and removes the cursor's leaf. A leaf is normally only
+ * as large as its rows, so memory use depends little on the insertion order and sparse leaves need no merging.
  */
 final class LeafResizer {
     /** A leaf with garbage is likely to produce more, so its copy gets this fraction of its size as free space. */
@@ -57,8 +57,8 @@ final class LeafResizer {
     }
 
     /**
-     * Frees rowBytes for a key whose insertion index in the cursor's leaf is index. Returns the key's insertion index in
-     * the leaf that the cursor selects afterwards.
+     * Frees rowBytes for a key whose insertion index in the cursor's leaf is index. Returns the key's insertion index
+     * in the leaf that the cursor selects afterwards.
      */
     int reserveSpace(int index, int rowBytes, int tableId, long firstKey, long secondKey) {
         while (Leaf.getFreeBytes(cursor.getLeaf()) < rowBytes) {
@@ -120,7 +120,9 @@ final class LeafResizer {
         }
     }
 
-    /** The engine inserts and deletes a row for each loan. While its tables are small, their leaves keep the full size. */
+    /**
+     * The engine inserts and deletes a row for each loan. While its tables are small, their leaves keep the full size.
+     */
     private boolean isQueue(int tableId) {
         return tableId > Table.MAX_ID && rowCountsByTable[tableId] < MAX_QUEUE_ROW_COUNT;
     }

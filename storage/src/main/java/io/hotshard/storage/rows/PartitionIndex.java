@@ -129,8 +129,8 @@ final class PartitionIndex extends EntryTree {
     }
 
     /**
-     * Loads the estimated entries, corrects each by the hash that it holds, and loads those too. The loops that miss are
-     * short, so that many iterations fit in the processor's reorder buffer.
+     * Loads the estimated entries, corrects each by the hash that it holds, and loads those too. The loops that miss
+     * are short, so that many iterations fit in the processor's reorder buffer.
      */
     private void prefetchEstimates(long[] hashes, int count, long[] entries) {
         long sum = 0;

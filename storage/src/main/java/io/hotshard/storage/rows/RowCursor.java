@@ -9,9 +9,9 @@ import java.util.Arrays;
  * Finds a partition and then a row, through two direct-mapped caches, so that interleaved accesses to several hot
  * partitions and tables descend no tree.
  *
- * <p>The caches hold addresses of tree entries, which move when their tree changes. Versions from one counter invalidate
- * them in constant time: a cached partition is valid if it is newer than the last change to the partition index, and a
- * cached leaf is valid if it has its cached partition's version.
+ * <p>The caches hold addresses of tree entries, which move when their tree changes. Versions from one counter
+ * invalidate them in constant time: a cached partition is valid if it is newer than the last change to the partition
+ * index, and a cached leaf is valid if it has its cached partition's version.
  */
 final class RowCursor {
     private static final int CACHE_BITS = 8;
