@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * Runs the application's typical calls through scratch clusters, beside the real node and at the lowest priority.
  *
  * <p>Compiled code is discarded at the first branch that its profile lacks. So the first cluster takes the rare branches:
- * those of many shards, backlogs, failovers, late requests and a shutdown. If the real cluster can use relays, a second
+ * those of many shards, backlogs, failovers, late requests, exports and a shutdown. If the real cluster can use relays, a second
  * one does. The last runs cheap, steady traffic until the JIT is idle. See journal/warm-up.md.
  */
 final class WarmUp {
@@ -83,7 +83,7 @@ final class WarmUp {
         this.timeoutMs = config.getSetting(Setting.WARM_UP_MS);
         this.pending = timeoutMs > 0;
         int shardCount = Math.clamp(config.cluster().shardCount(), MIN_SHARD_COUNT, MAX_SHARD_COUNT);
-        stages.add(new Stage(Layout.createReplicated(shardCount), this::runFailovers));
+        stages.add(new Stage(Layout.createReplicated(shardCount), this::runRareBranches));
         if (config.cluster().nodes().size() >= config.getSetting(Setting.RELAY_MIN_NODE_COUNT)) {
             stages.add(new Stage(Layout.RELAYED, this::runThroughRelays));
         }
@@ -165,7 +165,7 @@ final class WarmUp {
         }
     }
 
-    private void runFailovers(ScratchCluster cluster, WarmUpClients clients) throws IOException {
+    private void runRareBranches(ScratchCluster cluster, WarmUpClients clients) throws IOException {
         for (int failover = 0; failover < FAILOVER_COUNT && runLightWaves(clients); failover++) {
             cluster.stallExecutors(STALL_MS);
             CompletableFuture<?> results =
@@ -174,6 +174,9 @@ final class WarmUp {
             cluster.restartNextNode();
             waitForWave(results);
         }
+        application.application().getTables().stream()
+                .takeWhile(_ -> !stopSignal.isDone())
+                .forEach(clients::exportTable);
     }
 
     private void runThroughRelays(ScratchCluster cluster, WarmUpClients clients) {

@@ -4,6 +4,7 @@ import io.hotshard.api.Application;
 import io.hotshard.api.Call;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
+import io.hotshard.api.Table;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.client.core.CallCallback;
@@ -56,6 +57,11 @@ final class WarmUpClients implements AutoCloseable {
             wave.endCall();
         });
         return wave.completion;
+    }
+
+    /** Blocks until it has read all rows of table. */
+    void exportTable(Table<?> table) {
+        clients.getFirst().exportTable(table, _ -> {});
     }
 
     boolean hasMoreRounds() {
