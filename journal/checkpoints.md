@@ -15,6 +15,8 @@ through reference counts (`SharedFile`). The byte layouts are in those classes' 
 - **Files are opened per task.** A stopped disk runs no further task, so a descriptor kept between tasks would leak.
 - **A block's checksum precedes its data.** The CRC of data followed by its own CRC is a constant. With trailing
   checksums, the manifest's whole-file CRC would not notice a valid block of another file.
+- **A transfer is decoded as it arrives**, on the READ queue, and a chunk is acknowledged when it is both written and
+  decoded. The digests are computed from the bytes that were written, which are not read again.
 - **Opening reads every byte**, result files included. A lookup or a transfer that meets a bad checksum stops the
   replica, and the next open finds the same damage without anything having to be recorded on a failing disk. The price
   is an open time that grows with the retained results.
@@ -71,9 +73,48 @@ The node has 2 cores and default settings, and its files are in the page cache. 
 | 1 GB in one replica, loaded machine | Before, under a profiler and without a warm-up | 13.7 | 73 | | |
 | | 0bb2885 | 9.2; 7.9; 6.7 | 108 to 150 | 8.4; 8.1; 9.0 | 111 to 123 |
 
-At 1 GB the target of 200 MB/s is missed: starting the JVM and compiling cost about 4.5 s of CPU time, and page faults
-1.7 s per GB. A catch-up spends half of its time receiving and syncing the files, and loads them only afterwards. A shard
-that is killed while busy still replays up to 1.5 times its row memory, and a new learner is limited to 32 MiB/s.
+### One gigabyte, without other load
+These runs are from two rented 8-core machines, A and B, with the same commands and `--history-size 1GB`: a checkpoint of
+734 MB and no log. The versions ran alternately. Times are in seconds from the start of the process; 200 MB/s is 5.0 s.
+
+Both cores are busy throughout. A restart at 7cd064d took 10 s of CPU time on A: the main thread's class loading 1.5, C1 1.2,
+C2 1.3, page faults 1.2 to 3.0, and most of the rest for reading and decoding. A catch-up adds 3 s, mostly for sockets and writes.
+
+| Machine | Version | Restart | Catch-up |
+|---|---|---|---|
+| A | 7cd064d | 6.3; 5.9; 5.9 | 8.4; 8.7; 9.2 |
+| A | Decoding while the chunks arrive (096175c) | 6.1; 5.7; 5.7 | 6.5; 7.8; 6.8 |
+| A | Also reflecting on one command only (0196fd9) | 5.8; 4.6; 5.3 | 6.6; 8.1; 7.3 |
+| A | Also `MemorySegment.ofArray` in `NativeMemory`'s copies; dropped | 4.9; 6.1; 6.2 | |
+| B | 7cd064d | 4.4; 4.1; 4.7 | 5.7; 7.1; 6.6 and 7.7; 7.1; 7.5 |
+| B | Both changes | | 6.2; 6.4; 6.3, beside the second three |
+| B | f3b769e | 4.5; 3.6; 4.6 | 6.6; 6.2; 7.3 and 7.1; 7.2; 6.4 |
+| B | f3b769e with an AOT cache | 3.5; 3.0; 4.3 | 5.9; 6.3; 6.4 |
+
+- A restart is at 217 to 277 MB/s on B, as it nearly was before, and at 172 to 218 MB/s on A. Building one command makes
+  the node listen 0.2 s earlier.
+- A catch-up **misses the target**, at 138 to 161 MB/s. It needs 11 s of CPU time on 2 cores. Overlapping the decoding gained
+  1 to 2 s, but f3b769e shows little of that. The likely cause is 0618a20, which lowered the priority of the thread that
+  writes the chunks.
+- The AOT cache saves 0.7 s of class loading, and does not shorten the load. It is not the default: it fits only one JDK build
+  and one set of jar files, so each machine would need a training run, whose end takes 10 s.
+- One run each without `AlwaysPreTouch`, and with higher thresholds for C1, was within the noise.
+
+### Replaying a long log
+The warm-up waited for replicas that were closed or rejoining, but not for one that replayed its log. It now does (bf48f71).
+With checkpoints turned off, 90 s of `churn` left a log of 972 MiB:
+
+| Version | Restart, s | C2 CPU time, s |
+|---|---|---|
+| Warm-up during the replay | 16.5; 15.5; 16.0 | 7.2 to 7.3 |
+| **Warm-up after it** | 12.6; 13.2; 12.6 | 2.5 to 2.8 |
+
+The replay itself takes 10.3 to 10.9 s on one thread, about 95 MB/s, and its profile is still flat: puts 42%, prefetching 20%,
+results 8%. So a shard that is killed while busy misses the target. Two remedies were only reasoned about. Half the checkpoint
+interval halves the replay, but doubles the time during which a hot leader copies rows. Replaying on two threads needs a row
+store with several writers, and a 2-core node has no idle core then.
+
+A new learner is limited to 32 MiB/s.
 
 ## Checking the tests
 Each of these planted defects fails the tests: omitting either directory sync of a publication, the directory sync of

@@ -43,7 +43,7 @@ for every value. The reader now works on tokens, and derives a path only for an 
 64 large bodies per node refused 20% and 13% of the requests. Up to 512 connections the rate follows from the latency,
 because a forwarded call waits for the client's and the shard's batch intervals.
 
-Not fixed: the warm-up makes no HTTP calls, and a body is parsed on a loop that also runs followers.
+The warm-up now makes HTTP calls ([warm-up.md](warm-up.md)). Not fixed: a body is parsed on a loop that also runs followers.
 
 ## The TypeScript client
 
@@ -65,9 +65,39 @@ p99 of 25 ms. It is over all shards, so it understates that of the event's own s
 | The same; 6 to 13% | 819 ms | 35, **61**, 60 |
 | 0bb2885; 3% | 609 ms | 20, **28**, 21 |
 
-The target was missed in two runs, whose p99 also exceeded 25 ms in seconds without a cancellation. Due calls get a turn
-in every round, so they keep the executor busy until they end. Pacing them was only reasoned about: a fixed rate would let
-expiring holds fall behind.
+The target was missed in two runs, whose p99 also exceeded 25 ms in seconds without a cancellation. Due calls had a turn
+in every round, so they kept the executor busy until they ended, and up to 16 MiB of them could wait for loans.
+
+### Pacing the due calls
+
+`DueCallPacer` (651b742) delays further starts by each call's cost: 4 µs, five times its execution time, and 36 µs per
+loan. So a backlog takes at most a fifth of the thread and 25,000 loans/s. A fixed rate alone would let expiring holds fall
+behind, so each call that a client schedules prepays one start. Two options were rejected by reasoning. A window of parked
+calls fills with the calls of one dead lender. A share that grows with lateness ends the pacing of every large backlog.
+
+These runs are from a rented 8-core machine: 3 nodes of 2 cores, `cancel.sh --fans 200000 --background-rate 50000 --events
+1500`. The two rows of a pair ran alternately. A cell has the worst second during the refunds; the seconds before had 7 to 20 ms.
+
+| Pair | Version | Background p99, ms | All refunded after, s |
+|---|---|---|---|
+| 1 | Unpaced, 7cd064d | 47; 32; 33 | 0.6; 0.6; 0.7 |
+| 1 | A fifth of the thread, 10 µs per loan | 22; 25; 16 | 2.2; 2.4; 2.1 |
+| 2 | The same | 32; 26; 20 | 2.5; 2.3; 2.3 |
+| 2 | A tenth of the thread, 20 µs per loan | 23; 29; 23 | 3.9; 4.3; 4.2 |
+| 3 | Unpaced, 7cd064d | 23; 31; 26 | 0.5; 0.7; 0.7 |
+| 3 | **A fifth, 36 µs per loan**, and the warm-up of bf48f71 | 13; 17; 15 | 2.8; 3.1; 2.8 |
+
+Halving the pace gained nothing in pair 2. The script polls over HTTP, which was then cold, so part of pair 3's gain is
+probably the warm-up's. From pair 2 on, it polls every 100 ms instead of 20. A tenth of the thread was dropped because it
+also slows calls that borrow nothing.
+
+At f3b769e on 8 nodes alone, with `cancel.sh --fans 500000` twice on one cluster, the three seconds of the refunds had a
+p99 of at most **9.7 and 9.0 ms**, and the other seconds 7.0 to 11.1 ms. The refunds took 2.9 s. That commit also has
+other changes to the engine's threads.
+
+Hold expiry keeps up. With 80,000 `holdSeats`/s for 120,000 seats and a timeout of 2 s, the expiry bounds the successes:
+60,972/s at 7cd064d and 61,033/s at f3b769e, one run each. Holds that expire after their sale has ended are paced, beyond
+the first 1,024.
 
 ## Loading and the CLI
 
@@ -78,4 +108,5 @@ and 6,001 events in 0.8, 1.4 and 1.7 s.
 `bench/tasks/cli.sh` at 0bb2885, on 4 loaded nodes, loaded 500 MB in 5.1 s and 2 million wallets in 4.0 s. It then exported
 2.2 million wallets in 4.4 s and 5.6 million orders in 10.0 s.
 
-On the loaded machine `hotshard call` takes 0.9 to 2.2 s and `status` 1.5 to 2.4 s. A class data archive was not tried.
+On the loaded machine `hotshard call` takes 0.9 to 2.2 s and `status` 1.5 to 2.4 s. Since 0196fd9 a command
+reflects only on its own options, which [checkpoints.md](checkpoints.md) times for the server.

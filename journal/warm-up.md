@@ -3,7 +3,7 @@
 ## Problem
 
 A stadium sells out in the first second, often on nodes that have just started, and a follower that takes over has
-never run the functions. So a node runs `Application.createWarmUpCalls` through three scratch nodes in its own process,
+never run the functions. So a node runs `Application.createWarmUpCalls` through scratch nodes in its own process,
 with real sockets, files, loans and, if configured, TLS. Calling the functions directly was rejected by reasoning: it
 leaves the larger part of the path cold, and teaches the JIT types that production never has.
 
@@ -82,7 +82,53 @@ kept young ones alive until these were tenured too. `MaxTenuringThreshold=3` sho
 the old generation then grew under load. One full collection after the warm-up (70 to 100 ms) gives 2 to 4 ms from the
 start. A node that is allocating skips it.
 
+## Rare branches first
+
+On 3 nodes with 3 shards, a first sale was by then no slower than a second one. With 8 shards it was, so the logs of
+`-Xlog:jit+compilation=debug,deoptimization=debug` were compared. Few methods were discarded, but they were those into which
+the loan path is inlined.
+
+| When | Branch that the profile lacked | Remedy in bf48f71 |
+|---|---|---|
+| The first 20 ms of a sale | A collision or growth of a map that is keyed by shard ID | As many shards as the real cluster, up to 12 |
+| The first 80 ms | `LaneSelector` after an idle period | One wave with request IDs that are 5 s old |
+| The warm-up's own shutdown | Netty's queues and timers | That cluster stops, and a second runs the steady traffic |
+| An administrator's HTTP request | Netty's buffer types | One call in 8 is repeated over HTTP, beside health checks |
+| A failover | Backlogs and lagging followers | The executors stall before each of the three restarts |
+
+The following runs are from rented 8-core machines with 3 nodes of 2 cores, alternately. The first four rows have 8 shards.
+The generator had only 2 cores, and its own p99 lag was 7 to 27 ms, so these latencies show no gain. "Before" is
+651b742, or 7cd064d for HTTP. "After" is bf48f71 for `churn`, f3b769e for `onsale`, and about 0196fd9 for HTTP.
+
+| Measure | Before | After |
+|---|---|---|
+| `churn` at 15,000/s: the busiest node's C2 time in the first second, ms | 157; 234; 203 | 7; 56; 19 |
+| `onsale` at 60,000/s: the same | 298; 264; 130 | 101; 47; 66 |
+| `onsale`: paid p99, ms | 79; 35; 33 | 43; 40; 50 |
+| `--fault kill --queue 12000`: compiled methods discarded per node in that second | 1 to 12 | 0 to 6 |
+| HTTP writes on 256 connections: calls in the first second | 18,539; 16,979; 16,792 | 51,716; 53,966; 59,598 |
+| Their p99, ms (later seconds: 7 to 13) | 226; 170; 335 | 26; 41; 16 |
+
+On 8 nodes alone, `onsale --fans 500000` had a paid p99 from the first request of 99 ms at 7cd064d, 33 ms at bf48f71 and
+**21 ms** at 9ec78b6, **one run each**. The last also has other changes to the engine's threads. A second sale without a
+restart had 37 and 28 ms, so the first is no longer the slower one. The audit's export had discarded the code that dispatches
+frames, and cost each node 134 to 309 ms of C2 time in that second sale. So the first stage now exports every table too.
+With that on 68fca53, one more run had **26 ms** in the first sale and 19 ms in the second, which cost 46 to 144 ms of C2 time.
+In both of these last runs, no node spent more than 63 ms in C2 during the first sale's first second.
+
+The price is a longer warm-up: 19 to 26 s instead of 13 to 17 s on those nodes, up to 36 s on the rented ones, and about the
+limit of 60 s on one core.
+
+**Relays.** The first attempt only set the relay settings of the three scratch nodes. It started no relay, because a relay
+shares no shard with its root. A cluster that is large enough for relays now gets a stage on seven unreplicated nodes
+(f3b769e). On 7 nodes of one core with relays forced on, the root discarded 2 methods instead of 11 in the first second, and its C2
+time in three seconds fell from 225 to 82 ms; one run each. The warm-up took 63 s instead of 58.
+
+**A lower priority for the compiler threads** (`-XX:CompilerThreadPriority=10`) doubled the warm-up to 43 and 49 s, and left
+the paid p99 at 24 and 25 ms, against 15 and 20. It was dropped.
+
 ## Open
 
-- About 5 deoptimizations per node remain in a sale, in `IdentityHashMap`, Netty's queues and `LaneSelector`.
-- The JDK's AOT cache was not tried. It would save class loading and profiling, but not C2's work.
+- Up to 3 methods per node are still discarded in a sale's first second, such as at a lost compare-and-set in a queue.
+- Range moves and results that are read from disk are not rehearsed on purpose.
+- With the JDK's AOT cache, one warm-up took 17 s against 16 s without: it saves class loading, but not C2's work.
