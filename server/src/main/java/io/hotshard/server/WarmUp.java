@@ -23,9 +23,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs the application's typical calls through scratch clusters, beside the real node and at the lowest priority.
  *
- * <p>Compiled code is discarded at the first branch that its profile lacks. So the first cluster takes the rare branches:
- * those of many shards, backlogs, failovers, late requests, exports and a shutdown. If the real cluster can use relays, a second
- * one does. The last runs cheap, steady traffic until the JIT is idle. See journal/warm-up.md.
+ * <p>Compiled code is discarded at the first branch that its profile lacks. So the first cluster takes the rare
+ * branches: those of many shards, backlogs, failovers, late requests, exports and a shutdown. If the real cluster can
+ * use relays, a second one does. The last runs cheap, steady traffic until the JIT is idle. See journal/warm-up.md.
  */
 final class WarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
@@ -199,7 +199,7 @@ final class WarmUp {
         }
     }
 
-    /** Returns whether another wave may follow. The first wave is round 0, which creates the data that the others use. */
+    /** Returns whether another wave may follow. The first is round 0, which creates the data that the others use. */
     private boolean runLightWaves(WarmUpClients clients) {
         for (int index = 0; index < LIGHT_WAVE_ROUND_COUNTS.length && canContinue(clients); index++) {
             waitForWave(clients.submitRounds(LIGHT_WAVE_ROUND_COUNTS[index], 0));

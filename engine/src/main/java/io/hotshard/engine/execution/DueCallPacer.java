@@ -1,8 +1,8 @@
 package io.hotshard.engine.execution;
 
 /**
- * Limits the load that a backlog of scheduled calls puts on their shard and on its lenders, because clients wait for the
- * same threads. Each execution delays the start of further calls by its cost. See journal/tasks.md.
+ * Limits the load that a backlog of scheduled calls puts on their shard and on its lenders, because clients wait for
+ * the same threads. Each execution delays the start of further calls by its cost. See journal/tasks.md.
  *
  * <p>A call that a client schedules prepays the start of one due call, so no rate of clients' calls outruns the pace.
  */
