@@ -61,11 +61,20 @@ The host withheld much CPU time in the first pair. At first the shard came strai
 logged few batches, and so counted as quiet. Quiet now also means few bytes. Sharing is the likely cause of a slow new
 leader on real machines too, since a local profile showed under 90 ms of compilation per second; that was not repeated there.
 
-**On 65747bf the gap after a kill is longer again**, 199 to 301 ms on the steady host, and the change that caused it is not
-known. One shared run at 40,000 attempts/s had a gap of 139 ms: the sockets closed after 46 ms, a follower served after
-61 ms, and the first paid order came 78 ms later, against 24 ms in the table above. So in that run the election was fast, and
-the time went after it. The candidates are the clients' new pacing, the first loans behind the backlog, and the handover of
-the other shard, which took place in those 78 ms.
+**The gap grew to 124 to 301 ms once refunds had priority.** The guesses had been the clients' pacing, the first loans and
+the other shard's handover. A trace of the new leader's replies showed none of them: a client sent its high-priority calls
+first, so each connection's queue began with its refunds, and about 10,000 calls preceded the first paid order. Ignoring
+priorities on the leader could not undo that order. A client now repeats a lost attempt before any later call (b70bde0).
+
+| Steady, alternating, `churn --rate 50000 --duration 5 --fault kill --fault-at 2 --queue 40000` | Gap, ms |
+|---|---|
+| 7cd064d | 239; 171; 124 |
+| 0196fd9, which also has the changes of [tail-latency.md](tail-latency.md) and a longer warm-up | 67; 74; 84 |
+
+On the shared machine, the client's change with the spare generation and a periodic trim of the native heap took one run
+from 155 to 106 ms. About 40 ms of the gap pass before the sockets close. The trim returns 67 of 270 MB of small pages, but
+shortened that only from 42 to 39 ms. A thread without file descriptors that exits last, and so frees the memory after the
+sockets have closed, was only reasoned about: a thread in `fdatasync` would often exit after it.
 
 ## Arrival order in a backlog: built and removed
 
@@ -77,7 +86,8 @@ Commit 78dc87e deferred such a purchase until the fastest lender had caught up w
 simulation. To cover a restart it had to wait up to 2 s for lenders that were down, and a hot shard must never wait for
 another. No design can give both, so it was removed. The test now compares the fraction exactly with the stored orders
 under every fault. It also still demands more than 0.5: an exemption for that restart was weaker, and was withdrawn. The
-cause remains, so the test can fail where shards begin to serve far apart. Bringing their starts closer has not been tried.
+cause remains, so the test can fail where shards begin to serve far apart. In two logged restarts on 2 cores, the shards began to
+serve 0.9 and 2.2 s apart: four cold JVMs shared those cores, and in the second case elections timed out. No remedy was built.
 
 ## What fuzzing found
 

@@ -94,7 +94,7 @@ have evicted them.
 - **Spilling results at nice 10, with a sync every 512 KiB instead of 2 MiB.** In a ten-minute run one second in five had a
   paid p99 above 50 ms, and the hot shard's replicas all spill at the same moment, twice a second. Three alternating runs of
   20 s at 50,000 attempts/s had median one-second p99 values of about 66, 93 and 53 ms before, and 61, 214 and 48 after.
-  The host was noisy, so this neither shows a gain nor clears the spills. The change was not kept.
+  The host was noisy, so this neither shows a gain nor clears the spills. The change was not kept then; a better comparison showed its gain ([tail-latency.md](tail-latency.md)).
 - **Pushed loans**: see [pushed-loans.md](pushed-loans.md).
 - **Variable-width integers without branches** (one 8-byte load or store and three shift steps): 4.42 against 4.37 us in
   `churn`, and no change elsewhere. The profile had charged 5% to the loops, but that was the misses on their buffers.
