@@ -161,11 +161,69 @@ to make time for it.
 In both controls, a request on B also got no result after the restart. The cause was not examined, since lost fsyncs on
 every replica are outside the fault model.
 
+### fa0c338
+
+The round trip was at least 2 ms. C's relays were active in the faults, overload, clocks and operations runs. `check run`
+had two further clients beside it, except in the clocks and progress runs. They were written for this round, and are not
+in the repository. The overload, limits and saturated runs used only some of their workloads.
+
+| Workload | What must hold | Checked in all |
+|---|---|---|
+| `cancelEvent`, racing with purchases, holds, refunds, order transfers and `addSection` | Nothing sells after the acknowledgement. Every seat becomes free, and every wallet returns to its deposit | 706 events, 1.7 million orders |
+| Holds of 700 ms | No seat is held again before `expiresAt`, and all expire | One event per run |
+| Scheduled calls that store their time; a quarter are cancelled | Each runs once, or not at all if cancelled first, and not before its shard time | 783,000 |
+| Two deployed versions, one with an appended field | The field survives the other version's writes | 215,943 rows that the newer version wrote |
+| Exports of a wallet that transfers keep borrowing | The balance is between the acknowledged and the sent amount | 54,000 pages |
+| A retry of each of those writes, from another client after the load | It returns the original result | 4.4 million |
+| Deposits by `hotshard call` and by the TypeScript client | The wallet agrees with the reported outcome | 1,850, of which 69 were unknown; 140,000, of which 2,959 were `NOT_APPLIED` |
+
+The faults run now lasted 290 s, and cut the power of the emptied node again 5 s after its start. Four runs were new or
+changed:
+
+| Run | Settings | Faults and commands |
+|---|---|---|
+| Limits, 60 s | `rowMemoryBytes` of 100 MB, `maxQueuedBytes` of 1 MiB, a retention of 180 s; 1,600 writers of large rows or arguments | Power loss of one node and of all; a partition |
+| Recover, 90 s | Small segments, as in the faults run | A full power loss after which one node stays down for 64 s; `recover` of each of the 11 stopped shards. No disk was damaged, so nothing may be lost |
+| Operations, 330 s | Defaults, with the full warm-up | As before, plus `renew-certificates` before the rolling restart, and a restored disk and a clock at +2 days during it |
+| Saturated, 105 s | Defaults, but isolation after 8 s at 5,000 calls/s; `bench churn` at 40,000 + 6,000 calls/s | Power loss of the hot leader, an emptied hot replica and a paused one. On C these hit idle nodes |
+
+| Run | Calls of `check run` on A, B, C | Violations, those of the further clients included |
+|---|---|---|
+| Faults | 519,459; 555,517; 590,441 | 0 |
+| Overload | 662,588; 682,560; 613,504 | 0. New calls were answered within 3 s of the load's end |
+| Clocks | 46,926; 44,933; 53,498 | 0 |
+| Limits | 60,741; 40,457; 45,591 | 0. None of 1.9 million writes refused for memory and 132,000 for a full queue took effect. 600 IDs expired at an age of 180.0 to 180.6 s |
+| Recover | 174,449; 104,191; 176,627 | 0. Without `--accept-data-loss` no shard resumed |
+| Progress, on eight nodes and so on B too | | 0. Fans of paused shards waited 9.4 s, and the others at most 287 ms |
+| Operations | 498,735; 460,055; 481,287, and 9.9 million audited answers | 0 |
+| Saturated | 203,875; 215,648; 231,037, and 20.3 million audited answers | 0. A and B shed 11% and 10% of the hot calls |
+| Control | 18,646; 21,723; 23,569 | 3,510; 3,505; 3,942 by `check`, over 5,500 each by the Java client, and over 160 each by the TypeScript client |
+
+Each run ran once. After each but the control, every request got a result and `status` was healthy. 117 deploys and 293
+`isolate` commands completed, and 23 failed with a refused connection. The administrative commands and routes refused the
+application token, and a node with another cluster's secret could not connect to its peers. All nodes reported the renewed
+expiry after the rolling restart. The warm-up of an idle new cluster took 22 to 54 s per node. In the saturated run each
+cluster's hot leader had a core reserved for part of the time, and A isolated its event automatically in the last seconds
+of the load.
+
+Findings:
+
+1. **The allocation guard can stop code that allocated little.** One node refused to load a deployed jar because it
+   "allocated more than 512 MiB", and loaded it 2 s later. That load allocates 12 to 18 MiB. The watchdog reads another
+   thread's allocated bytes, which HotSpot computes from two unsynchronized pointers of that thread's allocation buffer.
+   A test program with buffers of 16 KiB got 1,617 readings in 22 million that were up to 3.2 GiB too high, often two in
+   a row, and none with the default buffers. From the code, a function that lasts two ticks of the watchdog can end with
+   `FUNCTION_FAILED` in the same way, which was not observed.
+2. **A leader that only its peers can reach keeps its shard.** A node was restarted with a certificate of another
+   authority. It opened the connections to its peers itself, and took back its shard, whose calls then ended with
+   `UNAVAILABLE` until the test ended 40 s later. `status` showed the node's TLS error, but described the shard as
+   "electing a leader". [guarantees.md](../docs/guarantees.md#limits-of-availability) now states this limit.
+
 ## Not checked on real machines
 
-- Refusals by a full queue or by `rowMemoryBytes`, in numbers; fairness between connections; thousands of connections.
-- That a scheduled call does not run early, and expiry after the real retention period.
-- `cancelEvent`, `addSection`, schema changes, `recover`, automatic isolation, and the linearizability of export pages.
+- Fairness between connections; thousands of connections.
+- Expiry after the default retention of 24 hours, and a certificate that has expired.
+- `recover` after the loss of a majority's disks, which may lose data; schema changes other than an appended row field.
+- A cancellation large enough for 16 MiB of waiting scheduled calls; a fault during an automatic isolation.
 - Relay trees of two levels, and relays that switch on by load.
-- `check progress` with 5 replicas, and a restored disk during a rolling restart.
-- A peer with a wrong node secret or certificate; the TypeScript client.
+- `NOT_APPLIED` from `hotshard call`, which never occurred.
