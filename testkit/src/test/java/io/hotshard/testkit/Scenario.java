@@ -124,9 +124,13 @@ final class Scenario implements AutoCloseable {
                 .sendTo(getLeader(homeShardId));
     }
 
+    boolean isServing(int shardId) {
+        return findServingHosts(shardId).findAny().isPresent();
+    }
+
     /** Returns the serving replica with the highest term, and waits if none serves. */
     ReplicaHost getLeader(int shardId) {
-        waitUntil(() -> findServingHosts(shardId).findAny().isPresent());
+        waitUntil(() -> isServing(shardId));
         return findServingHosts(shardId)
                 .max(Comparator.comparingLong(
                         host -> host.findStatus().replica().term()))

@@ -67,9 +67,12 @@ public final class ShardLink {
         waitingSinceNs = Math.min(waitingSinceNs, nowNs);
     }
 
-    /** Notes a frame of the current or a later term. Returns whether earlier messages went to a former leader. */
+    /**
+     * Notes a frame of the current or a later term. Returns whether earlier messages can have gone to a replica that
+     * did not lead. That includes the first frame, since even the right node may have been elected only just now.
+     */
     boolean observeLeader(int senderNodeId, long senderTerm) {
-        boolean leaderChanged = senderNodeId != leaderNodeId || (term != 0 && senderTerm != term);
+        boolean leaderChanged = senderNodeId != leaderNodeId || senderTerm != term;
         leaderNodeId = senderNodeId;
         term = senderTerm;
         waitingSinceNs = NOT_WAITING;
