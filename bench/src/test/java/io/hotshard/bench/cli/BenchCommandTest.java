@@ -56,6 +56,8 @@ class BenchCommandTest {
             + " --set background.connections=2 --set warmUpSeconds=0 --set maxSendLagMs=60000"
             + " --set client.timeoutMs=60000 --set retrySampleSize=1000000 --seed 1 --seats " + SEAT_COUNT;
 
+    private static final String ON_SALE = "onsale --duration 5 --set restartAfterLoad=false";
+
     private static LocalCluster cluster;
 
     @TempDir
@@ -95,31 +97,29 @@ class BenchCommandTest {
             strings = {
                 "--fault kill --fault-target hot_leader --queue 1000",
                 "--fault kill --fault-target wallet_leader",
-                "--fault kill --fault-target all_nodes",
                 "--fault pause --fault-target hot_leader --set fault.pauseMs=1000",
                 "--fault partition --set fault.pauseMs=1000 --queue 1000",
                 "--fault slow_disk --set fault.pauseMs=1000 --queue 1000"
             })
     void onSaleKeepsEveryOrderThroughFault(String faultOptions) throws IOException {
-        JsonNode report =
-                runBench(0, "onsale --duration 5 --fault-at 1.5 --set restartAfterLoad=false " + faultOptions);
+        JsonNode report = checkOnSaleThroughFault(faultOptions);
 
-        JsonNode fault = report.get("fault");
-        assertTrue(report.at("/timeline/0/paidOrders").asLong() > 0, "no order was paid before the fault");
-        assertTrue(
-                fault.get("lastPaidOrderAtMs").asLong() > fault.get("faultAtMs").asLong() + 500,
-                "no seat was sold after the fault: " + fault);
-        assertEquals(SEAT_COUNT, report.at("/audit/hotSoldSeatCount").asInt());
-        double crossShardFraction = report.at("/hotEvent/crossShardFraction").asDouble();
-        assertEquals(computeCrossShardFraction(report.at("/hotEvent/eventId").asLong()), crossShardFraction);
         // Two thirds of the wallets are on other shards.
-        assertTrue(crossShardFraction > 0.5, fault.toString());
-        assertTrue(fault.get("crossShardFractionBeforeFault").asDouble() > 0.6, fault.toString());
-        assertTrue(fault.get("crossShardOrderCountAfterFault").asLong() > 0, fault.toString());
         assertTrue(
-                report.at("/audit/retryCount").asLong()
-                        >= report.at("/audit/orderCount").asLong(),
-                "not every order was retried: " + report.get("audit"));
+                report.at("/hotEvent/crossShardFraction").asDouble() > 0.5,
+                report.get("fault").toString());
+    }
+
+    /**
+     * The hot shard does not wait for lenders that start later, so local wallets can get any share of the backlog's
+     * seats. RestartScenarioTest bounds that period in simulated time. Afterwards, all wallets must get their share.
+     */
+    @Test
+    void onSaleKeepsEveryOrderThroughRestartOfAllNodes() throws IOException {
+        checkOnSaleThroughFault("--fault kill --fault-target all_nodes");
+
+        JsonNode nextSale = runBench(0, ON_SALE).get("hotEvent");
+        assertTrue(nextSale.get("crossShardFraction").asDouble() > 0.6, nextSale.toString());
     }
 
     @Test
@@ -220,6 +220,26 @@ class BenchCommandTest {
                     .count();
             return (double) crossShardCount / orders.size();
         }
+    }
+
+    private JsonNode checkOnSaleThroughFault(String faultOptions) throws IOException {
+        JsonNode report = runBench(0, ON_SALE + " --fault-at 1.5 " + faultOptions);
+
+        JsonNode fault = report.get("fault");
+        assertTrue(report.at("/timeline/0/paidOrders").asLong() > 0, "no order was paid before the fault");
+        assertTrue(
+                fault.get("lastPaidOrderAtMs").asLong() > fault.get("faultAtMs").asLong() + 500,
+                "no seat was sold after the fault: " + fault);
+        assertEquals(SEAT_COUNT, report.at("/audit/hotSoldSeatCount").asInt());
+        double crossShardFraction = report.at("/hotEvent/crossShardFraction").asDouble();
+        assertEquals(computeCrossShardFraction(report.at("/hotEvent/eventId").asLong()), crossShardFraction);
+        assertTrue(fault.get("crossShardFractionBeforeFault").asDouble() > 0.6, fault.toString());
+        assertTrue(fault.get("crossShardOrderCountAfterFault").asLong() > 0, fault.toString());
+        assertTrue(
+                report.at("/audit/retryCount").asLong()
+                        >= report.at("/audit/orderCount").asLong(),
+                "not every order was retried: " + report.get("audit"));
+        return report;
     }
 
     private JsonNode runBench(int expectedExitCode, String arguments) throws IOException {
