@@ -34,6 +34,8 @@ public final class AdmissionQueue {
     private final PriorityQueues normalPriority;
     private int consecutiveHighPriorityTurns;
     private long intervalStartNs;
+    private int callCountAtIntervalStart;
+    private long refusedCountAtIntervalStart;
     private long arrivalOrderEndNs = Long.MIN_VALUE;
 
     public AdmissionQueue(int shardId, long maxQueuedBytes, BiConsumer<ClientConnection, byte[]> refusalSender) {
@@ -88,9 +90,7 @@ public final class AdmissionQueue {
         long elapsedNs = nowNs - intervalStartNs;
         if (elapsedNs >= OverloadDetector.INTERVAL_NS) {
             intervalStartNs = nowNs;
-            if (totals.queuedCallCount >= MIN_BACKLOG_CALLS) {
-                totals.remainingGraceNs -= Math.min(elapsedNs, totals.remainingGraceNs);
-            }
+            updateGrace(elapsedNs);
             highPriority.closeInterval(elapsedNs);
             normalPriority.closeInterval(elapsedNs);
         }
@@ -100,6 +100,19 @@ public final class AdmissionQueue {
         byte[] refusal = error.encodeReply();
         highPriority.refuseAll(refusal);
         normalPriority.refuseAll(refusal);
+    }
+
+    /**
+     * Time without a growing backlog or a refusal restores the grace. A shard near its capacity falls behind whenever
+     * its host slows down, and then catches up sooner than refused calls would return.
+     */
+    private void updateGrace(long elapsedNs) {
+        boolean growing = totals.queuedCallCount >= Math.max(MIN_BACKLOG_CALLS, callCountAtIntervalStart);
+        boolean spending = growing || totals.refusedCallCount > refusedCountAtIntervalStart;
+        totals.remainingGraceNs =
+                Math.clamp(totals.remainingGraceNs + (spending ? -elapsedNs : elapsedNs), 0, GRACE_PERIOD_NS);
+        callCountAtIntervalStart = totals.queuedCallCount;
+        refusedCountAtIntervalStart = totals.refusedCallCount;
     }
 
     private PriorityQueues selectPriority() {

@@ -22,8 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps scheduled calls as rows in time order, and hands them to the executor when they are due. A call's effects, or its
- * recorded failure, commit with the deletion of its row, so it takes effect exactly once.
+ * Keeps scheduled calls as rows in time order, and hands them to the executor when they are due. A call's effects, or
+ * its recorded failure, commit with the deletion of its row, so it takes effect exactly once.
  *
  * <pre>
  * scheduled call = partitionHash:8 functionId:4 arguments

@@ -169,6 +169,26 @@ final class AdmissionQueueTest {
     }
 
     @Test
+    void servesRepeatedSlowdownsButShedsLastingOne() {
+        queue.startTerm(nowNs);
+        IntConsumer load = _ -> offerFrame(connection, Priority.NORMAL, CALLS_PER_MS * 9 / 10, 0);
+        for (int slowdown = 0; slowdown < 4; slowdown++) {
+            callsPerMs = CALLS_PER_MS * 3 / 4;
+            runFor(1_500, load);
+            callsPerMs = CALLS_PER_MS;
+            runFor(2_500, load);
+        }
+        assertEquals(0, hot.refusedCount);
+        assertAtMost(300, hot.maxDelayMs);
+
+        callsPerMs = CALLS_PER_MS * 3 / 4;
+        runFor(3_500, load);
+        resetGroups();
+        runFor(1_000, load);
+        assertAtMost(200, hot.maxDelayMs);
+    }
+
+    @Test
     void shedsFirstBacklogBeforeCallsApproachTheirTimeout() {
         timeoutMs = 1_000;
         queue.startTerm(nowNs);

@@ -85,7 +85,9 @@ final class RowBlock {
         setPreviousKey(rowPartitionHash, rowTableId, rowFirstKey, rowSecondKey);
     }
 
-    /** Completes the header and appends this block. It runs in a disk task, keeping the checksum off the shard thread. */
+    /**
+     * Completes the header and appends this block. It runs in a disk task, keeping the checksum off the shard thread.
+     */
     void appendTo(FileSystem files, FileAppender appender, long blockIndex) throws IOException {
         int length = bytes.getLength() - HEADER_BYTES;
         bytes.setInt(LENGTH_OFFSET, length);
