@@ -4,6 +4,7 @@ import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +25,16 @@ final class ThreadBudget {
         static final Limits INITIALIZATION = new Limits(5000, 5000, 512L << 20);
     }
 
-    private record Violation(long sequence, String message, boolean timeout) {}
+    /** It holds only if the thread's own reading of its allocated bytes exceeds maxAllocatedBytes. */
+    private record Violation(long sequence, String message, boolean timeout, long maxAllocatedBytes) {}
 
+    private static final long UNCONDITIONAL = Long.MIN_VALUE;
     private static final long MIN_RUNAWAY_STEP_COUNT = 1_000_000;
     private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
     private final Thread thread;
+    /** Another thread's reading races with the refill of the allocation buffer, and can be gigabytes too high. */
+    private final LongSupplier estimatedAllocatedBytes;
 
     // Written by the thread, without fences.
     /** Identifies the current execution, and is odd while one runs. */
@@ -53,7 +58,12 @@ final class ThreadBudget {
     private long initialAllocatedBytes;
 
     ThreadBudget(Thread thread) {
+        this(thread, () -> THREADS.getThreadAllocatedBytes(thread.threadId()));
+    }
+
+    ThreadBudget(Thread thread, LongSupplier estimatedAllocatedBytes) {
         this.thread = thread;
+        this.estimatedAllocatedBytes = estimatedAllocatedBytes;
     }
 
     void setLimits(Limits newLimits) {
@@ -83,7 +93,7 @@ final class ThreadBudget {
     void chargeArray(int length, int elementBytes) {
         arrayBytes += (long) length * elementBytes;
         if (isRunning(sequence.getPlain()) && arrayBytes > limits.allocatedBytes()) {
-            violation = createAllocationViolation(sequence.getPlain());
+            violation = createAllocationViolation(sequence.getPlain(), UNCONDITIONAL);
         }
         checkLimits();
     }
@@ -91,7 +101,9 @@ final class ThreadBudget {
     /** Throws at every step after a violation, so that a catch block cannot continue a loop. */
     void checkLimits() {
         Violation current = violation;
-        if (current != null && current.sequence() == sequence.getPlain()) {
+        if (current != null
+                && current.sequence() == sequence.getPlain()
+                && THREADS.getCurrentThreadAllocatedBytes() > current.maxAllocatedBytes()) {
             throw new ResourceLimitError(current.message());
         }
     }
@@ -118,7 +130,7 @@ final class ThreadBudget {
             return false;
         }
         long cpuNs = THREADS.getThreadCpuTime(thread.threadId());
-        long allocatedBytes = THREADS.getThreadAllocatedBytes(thread.threadId());
+        long allocatedBytes = estimatedAllocatedBytes.getAsLong();
         if (tickCount == 2) {
             chargedCpuNs = 0;
             initialStepCount = stepCount;
@@ -127,20 +139,24 @@ final class ThreadBudget {
             chargedCpuNs += cpuNs - lastCpuNs;
         }
         lastCpuNs = cpuNs;
+        initialAllocatedBytes = Math.min(initialAllocatedBytes, allocatedBytes);
         long maxCpuMs =
                 stepCount - initialStepCount >= MIN_RUNAWAY_STEP_COUNT ? limits.softCpuMs() : limits.hardCpuMs();
         if (allocatedBytes - initialAllocatedBytes > limits.allocatedBytes()) {
-            violation = createAllocationViolation(currentSequence);
+            violation = createAllocationViolation(currentSequence, initialAllocatedBytes + limits.allocatedBytes());
         } else if (chargedCpuNs >= TimeUnit.MILLISECONDS.toNanos(maxCpuMs)) {
             violation = new Violation(
-                    currentSequence, "the execution used more than " + maxCpuMs + " ms of CPU time", true);
+                    currentSequence,
+                    "the execution used more than " + maxCpuMs + " ms of CPU time",
+                    true,
+                    UNCONDITIONAL);
         }
         return true;
     }
 
-    private Violation createAllocationViolation(long executionSequence) {
+    private Violation createAllocationViolation(long executionSequence, long maxAllocatedBytes) {
         String message = "the execution allocated more than " + (limits.allocatedBytes() >> 20) + " MiB";
-        return new Violation(executionSequence, message, false);
+        return new Violation(executionSequence, message, false, maxAllocatedBytes);
     }
 
     private static boolean isRunning(long executionSequence) {
