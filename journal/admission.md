@@ -82,3 +82,14 @@ An on-sale on fresh nodes shed 400,000 calls because its first second was slow, 
 overload build up 1.8 s of delay, which the queue's own test forbids; it was not kept. The slow start belongs to a new
 leader, so only a new leader's first 3 s of backlog are exempt ([failover.md](failover.md) limits that). Refusals now leave in bursts every 10 ms, and a backlog
 lengthens the batch interval, both to save packets; their separate gains were lost in the host's noise.
+
+## Restoring the grace
+
+At 80,000 attempts/s the hot executor has a tenth to spare. Any backlog of 1,000 calls spent the grace, so it was gone within
+seconds. Each time that the host then slowed the core for half a second, the queue was cut to 50 ms. The refused calls
+returned after about 1 s or failed, where waiting would have taken 300 ms. Two of three 30 s runs of fa0c338 shed 38,095
+and 73,023 calls, and ten minutes had errors in 79 seconds.
+
+Now only a growing backlog or a refusal spends the grace, and other time restores it. The first version ignored refusals, so
+a queue that was full, and therefore not growing, earned grace; the queue's test of 10x overload caught that. A higher
+threshold for a large backlog was rejected again, since it delays the shedding of a lasting overload.

@@ -84,10 +84,19 @@ Meanwhile the fans with local wallets take the last seats.
 
 Commit 78dc87e deferred such a purchase until the fastest lender had caught up with its position, which gave equal shares in
 simulation. To cover a restart it had to wait up to 2 s for lenders that were down, and a hot shard must never wait for
-another. No design can give both, so it was removed. The test now compares the fraction exactly with the stored orders
-under every fault. It also still demands more than 0.5: an exemption for that restart was weaker, and was withdrawn. The
-cause remains, so the test can fail where shards begin to serve far apart. In two logged restarts on 2 cores, the shards began to
-serve 0.9 and 2.2 s apart: four cold JVMs shared those cores, and in the second case elections timed out. No remedy was built.
+another. No design can give both, so it was removed. Merely exempting the restart from the test was weaker, and was withdrawn.
+
+The test then failed again on 2 cores, with 0.45. There were two causes.
+
+- **Loans resumed 127 to 427 ms after their lender served**, in simulated time. A link resent its messages when the other
+  shard's node or term changed, but not when it first heard that shard. After a full restart, the expected node is usually
+  the one that wins, so acquires from before its election waited for a timer. They are now resent at once.
+- **Shards began to serve 0.9 and 2.2 s apart** in two logged restarts. Four cold JVMs shared the 2 cores, and in the second
+  case elections timed out. While that lasts, the hot shard must sell to local wallets, so no fraction is guaranteed.
+
+So for that restart the fraction was the wrong assertion, and it is replaced. `RestartScenarioTest` bounds, in simulated time,
+how far apart shards start and how soon loans resume; it found the first cause. A second sale on the restarted processes must
+have a fraction above 0.6. The other faults keep the original assertion.
 
 ## What fuzzing found
 
