@@ -98,6 +98,10 @@ So for that restart the fraction was the wrong assertion, and it is replaced. `R
 how far apart shards start and how soon loans resume; it found the first cause. A second sale on the restarted processes must
 have a fraction above 0.6. The other faults keep the original assertion.
 
+An independent review planted twelve defects, and the first version of that test missed most of them. With the four tests
+of 99b47bd, it misses only a longer stagger between candidates. One gap remains against the old assertion: a transient delay
+in the real server's start or reconnection has no bound, since that would be a timed test.
+
 ## What fuzzing found
 
 - A client could name a node twice in a relay path. The reply then circulated between two relays for ever.
