@@ -87,6 +87,59 @@ In steps of 10%, 25%, 50% and 100% of the load, ddb7b87 paid 6,100, 5,400, 1,300
 The fair comparison is the slowest of the three later runs, whose leader lost as much time to the hypervisor: 6,200,
 14,700, 11,600 and 7,100. They were not alternated, and the earlier one kept its data on a loop device.
 
+These are the three later runs, at 39f62cd on one cluster. All passed their audits. The third shed nothing, and its lowest
+second had 47,030 paid orders. The second had another leader, which lost 0.3 to 0.4 cores to the hypervisor, against 0.04 in a
+sample of the first.
+
+| Load | Paid orders/s | Paid p50, ms | Paid p99, ms | Background p99, ms | Requests shed |
+|---|---|---|---|---|---|
+| 10% | 6,259; 6,239; 6,252 | 22; 59; 26 | 58; 227; 54 | 40; 84; 40 | 0; 0; 0 |
+| 25% | 15,147; 14,699; 15,154 | 24; 143; 30 | 56; 918; 62 | 41; 205; 46 | 0; 0; 0 |
+| 50% | 29,454; 11,631; 29,388 | 35; 100; 45 | 129; 963; 168 | 73; 264; 73 | 0; 245,853; 0 |
+| 100% | 56,744; 7,061; 56,483 | 112; 126; 106 | 276; 395; 293 | 287; 214; 514 | 47,647; 782,896; 0 |
+
+### The core reservation
+
+`CoreReservation` was tuned on loopback ([tail-latency.md](tail-latency.md)). Here the tunnel can preempt the pinned loop, so
+it might have hurt. Three releases alternated on each of two groups of 8 servers: f672886, the same with the reservation
+disabled, and 7cd064d, which precedes the reservation, the lower priority of spills and the longer warm-up. Each run started an
+empty cluster with the same hot event ID, and stepped through 25%, 50% and 100% of the load for 10 s each. All 22 audits
+passed, and every run shed requests. "Pinned" is the share of samples, four a second, in which the leader loop's
+`Cpus_allowed_list` had one CPU.
+
+| Leader, load | Release | Paid orders/s | Lowest second | Paid p50, ms | Paid p99, ms | Background p99, ms | Requests shed | Leader's steal, cores | Pinned, % |
+|---|---|---|---|---|---|---|---|---|---|
+| A, 50% | f672886 | 28,953; 29,229; 29,119 | 25,823; 19,558; 24,816 | 67; 54; 77 | 227; 453; 231 | 79; 86; 92 | 0; 0; 0 | 0.27; 0.20; 0.24 | 38; 15; 38 |
+| A, 50% | No reservation | 29,066; 29,260; 29,224 | 26,328; 22,860; 20,744 | 49; 79; 53 | 322; 315; 410 | 68; 272; 82 | 0; 0; 0 | 0.22; 0.18; 0.18 | 0 |
+| A, 50% | 7cd064d | 29,485; 29,345; 29,093 | 27,472; 24,375; 24,756 | 45; 40; 68 | 185; 240; 266 | 65; 64; 87 | 0; 0; 0 | 0.20; 0.21; 0.18 | 0 |
+| A, 100% | f672886 | 26,993; 36,587; 32,763 | 11,011; 5,472; 18,743 | 103; 103; 102 | 557; 528; 651 | 204; 305; 223 | 432,946; 296,217; 349,821 | 0.29; 0.27; 0.28 | 62; 65; 69 |
+| A, 100% | No reservation | 33,356; 27,211; 36,747 | 17,008; 3,298; 18,968 | 90; 95; 101 | 561; 598; 598 | 153; 852; 241 | 343,281; 469,313; 293,753 | 0.21; 0.22; 0.18 | 0 |
+| A, 100% | 7cd064d | 33,220; 39,497; 21,890 | 11,898; 26,659; 6,615 | 99; 107; 98 | 578; 639; 457 | 200; 508; 200 | 343,929; 254,497; 506,008 | 0.19; 0.18; 0.24 | 0 |
+| B, 50% | f672886 | 29,105; 17,248; 5,977 | 22,479; 4,058; 1,323 | 49; 83; 131 | 326; 623; 473 | 138; 175; 334 | 6,009; 166,393; 322,317 | 0.17; 0.27; 0.39 | 20; 36; 31 |
+| B, 50% | No reservation | 6,100; 5,458; 19,664 | 742; 410; 6,485 | 119; 89; 81 | 1,122; 426; 391 | 346; 635; 163 | 321,954; 326,021; 132,280 | 0.38; 0.31; 0.30 | 0 |
+| B, 50% | 7cd064d | 17,783; 29,578; 2,946 | 5,018; 22,548; 512 | 67; 73; 127 | 356; 410; 489 | 185; 119; 389 | 164,420; 0; 359,455 | 0.26; 0.09; 0.35 | 0 |
+| B, 100% | f672886 | 27,017; 3,907; 2,377 | 8,248; 758; 399 | 87; 140; 173 | 557; 549; 573 | 807; 831; 485 | 471,346; 766,182; 869,333 | 0.23; 0.38; 0.39 | 54; 33; 21 |
+| B, 100% | No reservation | 1,746; 4,208; 3,993 | 365; 0; 1,454 | 141; 108; 114 | 463; 412; 373 | 1,327; 506; 528 | 873,298; 748,485; 747,260 | 0.38; 0.35; 0.38 | 0 |
+| B, 100% | 7cd064d | 23,378; 25,659; 4,654 | 7,599; 15,843; 166 | 84; 95; 144 | 330; 618; 537 | 393; 226; 236 | 497,655; 444,369; 838,100 | 0.19; 0.16; 0.34 | 0 |
+
+The first four runs had two other leaders. At full load they paid 2,278 and 1,720 orders/s with the reservation, and 5,441
+and 2,384 without. Such a collapse says little about the reservation, so the event IDs were then changed, to select the fastest
+machine of one group in a CPU test (A) and a median one of the other (B).
+
+**The reservation made no measurable difference.** At full load A's mean was 32,100 paid orders/s with it, 32,400 without, and 31,500
+at 7cd064d. Runs of one release differ by a factor of 1.35 or more, so a gain or loss of a fifth could be hidden. B's rate follows its steal: 23,000 to
+27,000 at 0.23 cores or less, and under 5,000 at 0.34 or more. The runs without the reservation all fell in the second class, so
+B does not rank the releases.
+
+- **The pinned loop still does not get a core.** At full load on A it ran for 47 to 52% of the time with the reservation, and
+  46 to 51% without. Its wait in the run queue fell from 40 to 42% to 30 to 39%, but steal rose from about 0.20 cores to 0.28.
+  The reservation moves only Hotshard's threads, and not the tunnel or the kernel's workers.
+- **A's paid p50 at a quarter of the load was higher with it**: 34, 46 and 44 ms against 27, 35 and 34, and 29, 40 and 34 at 7cd064d.
+  The loop was pinned in at most 5% of those samples, and steal was higher too. The cause is unknown.
+- **The 56,000 of 39f62cd did not recur** with any release. Every leader lost at least 0.16 cores at full load, which is the likely
+  cause. A regression between 39f62cd and 7cd064d is not excluded, since 39f62cd did not run on these machines.
+- **The warm-up of f672886 took 16 to 56 s** in 128 starts, against its limit of 60 s.
+
 ## One-core machines
 
 Two rehearsals on 30 servers, before and after four changes that were not measured separately:
