@@ -93,3 +93,6 @@ and 73,023 calls, and ten minutes had errors in 79 seconds.
 Now only a growing backlog or a refusal spends the grace, and other time restores it. The first version ignored refusals, so
 a queue that was full, and therefore not growing, earned grace; the queue's test of 10x overload caught that. A higher
 threshold for a large backlog was rejected again, since it delays the shedding of a lasting overload.
+
+Three runs of 15fb77a then shed nothing, with a paid p99 of 141, 130 and 473 ms. The two commits did not run alternately with
+each other. The latency did not improve: the change turns failed calls into late ones.

@@ -94,7 +94,7 @@ The test then failed again on 2 cores, with 0.45. There were two causes.
 - **Shards began to serve 0.9 and 2.2 s apart** in two logged restarts. Four cold JVMs shared the 2 cores, and in the second
   case elections timed out. While that lasts, the hot shard must sell to local wallets, so no fraction is guaranteed.
 
-So for that restart the fraction was the wrong assertion, and it is replaced. `RestartScenarioTest` bounds, in simulated time,
+With only the first cause fixed, that run still gave 0.44. So for that restart the fraction was the wrong assertion, and it is replaced. `RestartScenarioTest` bounds, in simulated time,
 how far apart shards start and how soon loans resume; it found the first cause. A second sale on the restarted processes must
 have a fraction above 0.6. The other faults keep the original assertion.
 

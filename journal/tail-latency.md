@@ -65,8 +65,13 @@ whose warm-up needs more ports. The ports now stay bound.
 
 In 30 s at 80,000 attempts/s on a quiet host (68fca53), the median second had a paid p99 of 20 ms, and two were above 50.
 One of these was the blocked allocation above. The other was a backlog with no long step, as when the host slows the core.
-The same binary takes 2.6 to 3.8 us per call in process, as the host's load changes, and 80,000 attempts/s leave a margin of
+On one day the same binary took 2.6 to 3.9 us per call in process, as the host's load changes, and 80,000 attempts/s leave a margin of
 about a tenth.
+
+Ten minutes at 50,000 attempts/s (15fb77a) had 17 seconds above 50 ms instead of 126, and heavy steal in 15 of them. The
+median second went from 33 to 15 ms. These are single runs on different days. A later run of the baseline confirmed cause 4:
+its one failed warm-up came with its only background p99 near 1 s. On rented machines whose network tunnel shares the two
+cores, the reservation made no measurable difference ([scale-runs.md](scale-runs.md)).
 
 ## Failed attempts to widen that margin
 
