@@ -214,13 +214,45 @@ Findings:
    A test program with buffers of 16 KiB got 1,617 readings in 22 million that were up to 3.2 GiB too high, often two in
    a row, and none with the default buffers. From the code, a function that lasts two ticks of the watchdog can end with
    `FUNCTION_FAILED` in the same way, which was not observed.
+   Fixed in 15fb77a: the function's own thread confirms the reading. With such buffers and a thread that inspected
+   `ThreadBudget` continuously, fa0c338 stopped 32 of 125,312 executions of 1 MiB, and 15fb77a none of 128,361. Both
+   stopped all 20 that exceeded the limit.
 2. **A leader that only its peers can reach keeps its shard.** A node was restarted with a certificate of another
    authority. It opened the connections to its peers itself, and took back its shard, whose calls then ended with
    `UNAVAILABLE` until the test ended 40 s later. `status` showed the node's TLS error, but described the shard as
    "electing a leader". [guarantees.md](../docs/guarantees.md#limits-of-availability) now states this limit.
 
+### 15fb77a
+
+Since fa0c338, a link repeats its loan messages when it first hears the other leader, a leader's grace is restored over
+time, and finding 1 is fixed. The machines and clients were the same. C's relays were active in the faults, overload and
+operations runs.
+
+The faults run lasted 285 s, and all three clusters ran `deploy` and `isolate`. It replaced no machine. To cause more
+elections and repeated loan messages, it ended with pauses of five nodes in turn, and a third full power loss after which
+the nodes started 1 s apart. The operations run lasted 295 s. Its renewed certificates were installed too early, so it did
+not test a renewal. The recover and saturated runs were not repeated.
+
+| Run | Calls of `check run` on A, B, C | Violations, those of the further clients included |
+|---|---|---|
+| Faults | 641,960; 480,811; 634,400 | 0 |
+| Overload | 759,437; 702,817; 686,638 | 0. New calls were answered within 3 s of the load's end |
+| Operations | 490,940; 315,643; 435,296, and 8.5 million audited answers | 0 |
+| Progress | | 0. Fans of paused shards waited 9.4 s, and the others at most 311 ms |
+| Clocks | 40,692; 32,369; 47,197 | 0 |
+| Limits | 90,206; 64,685; 76,876 | 0. None of 429,000 writes refused for memory and 95,000 for a full queue took effect. 600 IDs expired at an age of 182.4 to 184.8 s |
+| Control | 20,994; 12,263; 20,219 | 4,070; 2,344; 3,074 by `check`, and over 140 each by the TypeScript client. The further Java client was stopped before its verdict |
+
+Each run ran once. After each but the control, every request got a result and `status` was healthy. 142 deploys and 354
+`isolate` commands completed, and 44 failed during the faults, most with a refused connection. The administrative commands
+and routes refused the application token. No node logged an allocation violation.
+
+In C's limits run, only 72 writes were refused for a full queue, and 74,565 timed out, against at most 6,798 on A and B.
+The cause was not examined. The two workloads choose their partitions at random, so they may have shared a shard.
+
 ## Not checked on real machines
 
+- The restored grace under repeated bursts. No run measured when refusals begin.
 - Fairness between connections; thousands of connections.
 - Expiry after the default retention of 24 hours, and a certificate that has expired.
 - `recover` after the loss of a majority's disks, which may lose data; schema changes other than an appended row field.
