@@ -35,9 +35,6 @@ import java.util.random.RandomGenerator;
  * </ul>
  */
 public final class RaftReplica implements Replica {
-    /** Puts a forced recovery beyond any term that the lost replicas used, so that no position has two contents. */
-    private static final long FORCED_TERM_INCREMENT = 1_000_000;
-
     private final ReplicaContext context;
     private final Log log;
     private final Applier applier;
@@ -372,9 +369,15 @@ public final class RaftReplica implements Replica {
     public void forceVerification() {
         prepareForInput();
         if (!context.isVerified()) {
-            transitionToFollower(context.getTerm() + FORCED_TERM_INCREMENT);
+            transitionToFollower(Terms.getNextRecoveryTerm(context.getTerm()));
             context.forceVerification();
         }
+    }
+
+    @Override
+    public void startRecoveryEpoch(long lostTerm) {
+        prepareForInput();
+        transitionToFollower(Terms.getNextRecoveryTerm(Math.max(lostTerm, context.getTerm())));
     }
 
     @Override

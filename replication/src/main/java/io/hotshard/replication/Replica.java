@@ -89,5 +89,8 @@ public interface Replica {
     /** Lets this replica count as verified without proof. Acknowledged batches can be lost. */
     void forceVerification();
 
+    /** Causes an election in a recovery epoch above this replica's and that of lostTerm. See {@link Terms}. */
+    void startRecoveryEpoch(long lostTerm);
+
     ReplicaStatus getStatus();
 }
