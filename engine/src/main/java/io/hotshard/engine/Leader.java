@@ -63,6 +63,7 @@ final class Leader {
     private long catalogVersion;
     private long nextTimerNs;
     private long lastDrainedNs;
+    private boolean hasCurrentTime;
 
     Leader(
             EngineContext context,
@@ -173,7 +174,9 @@ final class Leader {
     void runSlice(boolean canExecute) {
         long nowNs = clock.getMonotonicNs();
         pipeline.releaseBatches(replica.getCommitIndex(), replica.getConfirmedRound(), nowNs);
-        metadata.advanceTime(replica.getQuorumTimeMs(), nowNs);
+        long quorumTimeMs = replica.getQuorumTimeMs();
+        hasCurrentTime = quorumTimeMs != Replica.UNKNOWN_TIME;
+        metadata.advanceTime(quorumTimeMs, nowNs);
         loans.setTime(nowNs);
         if (nowNs >= nextTimerNs) {
             nextTimerNs = nowNs + TIMER_INTERVAL_NS;
@@ -248,9 +251,12 @@ final class Leader {
                         || executor.getDueCallStartNs() <= nowNs);
     }
 
-    /** A slow function ends the slice, because a round of such calls would outlast the election timeout. */
+    /**
+     * A call must not see a time before its arrival. A slow function ends the slice, because a round of such calls would
+     * outlast the election timeout.
+     */
     private boolean canStartCall() {
-        return !pipeline.isOpenBatchFull() && !executor.hasOverrun();
+        return hasCurrentTime && !pipeline.isOpenBatchFull() && !executor.hasOverrun();
     }
 
     /** Gives each source of work a turn. Parked calls get the longest, because they hold other shards' rows. */

@@ -21,12 +21,12 @@ final class Leader implements Role {
     private final Replicators replicators;
     private final EntrySender entrySender;
     private final ReadConfirmer readConfirmer;
+    private final QuorumClock quorumClock;
     private final LeadershipTransfer transfer;
     private final MembershipChange membershipChange;
 
     private long countedDurableIndex;
     private long quorumDeadlineNs;
-    private long quorumTimeMs;
 
     Leader(ReplicaContext context, Candidate candidate) {
         this.context = context;
@@ -39,6 +39,7 @@ final class Leader implements Role {
                 nodeId -> new Replicator(context, nodeId, termStartIndex, candidate.findVoterHeader(nodeId)));
         entrySender = new EntrySender(context, replicators);
         readConfirmer = new ReadConfirmer(context, replicators);
+        quorumClock = new QuorumClock(context, replicators);
         transfer = new LeadershipTransfer(context, replicators);
         membershipChange = new MembershipChange(context, replicators, transfer, this::appendConfiguration);
         Configuration configuration = context.membership.getConfiguration();
@@ -56,6 +57,10 @@ final class Leader implements Role {
 
     ReadConfirmer getReadConfirmer() {
         return readConfirmer;
+    }
+
+    QuorumClock getQuorumClock() {
+        return quorumClock;
     }
 
     LeadershipTransfer getTransfer() {
@@ -134,6 +139,7 @@ final class Leader implements Role {
         if (log.getDurableIndex() != countedDurableIndex) {
             advanceCommitIndex();
         }
+        quorumClock.prepareRequests();
         long deadlineNs = Math.min(quorumDeadlineNs, entrySender.poll());
         deadlineNs = Math.min(deadlineNs, Math.min(readConfirmer.poll(), transfer.poll()));
         for (Replicator replicator : replicators.getAll()) {
@@ -146,17 +152,6 @@ final class Leader implements Role {
         if (!applier.isLeading() && applier.getAppliedPosition().index() >= termStartIndex) {
             applier.startLeading(context.getTerm());
         }
-    }
-
-    /** A clock is not part of the directory, so unverified voters count. */
-    long getQuorumTimeMs() {
-        Quorum quorum = context.membership.getQuorum();
-        quorum.addValue(context.options.nodeId(), context.clock.getWallTimeMs(), Trust.VERIFIED);
-        for (Replicator replicator : replicators.getAll()) {
-            quorum.addValue(replicator.getNodeId(), replicator.getWallTimeMs(), Trust.VERIFIED);
-        }
-        quorumTimeMs = Math.max(quorumTimeMs, quorum.takeResult());
-        return quorumTimeMs;
     }
 
     long limitReleasableIndex(long index) {

@@ -31,6 +31,11 @@ final class ProtocolClock {
         return nowNs;
     }
 
+    /** Returns the present monotonic time, which includes pauses. */
+    long readMonotonicNs() {
+        return clock.getMonotonicNs();
+    }
+
     long getWallTimeMs() {
         return clock.getWallTimeMs();
     }

@@ -297,7 +297,7 @@ public final class RaftReplica implements Replica {
 
     @Override
     public long getQuorumTimeMs() {
-        return requireLeader().getQuorumTimeMs();
+        return requireLeader().getQuorumClock().readTimeMs();
     }
 
     private Leader requireLeader() {

@@ -5,6 +5,8 @@ import java.util.List;
 
 /** One replica of a shard's log. It performs no I/O and no method blocks. Shard thread only. */
 public interface Replica {
+    long UNKNOWN_TIME = Long.MIN_VALUE;
+
     /** Handles a REPLICATION frame. A malformed frame throws MalformedDataException and changes nothing. */
     void receiveFrame(int senderNodeId, byte[] frame);
 
@@ -42,7 +44,10 @@ public interface Replica {
     /** Returns the median time in which recent entries committed. Leader only. */
     long getCommitLatencyNs();
 
-    /** Returns the greatest wall time that a majority of the voters have reported reaching. Leader only. */
+    /**
+     * Returns the wall time that a majority of the voters have reached by now. After a pause it is {@link #UNKNOWN_TIME}
+     * until they have reported again. Leader only.
+     */
     long getQuorumTimeMs();
 
     /**

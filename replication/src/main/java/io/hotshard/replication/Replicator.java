@@ -26,6 +26,7 @@ final class Replicator {
     private final Log log;
     private final int nodeId;
     private final SendWindow window = new SendWindow();
+    private final FollowerClock clock;
     private final CatchUpThrottle throttle;
     private final long creationSequence;
 
@@ -36,7 +37,6 @@ final class Replicator {
     private boolean outOfMemory;
     private long durableIndex;
     private long answeredSequence;
-    private long wallTimeMs;
     private IncarnationEntry incarnationEntry = IncarnationEntry.NONE;
 
     private long nextIndex;
@@ -60,6 +60,7 @@ final class Replicator {
     Replicator(ReplicaContext context, int nodeId, long termStartIndex, @Nullable Header voteHeader) {
         this.context = context;
         this.nodeId = nodeId;
+        clock = new FollowerClock(context.electionTimeoutNs);
         log = context.log;
         throttle = new CatchUpThrottle(context);
         creationSequence = context.getLastSequence();
@@ -119,8 +120,8 @@ final class Replicator {
         return sentSequence;
     }
 
-    long getWallTimeMs() {
-        return wallTimeMs;
+    FollowerClock getClock() {
+        return clock;
     }
 
     long getLastResponseNs() {
@@ -219,7 +220,7 @@ final class Replicator {
         }
         if (response.sequence() >= answeredSequence) {
             answeredSequence = response.sequence();
-            wallTimeMs = response.wallTimeMs();
+            clock.handleResponse(response.sequence(), response.wallTimeMs(), context.clock.readMonotonicNs());
             electable = response.electable();
             outOfMemory = response.outOfMemory();
         }

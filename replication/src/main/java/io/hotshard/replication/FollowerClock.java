@@ -1,0 +1,59 @@
+package io.hotshard.replication;
+
+/**
+ * Bounds the present reading of a follower's wall clock. The follower read it between a request and its response, so
+ * the leader's monotonic clock bounds the time that has passed since.
+ */
+final class FollowerClock {
+    private static final long NANOS_PER_MILLI = 1_000_000;
+    private static final long NO_SEQUENCE = Long.MAX_VALUE;
+
+    /** Limits the error from a wrong monotonic clock. A leader without a quorum steps down before reports expire. */
+    private static final int MAX_AGE_ELECTION_TIMEOUTS = 3;
+
+    private final long maxReportAgeNs;
+
+    /** Requests after this sequence were sent no earlier than pendingRequestNs. */
+    private long pendingSequence = NO_SEQUENCE;
+
+    private long pendingRequestNs;
+    private long reportedTimeMs = Quorum.NO_VALUE;
+    private long requestNs;
+    private long responseNs;
+
+    FollowerClock(long electionTimeoutNs) {
+        maxReportAgeNs = MAX_AGE_ELECTION_TIMEOUTS * electionTimeoutNs;
+    }
+
+    /** Times the next request, unless a timed one is unanswered. sentSequence is that of the follower's last one. */
+    void prepareRequest(long sentSequence, long lastAllocatedSequence, long monotonicNs) {
+        if (sentSequence <= pendingSequence) {
+            pendingSequence = lastAllocatedSequence;
+            pendingRequestNs = monotonicNs;
+        }
+    }
+
+    void handleResponse(long sequence, long wallTimeMs, long monotonicNs) {
+        if (sequence > pendingSequence) {
+            pendingSequence = NO_SEQUENCE;
+            reportedTimeMs = wallTimeMs;
+            requestNs = pendingRequestNs;
+            responseNs = monotonicNs;
+        }
+    }
+
+    /** Returns Quorum.NO_VALUE without a recent report. */
+    long getMinTimeMs(long monotonicNs) {
+        return advanceReport(Math.floorDiv(monotonicNs - responseNs, NANOS_PER_MILLI), monotonicNs);
+    }
+
+    /** Returns Quorum.NO_VALUE without a recent report. */
+    long getMaxTimeMs(long monotonicNs) {
+        return advanceReport(Math.ceilDiv(monotonicNs - requestNs, NANOS_PER_MILLI), monotonicNs);
+    }
+
+    private long advanceReport(long elapsedMs, long monotonicNs) {
+        boolean isRecent = reportedTimeMs != Quorum.NO_VALUE && monotonicNs - requestNs <= maxReportAgeNs;
+        return isRecent ? reportedTimeMs + elapsedMs : Quorum.NO_VALUE;
+    }
+}

@@ -1,0 +1,63 @@
+package io.hotshard.replication;
+
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+
+/**
+ * The wall time that a majority of the voters have reached. It is the leader's own reading while the followers' recent
+ * reports agree with that, so correct clocks give the exact time. Otherwise it is the time that a majority has
+ * certainly reached, so one wrong clock has no effect. See journal/shard-time.md.
+ */
+final class QuorumClock {
+    private final ReplicaContext context;
+    private final Replicators replicators;
+    private long timeMs;
+
+    QuorumClock(ReplicaContext context, Replicators replicators) {
+        this.context = context;
+        this.replicators = replicators;
+    }
+
+    /** Call this before sending entries and heartbeats. */
+    void prepareRequests() {
+        long monotonicNs = context.clock.readMonotonicNs();
+        for (Replicator replicator : replicators.getAll()) {
+            replicator.getClock().prepareRequest(replicator.getSentSequence(), context.getLastSequence(), monotonicNs);
+        }
+    }
+
+    /** Returns {@link Replica#UNKNOWN_TIME} if the voters' recent reports do not suffice. */
+    long readTimeMs() {
+        // In this order, a pause between the two readings cannot make the wall clock appear to be ahead.
+        long ownTimeMs = context.clock.getWallTimeMs();
+        long nowNs = context.clock.readMonotonicNs();
+        long minTimeMs =
+                computeQuorumTimeMs(ownTimeMs, follower -> follower.getClock().getMinTimeMs(nowNs));
+        if (minTimeMs == Quorum.NO_VALUE || awaitsDecisiveReport(ownTimeMs, minTimeMs, nowNs)) {
+            return Replica.UNKNOWN_TIME;
+        }
+        long maxTimeMs =
+                computeQuorumTimeMs(ownTimeMs, follower -> follower.getClock().getMaxTimeMs(nowNs));
+        timeMs = Math.max(timeMs, ownTimeMs <= maxTimeMs ? Math.max(ownTimeMs, minTimeMs) : minTimeMs);
+        return timeMs;
+    }
+
+    /** Returns whether the reported clocks disagree, and a reachable follower has yet to report. */
+    private boolean awaitsDecisiveReport(long ownTimeMs, long minTimeMs, long nowNs) {
+        long possibleTimeMs = computeQuorumTimeMs(ownTimeMs, follower -> {
+            long reportedTimeMs = follower.getClock().getMinTimeMs(nowNs);
+            return reportedTimeMs == Quorum.NO_VALUE && follower.isReachable() ? Long.MAX_VALUE : reportedTimeMs;
+        });
+        return possibleTimeMs > minTimeMs + TimeUnit.NANOSECONDS.toMillis(context.heartbeatIntervalNs);
+    }
+
+    /** A clock is not part of the data directory, so unverified voters count. */
+    private long computeQuorumTimeMs(long ownTimeMs, ToLongFunction<Replicator> followerTimeMs) {
+        Quorum quorum = context.membership.getQuorum();
+        quorum.addValue(context.options.nodeId(), ownTimeMs, Trust.VERIFIED);
+        for (Replicator replicator : replicators.getAll()) {
+            quorum.addValue(replicator.getNodeId(), followerTimeMs.applyAsLong(replicator), Trust.VERIFIED);
+        }
+        return quorum.takeResult();
+    }
+}

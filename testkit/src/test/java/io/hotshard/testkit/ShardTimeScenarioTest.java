@@ -1,0 +1,77 @@
+package io.hotshard.testkit;
+
+import static io.hotshard.testkit.CounterApplication.GET_TIME;
+import static io.hotshard.testkit.Scenario.HOME;
+import static io.hotshard.testkit.Scenario.HOUR_MS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The time that a function sees, against the true time of its call. */
+final class ShardTimeScenarioTest {
+    private static final int PAUSE_MS = 4000;
+    /** Exceeds a round trip between two replicas. */
+    private static final int WRONG_CLOCK_TOLERANCE_MS = 3;
+
+    @AutoClose
+    private final Scenario scenario = Scenario.startCluster();
+
+    @Test
+    void showsTimeOfArrivalOnIdleShard() {
+        for (int idleMs = 1; idleMs <= 50; idleMs++) {
+            scenario.cluster.runFor(idleMs);
+            long sendTimeMs = getTrueTimeMs();
+            assertTimeWithinCall(sendTimeMs, scenario.sendCall(GET_TIME, HOME), 0);
+        }
+    }
+
+    @ParameterizedTest(name = "leaderOffsetMs={0}")
+    @ValueSource(longs = {0, HOUR_MS, 2000, -HOUR_MS})
+    void showsTimeOfArrivalAfterAllNodesWerePaused(long leaderOffsetMs) {
+        ReplicaHost leader = scenario.getLeader(HOME);
+        leader.getNode().setWallOffsetMs(leaderOffsetMs);
+        // The pauses start at every phase of a heartbeat, so some interrupt its round trip.
+        for (int idleMs = 100; idleMs < 125; idleMs++) {
+            scenario.cluster.runFor(idleMs);
+            scenario.cluster.getNodes().forEach(SimulatedNode::pauseProcess);
+            scenario.cluster.runFor(PAUSE_MS);
+            long sendTimeMs = getTrueTimeMs();
+            DirectCall call = scenario.createCall(GET_TIME, HOME).sendTo(leader);
+            scenario.cluster.runFor(1);
+            scenario.cluster.getNodes().forEach(SimulatedNode::resumeProcess);
+            assertTimeWithinCall(sendTimeMs, call, leaderOffsetMs == 0 ? 0 : WRONG_CLOCK_TOLERANCE_MS);
+        }
+        assertEquals(leader, scenario.getLeader(HOME));
+    }
+
+    @ParameterizedTest(name = "offsetMs={0}")
+    @ValueSource(longs = {HOUR_MS, 15, -15, -HOUR_MS})
+    void ignoresOneWrongClock(long offsetMs) {
+        for (ReplicaHost host : scenario.getHosts(HOME)) {
+            host.getNode().setWallOffsetMs(offsetMs);
+            for (int idleMs = 1; idleMs <= 25; idleMs++) {
+                scenario.cluster.runFor(idleMs);
+                long sendTimeMs = getTrueTimeMs();
+                assertTimeWithinCall(sendTimeMs, scenario.sendCall(GET_TIME, HOME), WRONG_CLOCK_TOLERANCE_MS);
+            }
+            host.getNode().setWallOffsetMs(0);
+            scenario.cluster.runFor(100);
+        }
+    }
+
+    private void assertTimeWithinCall(long sendTimeMs, DirectCall call, int toleranceMs) {
+        long timeMs = call.awaitCount();
+        long replyTimeMs = getTrueTimeMs();
+        assertTrue(
+                sendTimeMs - toleranceMs <= timeMs && timeMs <= replyTimeMs,
+                "timeMs=" + timeMs + " is outside sendTimeMs=" + sendTimeMs + " to replyTimeMs=" + replyTimeMs);
+    }
+
+    private long getTrueTimeMs() {
+        return scenario.cluster.getEvents().getWallTimeMs();
+    }
+}
