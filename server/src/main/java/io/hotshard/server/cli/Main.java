@@ -23,6 +23,7 @@ import picocli.CommandLine.ScopeType;
         versionProvider = Main.VersionProvider.class,
         scope = ScopeType.INHERIT)
 public final class Main {
+    private static final String REPLACEMENT_CHARACTER = "\uFFFD";
     private static final List<Class<?>> BUILT_IN_COMMANDS = List.of(
             LocalCommand.class,
             InitCommand.class,
@@ -50,6 +51,7 @@ public final class Main {
         return commandLine
                 .setExpandAtFiles(false)
                 .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExecutionStrategy(Main::executeCommand)
                 .setExecutionExceptionHandler(Main::reportFailure);
     }
 
@@ -66,6 +68,20 @@ public final class Main {
         return commands;
     }
 
+    /** The JVM replaces the bytes of an argument that it cannot decode, and no command may store or use the result. */
+    private static int executeCommand(ParseResult parseResult) {
+        List<String> arguments = parseResult.originalArgs();
+        for (int index = 0; index < arguments.size(); index++) {
+            if (arguments.get(index).contains(REPLACEMENT_CHARACTER)) {
+                return printFailure(
+                        parseResult.commandSpec().commandLine(),
+                        "argument " + (index + 1) + " is not valid UTF-8, or the JVM runs without the locale C.UTF-8: "
+                                + arguments.get(index));
+            }
+        }
+        return new CommandLine.RunLast().execute(parseResult);
+    }
+
     /** Prints an expected failure as one message. A defect keeps its stack trace. */
     private static int reportFailure(Exception failure, CommandLine command, ParseResult parseResult) throws Exception {
         Exception cause = failure instanceof UncheckedIOException unchecked
@@ -78,6 +94,10 @@ public final class Main {
             case IOException _, ConfigurationException _, IllegalArgumentException _ -> cause.getMessage();
             default -> throw failure;
         };
+        return printFailure(command, String.valueOf(message));
+    }
+
+    private static int printFailure(CommandLine command, String message) {
         command.getErr().println("hotshard: " + message);
         return CommandLine.ExitCode.SOFTWARE;
     }

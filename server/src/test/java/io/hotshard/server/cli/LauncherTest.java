@@ -1,0 +1,74 @@
+package io.hotshard.server.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.server.TestCluster;
+import io.hotshard.server.config.Transport;
+import java.io.File;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Map;
+import java.util.jar.Attributes;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs bin/hotshard in the layout of a release, on the classes of this test. */
+final class LauncherTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void usesUtf8ForArgumentsPathsAndOutputInAsciiLocale() throws Exception {
+        createRelease();
+        try (TestCluster _ =
+                new TestCluster(directory.resolve("cluster"), 1, Transport.LOOPBACK, Map.of()).startAllNodes()) {
+            String output = runScript("""
+                    export LC_ALL=C
+                    trap 'rm größe.json' EXIT
+                    cp cluster/cluster.json größe.json
+                    bin/hotshard call createEvent --cluster größe.json \\
+                      '{"eventId": 1, "sections": [{"name": "Zürich 東京", "rowCount": 1, "seatsPerRow": 1, "priceCents": 1}]}'
+                    bin/hotshard export sections --cluster größe.json
+                    """);
+            assertTrue(output.contains("Zürich 東京"), output);
+        }
+    }
+
+    private void createRelease() throws IOException {
+        for (String name : List.of("bin/hotshard", "scripts/find-jdk")) {
+            Files.createDirectories(directory.resolve(name).getParent());
+            Files.copy(Path.of("..", name), directory.resolve(name), StandardCopyOption.COPY_ATTRIBUTES);
+        }
+        String classPath = Pattern.compile(File.pathSeparator)
+                .splitAsStream(System.getProperty("java.class.path"))
+                .map(entry -> Path.of(entry).toUri().toString())
+                .collect(Collectors.joining(" "));
+        Manifest manifest = new Manifest();
+        manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+        manifest.getMainAttributes().put(Attributes.Name.CLASS_PATH, classPath);
+        Path jarFile = Files.createDirectory(directory.resolve("lib")).resolve("class-path.jar");
+        new JarOutputStream(Files.newOutputStream(jarFile), manifest).close();
+    }
+
+    /** Passes script as a file, because the locale of this JVM may be unable to encode it as an argument. */
+    private String runScript(String script) throws IOException, InterruptedException {
+        Path scriptFile = Files.writeString(directory.resolve("commands.sh"), script);
+        ProcessBuilder builder = new ProcessBuilder("bash", "-e", scriptFile.toString())
+                .directory(directory.toFile())
+                .redirectErrorStream(true);
+        builder.environment().put("JAVA_HOME", System.getProperty("java.home"));
+        Process process = builder.start();
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertEquals(0, process.waitFor(), output);
+        return output;
+    }
+}
