@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.hotshard.client.net.Addresses;
+import io.hotshard.protocol.json.StrictJson;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 public record ClusterFile(
         String token, @Nullable String adminToken, @Nullable String caCertificate, List<Node> nodes) {
     private static final int FORMAT_VERSION = 1;
-    private static final ObjectMapper MAPPER = new ObjectMapper();
+    private static final ObjectMapper MAPPER = StrictJson.createMapperBuilder().build();
 
     /** One node. address is host:port. Only a local cluster has dataDirectory and pidFile. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -69,7 +70,8 @@ public record ClusterFile(
             // The parser's message quotes the input, which can be a token.
             String position =
                     e.getLocation() == null ? "" : " at " + e.getLocation().offsetDescription();
-            throw new IOException("cluster file " + path + " is not valid JSON" + position);
+            throw new IOException("cluster file " + path + " is not valid JSON" + position
+                    + "; it must hold one object, without a repeated key");
         } catch (IOException e) {
             throw new IOException("cluster file " + path + " is not readable: " + e, e);
         } catch (IllegalArgumentException e) {
@@ -127,6 +129,9 @@ public record ClusterFile(
         if (root.has("version") && getInt(root, "version") != FORMAT_VERSION) {
             throw new IllegalArgumentException(
                     "version=" + root.get("version") + " is not the supported version=" + FORMAT_VERSION);
+        }
+        if (!root.path("nodes").isArray()) {
+            throw new IllegalArgumentException("nodes must be an array");
         }
         List<Node> nodes = new ArrayList<>();
         for (JsonNode node : root.path("nodes")) {

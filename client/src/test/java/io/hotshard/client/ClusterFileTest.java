@@ -41,6 +41,9 @@ class ClusterFileTest {
             {"token": "secret", "nodes": [{"id": "0"}]}                                  | nodes[0].id must be
             {"token": "secret", "nodes": [{"id": 0, "address": "a", "httpUrl": "u"}]}    | nodes[0].address 'a'
             {"token": "secret", "nodes": [{"id": 0, "address": "a:0", "httpUrl": "u"}]}  | nodes[0].address 'a:0'
+            {"token": "secret", "nodes": {"a": {"id": 0, "address": "a:1", "httpUrl": "u"}}} | nodes must be an array
+            {"token": "secret", "nodes": [{"id": 0, "address": "a:1", "httpUrl": "u"}]} {}   | one object
+            {"token": "secret", "nodes": [{"id": 0, "id": 1, "address": "a:1", "httpUrl": "u"}]} | repeated key
             """)
     void namesFileAndKeyButNoTokenInError(String json, String expectedMessage) throws IOException {
         Path file = Files.writeString(directory.resolve("cluster.json"), json);

@@ -2,6 +2,7 @@ package io.hotshard.bench.check;
 
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.hotshard.protocol.json.StrictJson;
 import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.IOException;
@@ -15,7 +16,7 @@ import java.util.List;
 /** A history as JSON Lines: a line with the format version, then one {@link CallRecord} per line. Thread-safe. */
 final class HistoryFile implements Closeable {
     private static final String HEADER = "{\"historyVersion\":2}";
-    private static final ObjectMapper MAPPER = new ObjectMapper();
+    private static final ObjectMapper MAPPER = StrictJson.createMapperBuilder().build();
 
     private final Writer writer;
 
