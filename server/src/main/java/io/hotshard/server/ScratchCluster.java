@@ -6,6 +6,7 @@ import io.hotshard.server.config.ClusterConfig;
 import io.hotshard.server.config.Credentials;
 import io.hotshard.server.config.NodeAddress;
 import io.hotshard.server.config.NodeConfig;
+import io.hotshard.server.config.PrivateFiles;
 import io.hotshard.server.config.ScratchAddresses;
 import io.hotshard.server.config.Setting;
 import io.hotshard.server.config.Transport;
@@ -82,7 +83,7 @@ final class ScratchCluster implements AutoCloseable {
     }
 
     void startNodes() throws IOException {
-        Files.createDirectories(directory);
+        PrivateFiles.createDirectories(directory);
         for (int nodeId = 0; nodeId < layout.nodeCount(); nodeId++) {
             NodeConfig config = createConfig(nodeId);
             Path marker = Files.createFile(directory.resolve("first-start"));

@@ -12,6 +12,13 @@ final class CreationOptions {
     @Nullable
     Integer shardCount;
 
+    @Option(
+            names = "--replicas",
+            paramLabel = "N",
+            description = "Replicas per shard. Default: 3, or 1 on a single node.")
+    @Nullable
+    Integer replicaCount;
+
     @Option(names = "--application", paramLabel = "JAR", description = "The application. Default: ticketing.")
     @Nullable
     Path applicationJar;

@@ -38,9 +38,6 @@ final class InitCommand extends BaseCommand {
             description = "Further nodes, which host only isolated partitions.")
     private List<String> reservedHosts = List.of();
 
-    @Option(names = "--replicas", paramLabel = "N", description = "Replicas per shard. Default: 3, or 1 below 3 nodes.")
-    private @Nullable Integer replicaCount;
-
     @Option(
             names = "--data-directory",
             paramLabel = "PATH",
@@ -65,7 +62,7 @@ final class InitCommand extends BaseCommand {
         ClusterConfig cluster = ClusterConfig.createCluster(
                         nodes,
                         requireNonNullElse(creation.shardCount, nodes.size()),
-                        requireNonNullElse(replicaCount, ClusterConfig.getDefaultReplicaCount(nodes.size())),
+                        ClusterConfig.selectReplicaCount(creation.replicaCount, nodes.size(), reservedNodes.size()),
                         requireNonNullElse(
                                 transport,
                                 Transport.selectDefault(Stream.concat(nodes.stream(), reservedNodes.stream())
@@ -87,6 +84,9 @@ final class InitCommand extends BaseCommand {
                             cluster.nodes().get(nodeId).formatAddress());
         }
         getOutput().println("Operators use cluster.json. Applications use client.json, which has no admin token.");
+        if (cluster.replicaCount() == 1) {
+            getErrorOutput().println("Warning: each shard has one replica, so the loss of a disk loses its data.");
+        }
         List<Integer> exposedShardIds = Zones.findExposedShardIds(cluster);
         if (!exposedShardIds.isEmpty()) {
             getErrorOutput().println("Warning: the loss of one zone or host can stop shards " + exposedShardIds + ".");

@@ -42,6 +42,7 @@ final class LocalCommand {
                     new LocalClusterOptions(
                             nodeCount,
                             creation.shardCount,
+                            creation.replicaCount,
                             basePort,
                             cpuList,
                             creation.applicationJar,

@@ -38,7 +38,7 @@ public final class CertificateRenewal {
             ConfigFiles.createEmptyDirectory(outputDirectory);
             for (ClusterFile.Node node : cluster.nodes()) {
                 NodeDirectory nodeDirectory = NodeDirectory.locateInCluster(outputDirectory, node.id());
-                ConfigFiles.createPrivateDirectory(nodeDirectory.path());
+                PrivateFiles.createDirectories(nodeDirectory.path());
                 String host = Addresses.parseAddress(node.address()).getHostString();
                 ClusterInitializer.writeCertificate(nodeDirectory, authority, node.id(), host);
             }

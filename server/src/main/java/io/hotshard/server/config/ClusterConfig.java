@@ -26,6 +26,7 @@ public record ClusterConfig(
         List<NodeAddress> nodes,
         int reservedNodeCount) {
     private static final int MAX_SHARD_COUNT = 65_536;
+    private static final int DEFAULT_REPLICA_COUNT = 3;
 
     public ClusterConfig {
         if (id == null
@@ -69,9 +70,25 @@ public record ClusterConfig(
                 reservedNodeCount + reservedNodes.size());
     }
 
-    /** Returns 3, or 1 for a cluster that is too small to survive the loss of a node. */
-    public static int getDefaultReplicaCount(int nodeCount) {
-        return nodeCount >= 3 ? 3 : 1;
+    /**
+     * Returns requestedCount, or if that is null, 3. A single node, which cannot be mistaken for a replicated cluster,
+     * gets 1. Any other cluster that is too small for 3 replicas is refused.
+     */
+    public static int selectReplicaCount(
+            @Nullable Integer requestedCount, int unreservedNodeCount, int reservedNodeCount) {
+        if (requestedCount != null) {
+            return requestedCount;
+        }
+        if (unreservedNodeCount + reservedNodeCount == 1) {
+            return 1;
+        }
+        if (unreservedNodeCount < DEFAULT_REPLICA_COUNT) {
+            throw new ConfigurationException(
+                    "the default of " + DEFAULT_REPLICA_COUNT + " replicas needs as many unreserved nodes, not "
+                            + unreservedNodeCount + "; add nodes, or pass --replicas " + unreservedNodeCount
+                            + " for a cluster that stops when one node fails");
+        }
+        return DEFAULT_REPLICA_COUNT;
     }
 
     public boolean usesTls() {

@@ -72,7 +72,7 @@ public record ClusterInitializer(
 
     static void writeNodeDirectory(NodeDirectory directory, NodeConfig config, @Nullable Path applicationJar)
             throws IOException {
-        ConfigFiles.createPrivateDirectory(directory.path());
+        ConfigFiles.createEmptyDirectory(directory.path());
         if (applicationJar != null) {
             ConfigFiles.writeBytes(directory.path().resolve(APPLICATION_JAR_NAME), Files.readAllBytes(applicationJar));
         }

@@ -4,30 +4,30 @@ import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.core.JacksonException;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.exc.MismatchedInputException;
 import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
-import com.fasterxml.jackson.databind.json.JsonMapper;
+import io.hotshard.protocol.json.StrictJson;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Reads and writes configuration files. They hold secrets, so only their owner can read them. */
 public final class ConfigFiles {
-    private static final ObjectMapper MAPPER = JsonMapper.builder()
+    private static final String ROOT_PROBLEM = "the file must hold one JSON object and nothing else";
+    private static final ObjectMapper MAPPER = StrictJson.createMapperBuilder()
             .enable(SerializationFeature.INDENT_OUTPUT)
-            .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-            .enable(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
-            .disable(DeserializationFeature.ACCEPT_FLOAT_AS_INT)
             .visibility(PropertyAccessor.FIELD, Visibility.ANY)
             .visibility(PropertyAccessor.GETTER, Visibility.NONE)
             .visibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
@@ -39,7 +39,11 @@ public final class ConfigFiles {
     /** Reads a record. A ConfigurationException names the file and the key. */
     public static <T extends Record> T readJson(Path file, Class<T> type) throws IOException {
         try {
-            return MAPPER.readValue(Files.readAllBytes(file), type);
+            T value = MAPPER.readValue(Files.readAllBytes(file), type);
+            if (value == null) {
+                throw new ConfigurationException(file + ": " + ROOT_PROBLEM);
+            }
+            return value;
         } catch (JacksonException e) {
             throw new ConfigurationException(file + ": " + describeLocation(e) + describeProblem(e), e);
         }
@@ -69,20 +73,12 @@ public final class ConfigFiles {
 
     /** Creates directory durably, or accepts an existing one that is empty. */
     static void createEmptyDirectory(Path directory) throws IOException {
-        Files.createDirectories(directory);
+        PrivateFiles.createDirectories(directory);
         try (Stream<Path> entries = Files.list(directory)) {
             if (entries.findAny().isPresent()) {
                 throw new ConfigurationException("directory " + directory + " is not empty; give a new or empty one");
             }
         }
-        syncPath(directory.resolve(".."));
-    }
-
-    /** Creates directory durably, for its owner only. */
-    static void createPrivateDirectory(Path directory) throws IOException {
-        Files.createDirectory(
-                directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
-        syncPath(directory.resolve(".."));
     }
 
     /** Makes the content of a file, or the entries of a directory, durable. */
@@ -109,6 +105,24 @@ public final class ConfigFiles {
         if (error instanceof UnrecognizedPropertyException unknown) {
             return "unknown key; use one of " + unknown.getKnownPropertyIds();
         }
+        if (error instanceof MismatchedInputException mismatch && mismatch.getTargetType() != null) {
+            return mismatch.getPath().isEmpty() ? ROOT_PROBLEM : "must be " + describeType(mismatch.getTargetType());
+        }
         return error.getOriginalMessage();
+    }
+
+    private static String describeType(Class<?> type) {
+        if (type.isEnum()) {
+            return "one of " + Arrays.toString(type.getEnumConstants());
+        }
+        if (type == int.class || type == long.class || type == Long.class) {
+            return "an integer";
+        }
+        if (type.isRecord() || Map.class.isAssignableFrom(type)) {
+            return "an object";
+        }
+        return List.class.isAssignableFrom(type)
+                ? "an array"
+                : "a " + type.getSimpleName().toLowerCase(Locale.ROOT);
     }
 }

@@ -2,6 +2,7 @@ package io.hotshard.server.deploy;
 
 import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.server.config.ConfigFiles;
+import io.hotshard.server.config.PrivateFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -11,8 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** A node's durable copies of blob parts and of the deployment. Other nodes can replace any of them. */
 record ApplicationFiles(Path directory) {
     static ApplicationFiles openDirectory(Path directory) throws IOException {
-        Files.createDirectories(directory);
-        ConfigFiles.syncPath(directory.resolve(".."));
+        PrivateFiles.createDirectories(directory);
         return new ApplicationFiles(directory);
     }
 

@@ -53,7 +53,7 @@ final class LocalClusterFiles {
             for (ClusterFile.Node node : nodes) {
                 Path nodePath =
                         NodeDirectory.locateInCluster(directory, node.id()).path();
-                Files.writeString(nodePath.resolve(CPU_LIST_NAME), cpuLists.get(nodes.indexOf(node)));
+                ConfigFiles.writeText(nodePath.resolve(CPU_LIST_NAME), cpuLists.get(nodes.indexOf(node)));
             }
         }
         new ClusterFile(cluster.token(), cluster.adminToken(), cluster.caCertificate(), nodes).writeFile(clusterFile);
@@ -84,7 +84,7 @@ final class LocalClusterFiles {
         ClusterConfig cluster = ClusterConfig.createCluster(
                 addresses,
                 requireNonNullElse(options.shardCount(), nodeCount),
-                ClusterConfig.getDefaultReplicaCount(nodeCount),
+                ClusterConfig.selectReplicaCount(options.replicaCount(), nodeCount, 0),
                 Transport.LOOPBACK);
         addresses.forEach(LocalClusterFiles::requireFreePorts);
         new ClusterInitializer(
@@ -133,6 +133,7 @@ final class LocalClusterFiles {
         requireSameValue(
                 directory, "--nodes", options.nodeCount(), cluster.nodes().size());
         requireSameValue(directory, "--shards", options.shardCount(), cluster.shardCount());
+        requireSameValue(directory, "--replicas", options.replicaCount(), cluster.replicaCount());
         requireSameValue(
                 directory,
                 "--base-port",

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param nodeCount 3 by default
  * @param shardCount nodeCount by default
+ * @param replicaCount 3 by default, or 1 on a single node
  * @param basePort node i uses basePort + 2i and the next port; 7400 by default
  * @param cpuList CPUs such as 0-15, divided among the nodes; by default no node is pinned
  * @param applicationJar the application on the class path by default
@@ -19,31 +20,34 @@ import org.jspecify.annotations.Nullable;
 public record LocalClusterOptions(
         @Nullable Integer nodeCount,
         @Nullable Integer shardCount,
+        @Nullable Integer replicaCount,
         @Nullable Integer basePort,
         @Nullable String cpuList,
         @Nullable Path applicationJar,
         Map<String, Long> settings) {
-    public static final LocalClusterOptions DEFAULT = new LocalClusterOptions(null, null, null, null, null, Map.of());
+    public static final LocalClusterOptions DEFAULT =
+            new LocalClusterOptions(null, null, null, null, null, null, Map.of());
 
     public LocalClusterOptions withNodeCount(int value) {
-        return new LocalClusterOptions(value, shardCount, basePort, cpuList, applicationJar, settings);
+        return new LocalClusterOptions(value, shardCount, replicaCount, basePort, cpuList, applicationJar, settings);
     }
 
     public LocalClusterOptions withShardCount(int value) {
-        return new LocalClusterOptions(nodeCount, value, basePort, cpuList, applicationJar, settings);
+        return new LocalClusterOptions(nodeCount, value, replicaCount, basePort, cpuList, applicationJar, settings);
     }
 
     public LocalClusterOptions withBasePort(int value) {
-        return new LocalClusterOptions(nodeCount, shardCount, value, cpuList, applicationJar, settings);
+        return new LocalClusterOptions(nodeCount, shardCount, replicaCount, value, cpuList, applicationJar, settings);
     }
 
     public LocalClusterOptions withApplicationJar(Path value) {
-        return new LocalClusterOptions(nodeCount, shardCount, basePort, cpuList, value, settings);
+        return new LocalClusterOptions(nodeCount, shardCount, replicaCount, basePort, cpuList, value, settings);
     }
 
     public LocalClusterOptions withSetting(Setting setting, long value) {
         Map<String, Long> newSettings = new TreeMap<>(settings);
         newSettings.put(setting.getKey(), value);
-        return new LocalClusterOptions(nodeCount, shardCount, basePort, cpuList, applicationJar, newSettings);
+        return new LocalClusterOptions(
+                nodeCount, shardCount, replicaCount, basePort, cpuList, applicationJar, newSettings);
     }
 }

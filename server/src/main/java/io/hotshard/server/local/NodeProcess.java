@@ -1,6 +1,8 @@
 package io.hotshard.server.local;
 
+import io.hotshard.server.config.ConfigFiles;
 import io.hotshard.server.config.NodeDirectory;
+import io.hotshard.server.config.PrivateFiles;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -9,7 +11,6 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -60,12 +61,14 @@ final class NodeProcess {
         Collections.list(new StringTokenizer(extraOptions)).forEach(option -> command.add(option.toString()));
         command.addAll(
                 List.of(MAIN_CLASS, "server", "--config", directory.path().toString()));
+        PrivateFiles.openFile(getLogFile()).close();
+        PrivateFiles.restrictPath(getLogFile());
         ProcessBuilder builder = new ProcessBuilder(command)
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(getLogFile().toFile()));
         builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
-        Files.writeString(getPidFile(), builder.start().pid() + "\n");
+        ConfigFiles.writeText(getPidFile(), builder.start().pid() + "\n");
     }
 
     /** Returns the node's process for as long as it can hold its ports and its data directory. */
@@ -113,7 +116,8 @@ final class NodeProcess {
     private Path writeJvmOptions() throws IOException {
         Path file = directory.path().resolve(JVM_OPTIONS_NAME);
         try (InputStream options = NodeProcess.class.getResourceAsStream("/" + JVM_OPTIONS_NAME)) {
-            Files.copy(Objects.requireNonNull(options, JVM_OPTIONS_NAME), file, StandardCopyOption.REPLACE_EXISTING);
+            ConfigFiles.writeBytes(
+                    file, Objects.requireNonNull(options, JVM_OPTIONS_NAME).readAllBytes());
         }
         return file;
     }

@@ -5,22 +5,30 @@ import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.server.config.ConfigFiles;
 import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.config.NodeConfig;
+import io.hotshard.server.config.PrivateFiles;
 import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.disk.LocalFileSystem;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's replica state, locked against a second process: one directory per shard, one for the agent, and an empty
  * file whose name identifies the cluster and the node. No damage to the content of a file can change that name.
  */
 public final class DataDirectory implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
     private static final String OWNER_PREFIX = "owner-";
+    /** Excludes the entries of other programs, such as the lost+found of a mount point. */
+    private static final String NODE_ENTRY_GLOB = "{lock,owner-*,shard-*,agent,application,warm-up}";
+
     private static final int LAYOUT_VERSION = 1;
 
     private final Path path;
@@ -37,13 +45,15 @@ public final class DataDirectory implements AutoCloseable {
      * replicas that are created later rejoin through their leaders.
      */
     public static DataDirectory openDirectory(Path path, NodeConfig config, Path firstStartMarker) throws IOException {
-        Files.createDirectories(path);
-        FileChannel lockFile =
-                FileChannel.open(path.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        if (!Files.isDirectory(path)) {
+            PrivateFiles.createDirectories(path);
+        }
+        FileChannel lockFile = PrivateFiles.openFile(path.resolve("lock"));
         try {
             DataDirectory directory = new DataDirectory(path, lockFile);
             directory.acquireLock();
             directory.createLayout(config, firstStartMarker);
+            directory.restrictPermissions();
             return directory;
         } catch (IOException | RuntimeException e) {
             lockFile.close();
@@ -123,14 +133,26 @@ public final class DataDirectory implements AutoCloseable {
         return !ownerNames.isEmpty();
     }
 
+    /** Only the owner can change a mode, and a mounted volume can belong to another user, so a failure is not fatal. */
+    private void restrictPermissions() throws IOException {
+        try (DirectoryStream<Path> entries = Files.newDirectoryStream(path, NODE_ENTRY_GLOB)) {
+            for (Path entry : entries) {
+                PrivateFiles.restrictTree(entry);
+            }
+            if (!PrivateFiles.isSharedDirectory(path)) {
+                PrivateFiles.restrictPath(path);
+            }
+        } catch (FileSystemException e) {
+            LOGGER.warn("Cannot restrict data directory {} to its owner: {}", path, e.getMessage());
+        }
+    }
+
     private Path getShardPath(int shardId) {
         return path.resolve("shard-" + shardId);
     }
 
     private FileSystem openSubdirectory(Path subdirectory) throws IOException {
-        Files.createDirectories(subdirectory);
-        // Also if it exists, since the process that created it may have crashed before this sync.
-        ConfigFiles.syncPath(path);
+        PrivateFiles.createDirectories(subdirectory);
         return new LocalFileSystem(subdirectory);
     }
 }

@@ -9,9 +9,11 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpServer;
 import io.hotshard.api.RequestId;
 import io.hotshard.client.ClusterFile;
+import io.hotshard.server.PrivateFilesTest;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.admin.ClusterStatus;
 import io.hotshard.server.config.LoopbackPorts;
+import io.hotshard.server.config.NodeDirectory;
 import io.hotshard.server.config.Transport;
 import io.hotshard.server.local.LocalCluster;
 import java.io.IOException;
@@ -63,6 +65,7 @@ final class CommandLineTest {
             cluster.getAdminClient().waitUntilHealthy(TestCluster.TIMEOUT);
 
             runToSuccess("local stop --directory DIR");
+            assertEquals(List.of(), PrivateFilesTest.findExposedPaths(directory));
             assertFailure("status --cluster FILE", "");
             assertFailure("local start --directory DIR --nodes 4", "was created with --nodes 3, not 4");
             runToSuccess("local start --directory DIR");
@@ -121,9 +124,29 @@ final class CommandLineTest {
     }
 
     @Test
+    void severalNodesGetFewerThanThreeReplicasOnlyOnRequest() throws IOException {
+        assertFailure("init --directory DIR --hosts a,b", "--replicas");
+        assertFailure("init --directory DIR --hosts a --reserved-hosts b,c,d", "--replicas");
+        assertFailure(
+                "local start --directory DIR --nodes 2 --base-port " + LoopbackPorts.findFreeBasePort(2), "--replicas");
+        runToSuccess("init --directory DIR --hosts a,b --replicas 2");
+        assertEquals(
+                2,
+                NodeDirectory.locateInCluster(directory, 0)
+                        .readConfig()
+                        .cluster()
+                        .replicaCount());
+    }
+
+    @Test
+    void refusesArgumentThatTheJvmCouldNotDecode() {
+        assertFailure("call createEvent {\"name\":\"Z\uFFFDrich\"} --cluster FILE", "argument 3 is not valid UTF-8");
+    }
+
+    @Test
     void initRefusesBadLayout() {
         assertFailure("init --directory DIR --hosts a,b --replicas 3", "replicaCount=3");
-        assertFailure("init --directory DIR --hosts a,a:7401", "shares a port");
+        assertFailure("init --directory DIR --hosts a,a:7401,b", "shares a port");
         assertFailure("init --directory DIR --hosts a:port", "HOST[:PORT][/ZONE]");
         assertFailure("init --directory DIR --hosts a --set speed=1", "settings.speed is unknown");
         assertFailure("server --config DIR", "node.json does not exist");

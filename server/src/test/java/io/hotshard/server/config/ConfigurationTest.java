@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 public final class ConfigurationTest {
     public static final class EmptyApplication implements Application {
@@ -84,6 +85,14 @@ public final class ConfigurationTest {
             "data"            | "data "                                 | dataDirectory='data ' is empty or has surrounding spaces
             "version" : 1     | "version" : 2                           | version=2 is not the supported version=1
             "port" : 7400     | "port" : 70000                          | key cluster.nodes.0: port=70000
+            "LOOPBACK"        | 2                                       | key cluster.transport: must be one of [TLS, LOOPBACK, PLAINTEXT]
+            "LOOPBACK"        | "2"                                     | key cluster.transport: must be one of
+            "warmUpMs" : 0    | "warmUpMs" : "0"                        | key settings.warmUpMs: must be an integer
+            "nodeId" : 0      | "nodeId" : 0.5                          | key nodeId: must be an integer
+            "data"            | true                                    | key dataDirectory: must be a string
+            "localhost"       | 127.1                                   | key cluster.nodes.0.host: must be a string
+            "nodeId" : 0      | "nodeId" : 0, "listenHost" : 0          | key listenHost: must be a string
+            "nodeId" : 0      | "nodeId" : 0, "nodeId" : 0              | Duplicate field 'nodeId'
             """)
     void errorNamesFileAndKey(String original, String replacement, String expectedText) throws IOException {
         writeCluster("localhost");
@@ -93,6 +102,30 @@ public final class ConfigurationTest {
         String message =
                 assertThrows(ConfigurationException.class, node::readConfig).getMessage();
         assertTrue(message.startsWith(node.getConfigFile() + ": ") && message.contains(expectedText), message);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"%s{}", "%s 1", "[%s]", "null", ""})
+    void refusesAnythingButOneObject(String template) throws IOException {
+        writeCluster("localhost");
+        NodeDirectory node = NodeDirectory.locateInCluster(directory, 0);
+        Files.writeString(node.getConfigFile(), template.replace("%s", Files.readString(node.getConfigFile())));
+        String message =
+                assertThrows(ConfigurationException.class, node::readConfig).getMessage();
+        assertTrue(message.endsWith("must hold one JSON object and nothing else"), message);
+    }
+
+    @Test
+    void readsFilesWithByteOrderMarkAndCrLf() throws IOException {
+        ClusterFile expectedCluster = writeCluster("localhost");
+        NodeDirectory node = NodeDirectory.locateInCluster(directory, 0);
+        NodeConfig expectedConfig = node.readConfig();
+        Path clusterFile = directory.resolve("cluster.json");
+        for (Path file : List.of(node.getConfigFile(), clusterFile)) {
+            Files.writeString(file, "\uFEFF" + Files.readString(file).replace("\n", "\r\n") + "\r\n");
+        }
+        assertEquals(expectedConfig, node.readConfig());
+        assertEquals(expectedCluster, ClusterFile.readFile(clusterFile));
     }
 
     @Test

@@ -38,7 +38,7 @@ final class CounterCluster implements AutoCloseable {
         foundingCatalog = LoadedApplication.loadFile(jarFile).catalog();
         processes = LocalCluster.startCluster(
                 directory,
-                new LocalClusterOptions(NODE_COUNT, NODE_COUNT, basePort, null, jarFile, Map.of())
+                new LocalClusterOptions(NODE_COUNT, NODE_COUNT, null, basePort, null, jarFile, Map.of())
                         .withSetting(Setting.EVENT_LOOP_COUNT, 1));
         file = processes.getClusterFile();
         client = HotshardClient.connect(file);

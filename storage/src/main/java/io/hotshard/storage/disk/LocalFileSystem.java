@@ -12,11 +12,17 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileAttribute;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The files of an existing local directory. Interrupting a thread closes the file that it is using. */
 public final class LocalFileSystem implements FileSystem {
+    public static final FileAttribute<?> OWNER_ONLY =
+            PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
+
     private final Path directory;
 
     public LocalFileSystem(Path directory) {
@@ -33,7 +39,7 @@ public final class LocalFileSystem implements FileSystem {
     @Override
     public OpenFile createFile(String name) throws IOException {
         Path path = directory.resolve(name);
-        return new LocalFile(path, FileChannel.open(path, CREATE, TRUNCATE_EXISTING, READ, WRITE));
+        return new LocalFile(path, FileChannel.open(path, Set.of(CREATE, TRUNCATE_EXISTING, READ, WRITE), OWNER_ONLY));
     }
 
     @Override
