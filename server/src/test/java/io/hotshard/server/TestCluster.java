@@ -70,6 +70,13 @@ public final class TestCluster implements AutoCloseable {
         this.admin = new AdminClient(file);
     }
 
+    /** Uses the configuration and the data that directory holds, and starts no node. */
+    public TestCluster(Path directory) throws IOException {
+        this.directory = directory;
+        this.file = ClusterFile.readFile(directory.resolve(ClusterInitializer.CLUSTER_FILE_NAME));
+        this.admin = new AdminClient(file);
+    }
+
     public TestCluster startAllNodes() throws IOException {
         for (int nodeId = 0; nodeId < file.nodes().size(); nodeId++) {
             if (!servers.containsKey(nodeId)) {

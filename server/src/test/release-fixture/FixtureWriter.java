@@ -1,0 +1,25 @@
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/** Run by scripts/write-release-fixtures. The files of this directory compile against the release, not this tree. */
+public final class FixtureWriter {
+    public static void main(String[] arguments) throws Exception {
+        String launcher = arguments[0];
+        int basePort = Integer.parseInt(arguments[1]);
+        Path workDirectory = Path.of(arguments[2]);
+        Path outputDirectory = Files.createDirectories(Path.of(arguments[3]));
+
+        try (ReleaseCluster cluster = new ReleaseCluster(launcher, basePort, workDirectory.resolve("ticketing"))) {
+            new TicketingFixture(cluster).writeArchive(outputDirectory.resolve("ticketing.zip"));
+        }
+
+        String source = Files.readString(Path.of("server/src/test/release-fixture/Ledger.java"));
+        Path foundingJar = DeployedFixture.buildJar(
+                source.replaceAll(".*// deployed\n", ""), workDirectory.resolve("founding-jar"));
+        Path deployedJar = DeployedFixture.buildJar(source, workDirectory.resolve("deployed-jar"));
+        try (ReleaseCluster cluster = new ReleaseCluster(
+                launcher, basePort, workDirectory.resolve("deployed"), "--application=" + foundingJar)) {
+            new DeployedFixture(cluster, deployedJar).writeArchive(outputDirectory.resolve("deployed.zip"));
+        }
+    }
+}

@@ -1,0 +1,90 @@
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.hotshard.api.RequestId;
+import io.hotshard.client.ClusterFile;
+import io.hotshard.server.admin.AdminClient;
+import io.hotshard.server.admin.NodeHttpClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+
+/** Three server processes of the release. They use no TLS, whose certificates would expire. */
+final class ReleaseCluster implements AutoCloseable {
+    static final ObjectMapper MAPPER = new ObjectMapper();
+
+    private static final Duration TIMEOUT = Duration.ofSeconds(60);
+
+    /** The smallest files, and the longest retention: 34 years. */
+    private static final List<String> SETTINGS = List.of(
+            "warmUpMs=0",
+            "eventLoopCount=1",
+            "controlPollIntervalMs=200",
+            "logSegmentBytes=65536",
+            "minCheckpointIntervalBytes=65536",
+            "resultMemoryBytes=1048576",
+            "resultRetentionMs=" + (1L << 40));
+
+    final Path directory;
+    final ClusterFile file;
+    final AdminClient admin;
+
+    private final String launcher;
+    private final NodeHttpClient http;
+    private final List<Process> processes = new ArrayList<>();
+    private final AtomicLong requestCount = new AtomicLong();
+
+    ReleaseCluster(String launcher, int basePort, Path directory, String... initOptions) throws Exception {
+        this.launcher = launcher;
+        this.directory = directory;
+        List<String> command = new ArrayList<>(List.of(launcher, "init", "--directory=" + directory));
+        command.add("--hosts=127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d".formatted(basePort, basePort + 2, basePort + 4));
+        Stream.concat(SETTINGS.stream().map("--set="::concat), Stream.of(initOptions))
+                .forEach(command::add);
+        if (new ProcessBuilder(command).inheritIO().start().waitFor() != 0) {
+            throw new IOException(command + " failed");
+        }
+        file = ClusterFile.readFile(directory.resolve("cluster.json"));
+        admin = new AdminClient(file);
+        http = new NodeHttpClient(file, file.token(), TIMEOUT);
+    }
+
+    void startNodes() throws IOException {
+        for (ClusterFile.Node node : file.nodes()) {
+            processes.add(new ProcessBuilder(launcher, "server", "--config=" + directory.resolve("node-" + node.id()))
+                    .inheritIO()
+                    .start());
+        }
+        admin.waitUntilHealthy(TIMEOUT);
+    }
+
+    void killNodes() {
+        processes.forEach(Process::destroyForcibly);
+        processes.forEach(process -> process.onExit().join());
+        processes.clear();
+    }
+
+    /** Returns the call with its response. argumentsFormat is JSON with single quotes. */
+    ObjectNode callFunction(String function, String argumentsFormat, Object... values) throws IOException {
+        String arguments = argumentsFormat.replace('\'', '"').formatted(values);
+        // Unlike random bits, a counter is compressible.
+        String requestId = RequestId.create(System.currentTimeMillis(), () -> requestCount.addAndGet(4))
+                .toString();
+        byte[] response = http.sendPostOnce(
+                        file.getNode(0), "/v1/functions/" + function, Map.of("Idempotency-Key", requestId), arguments)
+                .requireOk()
+                .body();
+        ObjectNode call = MAPPER.createObjectNode().put("function", function).put("requestId", requestId);
+        call.set("arguments", MAPPER.readTree(arguments));
+        return call.set("response", MAPPER.readTree(response));
+    }
+
+    @Override
+    public void close() {
+        killNodes();
+    }
+}
