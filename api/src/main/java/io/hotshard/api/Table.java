@@ -2,6 +2,7 @@ package io.hotshard.api;
 
 import io.hotshard.api.codec.Codecs;
 import io.hotshard.api.codec.RowCodec;
+import java.util.Arrays;
 
 /** Declares a table whose rows are records with one {@link PartitionId} and up to two {@link Key} components. */
 public final class Table<R extends Record> {
@@ -13,6 +14,7 @@ public final class Table<R extends Record> {
     private final PartitionKind partitionKind;
     private final Class<R> rowType;
     private final RowCodec<R> rowCodec;
+    private final int keyCount;
     private final boolean lendable;
 
     private Table(int id, String name, PartitionKind partitionKind, Class<R> rowType, boolean lendable) {
@@ -24,6 +26,9 @@ public final class Table<R extends Record> {
         this.partitionKind = partitionKind;
         this.rowType = rowType;
         this.rowCodec = Codecs.getRowCodec(rowType);
+        this.keyCount = (int) Arrays.stream(rowType.getRecordComponents())
+                .filter(component -> component.isAnnotationPresent(Key.class))
+                .count();
         this.lendable = lendable;
     }
 
@@ -57,6 +62,11 @@ public final class Table<R extends Record> {
 
     public RowCodec<R> getRowCodec() {
         return rowCodec;
+    }
+
+    /** Returns the number of {@link Key} components. */
+    public int getKeyCount() {
+        return keyCount;
     }
 
     public boolean isLendable() {

@@ -10,18 +10,17 @@ import org.jspecify.annotations.Nullable;
  * <p>A function can access any row of its home partition, and rows of lendable tables in any partition. A lendable
  * row that is on another shard reads as absent; that execution is then discarded, whatever it returns or throws, and
  * the function runs again once every row that it accessed is present.
+ *
+ * <p>Each method takes as many keys as the table has {@link Key} components, and throws IllegalArgumentException
+ * otherwise. Only a scan can omit the second key.
  */
 public interface TransactionContext {
     /** Returns the row with this key, or null. */
     <R extends Record> @Nullable R get(Table<R> table, long partitionId, long firstKey, long secondKey);
 
-    default <R extends Record> @Nullable R get(Table<R> table, long partitionId, long key) {
-        return get(table, partitionId, key, 0);
-    }
+    <R extends Record> @Nullable R get(Table<R> table, long partitionId, long key);
 
-    default <R extends Record> @Nullable R get(Table<R> table, long partitionId) {
-        return get(table, partitionId, 0, 0);
-    }
+    <R extends Record> @Nullable R get(Table<R> table, long partitionId);
 
     /** Inserts row, or replaces the row with the same key. */
     <R extends Record> void put(Table<R> table, R row);
@@ -29,31 +28,21 @@ public interface TransactionContext {
     /** Deletes the row with this key, if there is one. */
     void delete(Table<?> table, long partitionId, long firstKey, long secondKey);
 
-    default void delete(Table<?> table, long partitionId, long key) {
-        delete(table, partitionId, key, 0);
-    }
+    void delete(Table<?> table, long partitionId, long key);
 
-    default void delete(Table<?> table, long partitionId) {
-        delete(table, partitionId, 0, 0);
-    }
+    void delete(Table<?> table, long partitionId);
 
     /** Returns up to limit rows of the home partition in signed key order, starting at the given key inclusive. */
     <R extends Record> List<R> scan(Table<R> table, long partitionId, long firstKey, long secondKey, int limit);
 
-    default <R extends Record> List<R> scan(Table<R> table, long partitionId, long key, int limit) {
-        return scan(table, partitionId, key, Long.MIN_VALUE, limit);
-    }
+    <R extends Record> List<R> scan(Table<R> table, long partitionId, long key, int limit);
 
     /** Names a lendable row that the function may access later, so that one round trip borrows it with the others. */
     void prefetch(Table<?> table, long partitionId, long firstKey, long secondKey);
 
-    default void prefetch(Table<?> table, long partitionId, long key) {
-        prefetch(table, partitionId, key, 0);
-    }
+    void prefetch(Table<?> table, long partitionId, long key);
 
-    default void prefetch(Table<?> table, long partitionId) {
-        prefetch(table, partitionId, 0, 0);
-    }
+    void prefetch(Table<?> table, long partitionId);
 
     /** Returns the shard's logged time in milliseconds since the epoch. It never decreases. */
     long getTimeMs();

@@ -3,6 +3,7 @@ package io.hotshard.ticketing;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.api.AbstractTransactionContext;
 import io.hotshard.api.Call;
 import io.hotshard.api.Limits;
 import io.hotshard.api.Result;
@@ -30,7 +31,7 @@ import java.util.function.Supplier;
  * Runs functions on a sorted map of encoded rows, by the contract of {@link TransactionContext}. Every partition but
  * the home partition is remote: its rows read as absent in the first execution that accesses them.
  */
-final class MapDatabase implements TransactionContext {
+final class MapDatabase extends AbstractTransactionContext {
     private record RowKey(int tableId, long partitionId, long firstKey, long secondKey) {}
 
     /** The work of one call. Only executionCount includes discarded executions. */
@@ -128,11 +129,11 @@ final class MapDatabase implements TransactionContext {
     }
 
     @Override
-    public <R extends Record> R get(Table<R> table, long partitionId, long firstKey, long secondKey) {
+    protected <R extends Record> R getRow(Table<R> table, long partitionId, long firstKey, long secondKey) {
         cost.getCount++;
         RowKey key = new RowKey(table.getId(), partitionId, firstKey, secondKey);
         int borrowedCount = borrowedKeys.size();
-        prefetch(table, partitionId, firstKey, secondKey);
+        prefetchRow(table, partitionId, firstKey, secondKey);
         byte[] value = borrowedKeys.size() == borrowedCount ? rows.get(key) : null;
         return value == null ? null : decodeRow(table, key, value);
     }
@@ -149,18 +150,19 @@ final class MapDatabase implements TransactionContext {
     }
 
     @Override
-    public void delete(Table<?> table, long partitionId, long firstKey, long secondKey) {
+    protected void deleteRow(Table<?> table, long partitionId, long firstKey, long secondKey) {
         writeRow(table, new RowKey(table.getId(), partitionId, firstKey, secondKey), null);
     }
 
     @Override
-    public <R extends Record> List<R> scan(Table<R> table, long partitionId, long firstKey, long secondKey, int limit) {
+    protected <R extends Record> List<R> scanRows(
+            Table<R> table, long partitionId, long firstKey, long secondKey, int limit) {
         assertEquals(homeHash, table.getPartitionKind().hashPartition(partitionId), "scan outside the home partition");
         return readRows(table, new RowKey(table.getId(), partitionId, firstKey, secondKey), partitionId, limit);
     }
 
     @Override
-    public void prefetch(Table<?> table, long partitionId, long firstKey, long secondKey) {
+    protected void prefetchRow(Table<?> table, long partitionId, long firstKey, long secondKey) {
         if (table.getPartitionKind().hashPartition(partitionId) != homeHash) {
             assertTrue(table.isLendable(), table + " is not lendable");
             borrowedKeys.add(new RowKey(table.getId(), partitionId, firstKey, secondKey));
@@ -210,7 +212,7 @@ final class MapDatabase implements TransactionContext {
 
     /** Checks the limits strictly: a rewritten row counts again, and so does its key. */
     private void writeRow(Table<?> table, RowKey key, byte[] value) {
-        prefetch(table, key.partitionId(), key.firstKey(), key.secondKey());
+        prefetchRow(table, key.partitionId(), key.firstKey(), key.secondKey());
         int valueBytes = value == null ? 0 : value.length;
         cost.putCount++;
         cost.writtenBytes += valueBytes;

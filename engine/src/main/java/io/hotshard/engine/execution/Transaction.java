@@ -1,9 +1,9 @@
 package io.hotshard.engine.execution;
 
+import io.hotshard.api.AbstractTransactionContext;
 import io.hotshard.api.Limits;
 import io.hotshard.api.ScheduledCall;
 import io.hotshard.api.Table;
-import io.hotshard.api.TransactionContext;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
@@ -21,7 +21,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The context of the running function: the shard's rows under a private write set. Reused for every call. */
-final class Transaction implements TransactionContext {
+final class Transaction extends AbstractTransactionContext {
     private final RowStore rows;
     private final ShardMetadata metadata;
     private final Loans loans;
@@ -66,7 +66,7 @@ final class Transaction implements TransactionContext {
     }
 
     @Override
-    public <R extends Record> @Nullable R get(Table<R> table, long partitionId, long firstKey, long secondKey) {
+    protected <R extends Record> @Nullable R getRow(Table<R> table, long partitionId, long firstKey, long secondKey) {
         long partitionHash = resolvePartition(table, partitionId);
         Access access = accessIfLendable(table, partitionHash, firstKey, secondKey);
         Write write = writeSet.findWrite(partitionHash, table.getId(), firstKey, secondKey);
@@ -116,7 +116,7 @@ final class Transaction implements TransactionContext {
     }
 
     @Override
-    public void delete(Table<?> table, long partitionId, long firstKey, long secondKey) {
+    protected void deleteRow(Table<?> table, long partitionId, long firstKey, long secondKey) {
         long partitionHash = resolveWrittenPartition(table, partitionId);
         writeRow(table, partitionHash, firstKey, secondKey, 0, WriteSet.DELETED);
         if (!unknownFields.isEmpty()) {
@@ -125,7 +125,8 @@ final class Transaction implements TransactionContext {
     }
 
     @Override
-    public <R extends Record> List<R> scan(Table<R> table, long partitionId, long firstKey, long secondKey, int limit) {
+    protected <R extends Record> List<R> scanRows(
+            Table<R> table, long partitionId, long firstKey, long secondKey, int limit) {
         long partitionHash = resolvePartition(table, partitionId);
         requireHome(table, partitionHash, partitionId);
         if (limit < 1) {
@@ -165,7 +166,7 @@ final class Transaction implements TransactionContext {
     }
 
     @Override
-    public void prefetch(Table<?> table, long partitionId, long firstKey, long secondKey) {
+    protected void prefetchRow(Table<?> table, long partitionId, long firstKey, long secondKey) {
         accessIfLendable(table, resolvePartition(table, partitionId), firstKey, secondKey);
     }
 
