@@ -20,9 +20,13 @@ public record EngineStatistics(
         long batchBytes,
         long refusedCallCount,
         long failedScheduledCallCount,
+        FailingCalls failingScheduledCalls,
         Map<String, Map<String, Long>> replyCounts,
         List<Long> latencyBucketCounts,
         List<HotPartition> hotPartitions) {
+    /** The scheduled calls that have failed and await a retry. lastError is empty if there are none. */
+    public record FailingCalls(long callCount, String lastError) {}
+
     /** A partition such as event:42. */
     public record HotPartition(String partition, long callsPerSecond) {}
 }

@@ -130,6 +130,10 @@ final class Leader {
         return loans;
     }
 
+    EngineStatistics.FailingCalls getFailingScheduledCalls() {
+        return executor.getFailingScheduledCalls();
+    }
+
     int getParkedCallCount() {
         return executor.getParkedCallCount();
     }

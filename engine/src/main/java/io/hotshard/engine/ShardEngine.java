@@ -216,6 +216,7 @@ public final class ShardEngine implements StateMachine {
                 pipelineStatistics.getBatchBytes(),
                 queue.getRefusedCallCount(),
                 callStatistics.getFailedScheduledCallCount(),
+                leader == null ? new EngineStatistics.FailingCalls(0, "") : leader.getFailingScheduledCalls(),
                 callStatistics.getReplyCounts(),
                 pipelineStatistics.getLatencyBucketCounts(),
                 callStatistics.getHotPartitions());

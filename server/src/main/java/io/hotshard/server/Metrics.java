@@ -117,8 +117,12 @@ final class Metrics {
                 shard -> shard.engine().refusedCallCount());
         addCounter(
                 "failed_scheduled_calls",
-                "Scheduled calls that threw",
+                "Executions of scheduled calls that failed",
                 shard -> shard.engine().failedScheduledCallCount());
+        addGauge(
+                "failing_scheduled_calls",
+                "Scheduled calls that have failed and await a retry",
+                shard -> shard.engine().failingScheduledCalls().callCount());
     }
 
     private void addReplyCounter() {

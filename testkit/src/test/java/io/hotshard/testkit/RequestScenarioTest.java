@@ -169,28 +169,23 @@ final class RequestScenarioTest {
     }
 
     @Test
-    void recordsFailedScheduledCallOnceAndDiscardsItsWrites() {
+    void keepsFailedScheduledCallThroughFailoverAndDiscardsItsWrites() {
         scenario.sendCall(THROW_LATER, HOME, counter).awaitResult();
-        scenario.cluster.runFor(2 * DELAY_MS);
+        scenario.cluster.runFor(DELAY_MS + DELAY_MS / 2);
         assertEquals(1, scenario.getStatistics(HOME).failedScheduledCallCount());
+
         scenario.crashLeader(HOME);
         scenario.cluster.runFor(DELAY_MS);
-
-        assertEquals(0, scenario.getStatistics(HOME).failedScheduledCallCount());
+        assertEquals(1, scenario.getStatistics(HOME).failingScheduledCalls().callCount());
         assertEquals(0, readCounter());
     }
 
     @Test
-    void deletesRecordsOfFailedScheduledCallsAfterRetention() {
+    void addsNoRowWhenScheduledCallFailsAgain() {
         scenario.sendPaddedCall(THROW_LATER, HOME, scenario.getCounterIds(HOME, 0, 10), 0)
                 .awaitResult();
-        scenario.cluster.runFor(DELAY_MS + 2 * RETENTION_MS);
         long rowCount = scenario.getLeader(HOME).findStatus().rowCount();
-        scenario.sendPaddedCall(THROW_LATER, HOME, scenario.getCounterIds(HOME, 0, 10), 0)
-                .awaitResult();
-        scenario.cluster.runFor(2 * DELAY_MS);
-
-        assertEquals(20, scenario.getStatistics(HOME).failedScheduledCallCount());
+        scenario.waitUntil(() -> scenario.getStatistics(HOME).failedScheduledCallCount() == 30);
         assertEquals(rowCount, scenario.getLeader(HOME).findStatus().rowCount());
     }
 

@@ -19,7 +19,7 @@ public final class SystemTables {
     public static final int OUTBOX = Table.MAX_ID + 3;
     /** Calls that have yet to run, by (timeMs, callId). */
     public static final int SCHEDULED_CALLS = Table.MAX_ID + 4;
-    /** Scheduled calls that threw, with their error, by (timeMs, callId). */
+    /** Reserved: data of the first release can hold scheduled calls that threw. Nothing reads or writes these rows. */
     public static final int FAILED_CALLS = Table.MAX_ID + 5;
 
     /** Range ownership and moves in progress. */

@@ -7,6 +7,7 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.ClientConnection;
 import io.hotshard.engine.EngineContext;
+import io.hotshard.engine.EngineStatistics.FailingCalls;
 import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.batch.ReplyBuffer;
 import io.hotshard.engine.batch.RowKey;
@@ -87,7 +88,7 @@ public final class Executor {
     /** Applies to the calls that start from now on. */
     public void updateCatalog(Catalog newCatalog) {
         catalog = newCatalog;
-        scheduler.rewind();
+        scheduler.retryFailedCalls();
     }
 
     /** Returns whether an execution of this slice took far longer than a time slice. */
@@ -209,6 +210,10 @@ public final class Executor {
         scheduler.takeDueCalls(catalog, maxCallCount, ownership::isServed).forEach(parkedCalls::queueCall);
     }
 
+    public FailingCalls getFailingScheduledCalls() {
+        return scheduler.getFailingCalls();
+    }
+
     public int getParkedCallCount() {
         return parkedCalls.getCalls().size();
     }
@@ -310,8 +315,9 @@ public final class Executor {
                 return;
             }
             if (status == Status.INTERRUPTED) {
-                scheduler.rewind();
                 parkedCalls.removeCall(call);
+                scheduler.endCall(call.key);
+                scheduler.rewind();
                 return;
             }
             if (status == Status.FAILED) {
@@ -325,6 +331,7 @@ public final class Executor {
             }
             statistics.countReply(call.function, result.getArray(), 0, result.getLength());
         }
+        scheduler.endCall(call.key);
         parkedCalls.removeCall(call);
     }
 

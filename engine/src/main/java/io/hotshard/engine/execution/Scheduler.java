@@ -6,28 +6,28 @@ import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.engine.EngineStatistics.FailingCalls;
 import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.SystemTables;
 import io.hotshard.protocol.Clock;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps scheduled calls as rows in time order, and hands them to the executor when they are due. A call's effects, or
- * its recorded failure, commit with the deletion of its row, so it takes effect exactly once.
+ * Keeps scheduled calls as rows in time order, and hands them to the executor when they are due. A call's effects
+ * commit with the deletion of its row, so it takes effect exactly once. A call that fails keeps its row, and is retried.
  *
  * <pre>
  * scheduled call = partitionHash:8 functionId:4 arguments
- * failed call    = message:string scheduledCall
  * </pre>
  */
 final class Scheduler {
@@ -35,8 +35,6 @@ final class Scheduler {
 
     /** A call ID ends in its shard's ID, so that it stays unique when the call moves to another shard. */
     private static final int SHARD_ID_BITS = 20;
-
-    private static final ScheduledCall FIRST_KEY = new ScheduledCall(Long.MIN_VALUE, 0);
 
     private final int shardId;
     private final Clock clock;
@@ -46,13 +44,13 @@ final class Scheduler {
     private final CallStatistics statistics;
     private final DueCallPacer pacer = new DueCallPacer();
     private final ByteWriter scratch = new ByteWriter();
-    /** The calls below this key have been handed out. */
-    private ScheduledCall cursor = FIRST_KEY;
-    /** No call that has yet to be handed out is due before this. */
-    private long nextDueMs = Long.MIN_VALUE;
+    /** The calls that have been handed out and have not ended. */
+    private final Set<ScheduledCall> startedKeys = new HashSet<>();
 
+    private DueCallCursor cursor = new DueCallCursor(DueCallCursor.LAST_KEY);
+    private RetrySchedule retries = new RetrySchedule();
+    private String lastFailure = "";
     private boolean isExecutingDueCall;
-    private long postponedCallCount;
 
     Scheduler(
             int shardId,
@@ -76,60 +74,45 @@ final class Scheduler {
         output.writeInt(function.getId());
         function.getArgumentCodec().encode(arguments, output);
         long dueMs = Math.max(timeMs, metadata.getTimeMs());
-        nextDueMs = Math.min(nextDueMs, dueMs);
         ScheduledCall key = new ScheduledCall(dueMs, metadata.allocateId() << SHARD_ID_BITS | shardId);
-        if (dueMs == cursor.timeMs() && key.callId() < cursor.callId()) {
-            // The cursor has passed a call of a range that is still arriving.
-            cursor = key;
-        }
+        cursor.includeKey(key);
         if (!isExecutingDueCall) {
             pacer.prepayCall();
         }
         return key;
     }
 
-    /** Hands out all due calls again, after the served partitions or the application have changed. */
+    /** Hands out all due calls again, after the served partitions have changed. */
     void rewind() {
-        cursor = FIRST_KEY;
-        nextDueMs = Long.MIN_VALUE;
+        cursor = new DueCallCursor(DueCallCursor.LAST_KEY);
+        retries = new RetrySchedule();
+    }
+
+    void retryFailedCalls() {
+        retries.resetBackoff();
     }
 
     /** Returns the monotonic time from which due calls may start, or Long.MAX_VALUE if none is due. */
     long getNextStartNs() {
+        long nextDueMs = Math.min(cursor.getNextDueMs(), retries.getNextDueMs());
         return nextDueMs <= metadata.getTimeMs() ? pacer.getNextStartNs() : Long.MAX_VALUE;
     }
 
-    /** Skips the calls whose function or arguments catalog lacks. They stay pending until a deploy restores those. */
+    /** Returns calls that the caller must end with {@link #endCall}. First attempts precede retries. */
     List<DueCall> takeDueCalls(Catalog catalog, int maxCallCount, LongPredicate isServed) {
         long nowNs = clock.getMonotonicNs();
+        long timeMs = metadata.getTimeMs();
         int callCount = pacer.countStartableCalls(maxCallCount, nowNs);
-        Map<ScheduledCall, byte[]> dueRows = new LinkedHashMap<>();
-        nextDueMs = Long.MAX_VALUE;
-        effects.getRows()
-                .scanPartition(
-                        SystemTables.PARTITION_HASH,
-                        SystemTables.SCHEDULED_CALLS,
-                        cursor.timeMs(),
-                        cursor.callId(),
-                        (_, _, timeMs, callId, value, length) -> {
-                            if (timeMs > metadata.getTimeMs() || dueRows.size() == callCount) {
-                                nextDueMs = timeMs;
-                                return false;
-                            }
-                            dueRows.put(new ScheduledCall(timeMs, callId), Arrays.copyOf(value, length));
-                            cursor = new ScheduledCall(timeMs, callId + 1);
-                            return true;
-                        });
+        ScheduledCall firstUnreadKey = cursor.getPosition();
+        Map<ScheduledCall, byte[]> dueRows = cursor.readDueRows(effects.getRows(), timeMs, callCount);
+        dueRows.putAll(retries.readDueRows(effects.getRows(), firstUnreadKey, timeMs, callCount - dueRows.size()));
         List<DueCall> calls = new ArrayList<>();
         dueRows.forEach((key, row) -> {
             catalog.getMonitor().beginExecution();
             try {
-                if (isServed.test(SystemTables.readHomeHash(row, 0))) {
-                    calls.add(decodeCall(catalog, key, new ByteReader(row), nowNs));
-                }
-            } catch (MalformedDataException e) {
-                if (Long.bitCount(++postponedCallCount) == 1) {
-                    LOGGER.warn("{} waits for the version that scheduled it: {}", key, e.getMessage());
+                if (isServed.test(SystemTables.readHomeHash(row, 0)) && !startedKeys.contains(key)) {
+                    calls.add(decodeCall(catalog, key, new ByteReader(row), pacer.chargeStart(nowNs)));
+                    startedKeys.add(key);
                 }
             } catch (Throwable thrown) {
                 recordFailure(key, "the call cannot be decoded: " + FunctionRunner.describeThrowable(thrown));
@@ -154,51 +137,35 @@ final class Scheduler {
     /** Returns false once a function has cancelled the call. */
     boolean isPending(ScheduledCall key) {
         scratch.clear();
-        return readRow(key) != RowStore.ABSENT;
+        int length = effects.getRows()
+                .get(SystemTables.PARTITION_HASH, SystemTables.SCHEDULED_CALLS, key.timeMs(), key.callId(), scratch);
+        return length != RowStore.ABSENT;
     }
 
     void completeCall(ScheduledCall key) {
         effects.deleteSystemRow(SystemTables.SCHEDULED_CALLS, key.timeMs(), key.callId());
     }
 
+    void endCall(ScheduledCall key) {
+        startedKeys.remove(key);
+    }
+
     void recordFailure(ScheduledCall key, String message) {
-        deleteOldestFailureIfExpired();
-        scratch.clear();
-        scratch.writeString(message);
-        readRow(key);
-        effects.putSystemRow(SystemTables.FAILED_CALLS, key.timeMs(), key.callId(), scratch);
-        completeCall(key);
+        retries.recordFailure(metadata.getTimeMs());
+        lastFailure = message;
         // Logs at powers of two, so that a mass failure does not stall the executor.
         long failureCount = statistics.countFailedScheduledCall();
         if (Long.bitCount(failureCount) == 1) {
-            LOGGER.warn("{} failed, failureCount={}: {}", key, failureCount, message);
+            LOGGER.warn("{} failed and will be retried, failureCount={}: {}", key, failureCount, message);
         }
     }
 
-    /** Each new record replaces an expired one, so the table is bounded by the failures of one retention period. */
-    private void deleteOldestFailureIfExpired() {
-        List<ScheduledCall> expiredKeys = new ArrayList<>(1);
-        effects.getRows()
-                .scanPartition(
-                        SystemTables.PARTITION_HASH,
-                        SystemTables.FAILED_CALLS,
-                        Long.MIN_VALUE,
-                        0,
-                        (_, _, timeMs, callId, _, _) -> {
-                            if (timeMs < metadata.getExpiryFloorMs()) {
-                                expiredKeys.add(new ScheduledCall(timeMs, callId));
-                            }
-                            return false;
-                        });
-        expiredKeys.forEach(key -> effects.deleteSystemRow(SystemTables.FAILED_CALLS, key.timeMs(), key.callId()));
+    FailingCalls getFailingCalls() {
+        long callCount = retries.countFailingCalls();
+        return new FailingCalls(callCount, callCount == 0 ? "" : lastFailure);
     }
 
-    private int readRow(ScheduledCall key) {
-        return effects.getRows()
-                .get(SystemTables.PARTITION_HASH, SystemTables.SCHEDULED_CALLS, key.timeMs(), key.callId(), scratch);
-    }
-
-    private DueCall decodeCall(Catalog catalog, ScheduledCall key, ByteReader row, long nowNs) {
+    private DueCall decodeCall(Catalog catalog, ScheduledCall key, ByteReader row, boolean prepaid) {
         row.skipBytes(Long.BYTES);
         int functionId = row.readInt();
         TransactionFunction<?, ?> function = catalog.findFunction(functionId);
@@ -207,6 +174,6 @@ final class Scheduler {
         }
         int argumentBytes = row.getRemainingBytes();
         Record arguments = function.getArgumentCodec().decode(row);
-        return new DueCall(key, pacer.chargeStart(nowNs), catalog, function, arguments, argumentBytes);
+        return new DueCall(key, prepaid, catalog, function, arguments, argumentBytes);
     }
 }

@@ -3,6 +3,7 @@ package io.hotshard.server.admin;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.engine.EngineStatistics.FailingCalls;
 import io.hotshard.replication.MembershipStatus;
 import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.replication.ReplicaStatus.FollowerStatus;
@@ -69,7 +70,11 @@ final class ShardAssessment {
                 .filter(replica -> !replica.verified() || !replica.caughtUp())
                 .map(this::describeDegradedReplica)
                 .collect(Collectors.joining("; "));
-        String refusal = leader.writeRefusal() == null ? null : "refuses writes: " + leader.writeRefusal();
+        String problem = Stream.of(
+                        leader.writeRefusal() == null ? degradation : "refuses writes: " + leader.writeRefusal(),
+                        describeFailingCalls(leader.engine().failingScheduledCalls()))
+                .filter(part -> !part.isEmpty())
+                .collect(Collectors.joining("; "));
         return new ShardSummary(
                 shardId,
                 degradation.isEmpty(),
@@ -80,7 +85,13 @@ final class ShardAssessment {
                 replicas,
                 voterSets,
                 List.of(),
-                refusal != null || degradation.isEmpty() ? refusal : degradation);
+                problem.isEmpty() ? null : problem);
+    }
+
+    private static String describeFailingCalls(FailingCalls calls) {
+        return calls.callCount() == 0
+                ? ""
+                : "failed scheduled calls that await a retry: " + calls.callCount() + " (" + calls.lastError() + ")";
     }
 
     private String describeOutage(List<Integer> neededNodeIds) {

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;
+import io.hotshard.server.admin.StatusReport;
 import io.hotshard.server.console.Snapshot.Health;
 import io.hotshard.server.console.Snapshot.ReplyKind;
 import io.hotshard.server.console.Snapshot.ReplyRate;
@@ -67,6 +68,14 @@ class ConsoleSnapshotTest {
         assertEquals(List.of(101L, 138L), getFirstNodeRates(takeSnapshot(1)));
         cluster.uptimeSeconds.set(0);
         assertEquals(List.of(0L, 0L), getFirstNodeRates(takeSnapshot(1)));
+    }
+
+    @Test
+    void showsFailingScheduledCallsInStatus() throws IOException {
+        startCluster(3);
+        cluster.failingScheduledCallCount.set(7);
+        String report = StatusReport.formatStatus(admin.getClusterStatus());
+        assertTrue(report.contains("shard 0: failed scheduled calls that await a retry: 7 (expireHold threw)"), report);
     }
 
     @Test

@@ -31,6 +31,8 @@ final class MockCluster implements AutoCloseable {
     /** The time since the replicas opened, to which all counters are proportional. */
     final AtomicLong uptimeSeconds = new AtomicLong(100);
 
+    final AtomicLong failingScheduledCallCount = new AtomicLong();
+
     private final int nodeCount;
     private final HttpServer server;
     private final ClusterState state;
@@ -115,13 +117,15 @@ final class MockCluster implements AutoCloseable {
     }
 
     /** Every reply takes from 1,024 to 2,048 microseconds. */
-    private static String formatEngine(int shardId, long seconds) {
+    private String formatEngine(int shardId, long seconds) {
         long okCount = seconds * getOkRate(shardId);
         long rejectionRate = shardId == HOT_SHARD_ID ? HOT_REJECTIONS_PER_SECOND : 0;
         return """
-                {"batchCount": %d, "latencyBucketCounts": [0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, %d],
+                {"failingScheduledCalls": {"callCount": %d, "lastError": "expireHold threw"},
+                 "batchCount": %d, "latencyBucketCounts": [0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, %d],
                  "replyCounts": {"purchaseSeats": {"OK": %d, "SOLD_OUT": %d}}, "refusedCallCount": %d,
                  "hotPartitions": [{"partition": "event:%d", "callsPerSecond": %d}]}""".formatted(
+                        failingScheduledCallCount.get(),
                         seconds,
                         okCount,
                         okCount,

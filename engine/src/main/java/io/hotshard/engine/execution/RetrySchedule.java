@@ -1,0 +1,68 @@
+package io.hotshard.engine.execution;
+
+import io.hotshard.api.ScheduledCall;
+import io.hotshard.storage.rows.RowStore;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when the scheduled calls that failed run again. Such a call keeps its row, so a retry pass rereads the rows
+ * that the scheduler has passed, and no memory is kept per call. See journal/scheduled-calls.md.
+ */
+final class RetrySchedule {
+    private static final long MIN_BACKOFF_MS = 1_000;
+    private static final long MAX_BACKOFF_MS = 60_000;
+
+    private @Nullable DueCallCursor pass;
+    private long nextPassMs = Long.MAX_VALUE;
+    private long backoffMs = MIN_BACKOFF_MS;
+    private long lastFailureMs;
+    /** Counts from the start of the latest pass, in which each call runs once. */
+    private long failureCount;
+
+    private long previousFailureCount;
+
+    void recordFailure(long shardTimeMs) {
+        if (failureCount++ == 0 && shardTimeMs - lastFailureMs > 2 * MAX_BACKOFF_MS) {
+            backoffMs = MIN_BACKOFF_MS;
+        }
+        lastFailureMs = shardTimeMs;
+        nextPassMs = Math.min(nextPassMs, shardTimeMs + backoffMs);
+    }
+
+    /** Makes the next pass due at once, if any call has failed. */
+    void resetBackoff() {
+        backoffMs = MIN_BACKOFF_MS;
+        if (failureCount > 0) {
+            nextPassMs = Long.MIN_VALUE;
+        }
+    }
+
+    long getNextDueMs() {
+        return pass == null ? nextPassMs : Long.MIN_VALUE;
+    }
+
+    /** Returns how many calls await a retry. A cancelled call counts until the next pass. */
+    long countFailingCalls() {
+        return pass == null ? failureCount : Math.max(failureCount, previousFailureCount);
+    }
+
+    /** Continues the current pass, or starts one that ends before endKey. */
+    Map<ScheduledCall, byte[]> readDueRows(RowStore rows, ScheduledCall endKey, long shardTimeMs, int maxRowCount) {
+        if (getNextDueMs() > shardTimeMs) {
+            return Map.of();
+        }
+        if (pass == null) {
+            pass = new DueCallCursor(endKey);
+            previousFailureCount = failureCount;
+            failureCount = 0;
+            nextPassMs = Long.MAX_VALUE;
+            backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
+        }
+        Map<ScheduledCall, byte[]> dueRows = pass.readDueRows(rows, shardTimeMs, maxRowCount);
+        if (pass.getNextDueMs() == Long.MAX_VALUE) {
+            pass = null;
+        }
+        return dueRows;
+    }
+}
