@@ -22,11 +22,12 @@ import org.objectweb.asm.Opcodes;
 final class ApplicationClassLoader extends ClassLoader {
     /** The server and the application exchange objects of these packages, so a copy in the jar is ignored. */
     private static final List<String> SHARED_PREFIXES =
-            List.of("java.", "io.hotshard.api.", "org.jspecify.", "org.slf4j.", ExecutionGuard.class.getName());
+            List.of("java.", "io.hotshard.api.", "org.jspecify.", "org.slf4j.", ExecutionGuard.class.getPackageName());
 
     private final Map<String, byte[]> entriesByName;
     private final Map<String, byte[]> reachableClassFilesByName = new LinkedHashMap<>();
     private final CallGraph callGraph;
+    private final Callbacks callbacks;
 
     /** Applies {@link ReferenceChecker} to the jar's classes that are reachable from rootClassName. */
     ApplicationClassLoader(Map<String, byte[]> entriesByName, String rootClassName) {
@@ -41,6 +42,7 @@ final class ApplicationClassLoader extends ClassLoader {
             }
         }
         this.callGraph = new CallGraph(reachableClassFilesByName.values());
+        this.callbacks = new Callbacks(reachableClassFilesByName.values());
     }
 
     Set<String> getReachableClassNames() {
@@ -82,12 +84,13 @@ final class ApplicationClassLoader extends ClassLoader {
                     int access, String name, String descriptor, String signature, String[] exceptions) {
                 // A lambda is synthetic, and can be the body of a loop inside the JDK.
                 boolean countsEntries = (access & Opcodes.ACC_SYNTHETIC) != 0
+                        || callbacks.isCallback(name, descriptor)
                         || callGraph.mayRecurse(reader.getClassName(), name, descriptor);
                 return new GuardInserter(
                         countsEntries, super.visitMethod(access, name, descriptor, signature, exceptions));
             }
         };
-        reader.accept(instrumenter, 0);
+        reader.accept(new MethodReferenceRewriter(reader, instrumenter), 0);
         return writer.toByteArray();
     }
 }

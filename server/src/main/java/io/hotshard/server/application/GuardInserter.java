@@ -12,11 +12,17 @@ import org.objectweb.asm.Type;
 /** Inserts the calls of {@link ExecutionGuard} into a method. It adds no branch, so the stack map stays valid. */
 final class GuardInserter extends MethodVisitor {
     private static final String GUARD_NAME = Type.getInternalName(ExecutionGuard.class);
+    private static final String STREAMS_NAME = Type.getInternalName(GuardedStreams.class);
     private static final int EXTRA_STACK_SLOTS = 2;
     /** JDK methods that allocate in proportion to their last parameter. */
     private static final Pattern SIZED_ALLOCATION =
             Pattern.compile("java/(util/(Array|Hash|Linked|Priority)\\w+\\.(<init>|copyOf)|lang/StringBuilder\\.<init>"
                     + "|lang/String\\.repeat|nio/ByteBuffer\\.allocate)\\([^)]*I\\).*");
+
+    private static final Pattern RANGE = Pattern.compile("java/util/stream/(Int|Long)Stream\\.range(Closed)?\\(.*");
+    /** Methods that return a stream of any length. Any class can inherit those of RandomGenerator. */
+    private static final Pattern STREAM_GENERATOR = Pattern.compile(
+            ".*\\.(iterate|generate|ints|longs|doubles|datesUntil)\\(.*\\)Ljava/util/stream/(Int|Long|Double)?Stream;");
 
     private final boolean countsEntries;
     private final Set<Label> visitedLabels = new HashSet<>();
@@ -86,10 +92,20 @@ final class GuardInserter extends MethodVisitor {
 
     @Override
     public void visitMethodInsn(int opcode, String owner, String name, String descriptor, boolean isInterface) {
-        if (SIZED_ALLOCATION.matcher(owner + "." + name + descriptor).matches()) {
+        String method = owner + "." + name + descriptor;
+        if (SIZED_ALLOCATION.matcher(method).matches()) {
             chargeArray(Integer.BYTES);
         }
+        if (RANGE.matcher(method).matches()) {
+            super.visitInsn(name.equals("rangeClosed") ? Opcodes.ICONST_1 : Opcodes.ICONST_0);
+            emitStreamsCall("createRange", descriptor.replace(")", "Z)"));
+            return;
+        }
         super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
+        if (STREAM_GENERATOR.matcher(method).matches()) {
+            Type streamType = Type.getReturnType(descriptor);
+            emitStreamsCall("guardStream", Type.getMethodDescriptor(streamType, streamType));
+        }
     }
 
     @Override
@@ -108,6 +124,10 @@ final class GuardInserter extends MethodVisitor {
         super.visitInsn(Opcodes.DUP);
         super.visitIntInsn(Opcodes.BIPUSH, elementBytes);
         emitGuardCall("chargeArray", "(II)V");
+    }
+
+    private void emitStreamsCall(String name, String descriptor) {
+        super.visitMethodInsn(Opcodes.INVOKESTATIC, STREAMS_NAME, name, descriptor, false);
     }
 
     private void emitGuardCall(String name, String descriptor) {

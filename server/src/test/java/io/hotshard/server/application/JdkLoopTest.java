@@ -1,0 +1,94 @@
+package io.hotshard.server.application;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.hotshard.api.Catalog;
+import io.hotshard.api.Result;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.protocol.json.RecordJson;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Functions whose loop is in the JDK, so that their own code has no backward branch. */
+@Timeout(value = 20, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class JdkLoopTest {
+    private static final CounterJar JAR = CounterJar.BASE
+            .replaceCode(
+                    "import java.util.*;",
+                    "import java.util.*; import java.util.function.*; import java.util.stream.*;")
+            .replaceCode("public enum Color", """
+                    static long negate(long value) { return -value; }
+                    static class Constant { public long getAsLong() { return 1; } }
+                    static class InheritingSupplier extends Constant implements LongSupplier {}
+                    interface Source { static LongSupplier createSupplier() { return System::nanoTime; } }
+                    static class EndlessIterator implements Iterator<Object> {
+                        public boolean hasNext() { return true; }
+                        public Object next() { return this; }
+                    }
+                    static class EqualOrder implements Comparator<Object> {
+                        public int compare(Object left, Object right) { return 0; }
+                    }
+                    static void checkEqual(Object expected, Object actual) {
+                        if (!expected.equals(actual)) throw new AssertionError(expected + " != " + actual);
+                    }
+                    public enum Color""");
+
+    @TempDir
+    private Path directory;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "LongStream.iterate(1, Counters::negate).max();",
+                "LongStream.iterate(1, Math::negateExact).max();",
+                "Stream.iterate(1, UnaryOperator.identity()).count();",
+                "LongStream.rangeClosed(Long.MIN_VALUE, Long.MAX_VALUE).max();",
+                "Optional.of(0L).map(start -> LongStream.range(start, Long.MAX_VALUE)).get().max();",
+                "new SplittableRandom(1).doubles().max();",
+                "StreamSupport.stream(Spliterators.spliteratorUnknownSize(new EndlessIterator(), 0), false).count();",
+                "Collections.max(Collections.nCopies(Integer.MAX_VALUE, id), new EqualOrder());",
+                "Collections.max(Collections.nCopies(Integer.MAX_VALUE, id), Long::compare);",
+                "Collections.nCopies(Integer.MAX_VALUE, id).forEach(Selection::new);"
+            })
+    void interruptsLoop(String statements) throws IOException {
+        Catalog catalog = JAR.addFunction("run", statements).loadCatalog(directory);
+        assertThrows(ResourceLimitError.class, () -> executeBody(catalog, catalog.findFunction("run")));
+    }
+
+    @Test
+    void preservesResultsOfMethodReferencesAndStreams() throws IOException {
+        Catalog catalog = JAR.addFunction("run", """
+                        LinkedHashSet<Long> values = new LinkedHashSet<>();
+                        LongStream.rangeClosed(1, 3).map(Counters::negate).forEach(values::add);
+                        checkEqual("[-1, -2, -3]", ((Supplier<String>) values::toString).get());
+                        checkEqual(LinkedHashSet.class, ((Supplier<Object>) values::getClass).get());
+                        checkEqual(-6L, values.stream().map(Selection::new).mapToLong(Selection::id).sum());
+                        checkEqual(3, Stream.of(values).map(List::copyOf).mapToInt(List::size).sum());
+                        checkEqual(3, values.toArray(Long[]::new).length);
+                        checkEqual(2, Stream.of("ab").map(StringBuilder::new).mapToInt(StringBuilder::length).sum());
+                        checkEqual(3.0, IntStream.range(0, 3).asDoubleStream().reduce(0, Double::sum));
+                        checkEqual(6, IntStream.rangeClosed(0, 3).sum());
+                        checkEqual(Long.MAX_VALUE, LongStream.range(0, Long.MAX_VALUE).count());
+                        checkEqual(2L, LongStream.generate(Source.createSupplier()).limit(2).count());
+                        checkEqual(2L, LongStream.generate(new InheritingSupplier()).limit(2).sum());
+                        """).loadCatalog(directory);
+        assertEquals(Result.ok(), executeBody(catalog, catalog.findFunction("run")));
+    }
+
+    /** Omits the final checkLimits, so that only a check inside the loop can throw. */
+    private static <A extends Record> Result<?> executeBody(Catalog catalog, TransactionFunction<A, ?> function) {
+        A arguments = RecordJson.parseRecord(function.getArgumentType(), "{\"id\": 1}");
+        try {
+            catalog.getMonitor().beginExecution();
+            return function.getBody().execute(null, arguments);
+        } finally {
+            catalog.getMonitor().endExecution();
+        }
+    }
+}
