@@ -17,12 +17,14 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The contents of cluster.json: how to reach a cluster. Unknown keys are ignored.
  *
+ * @param clusterId if present, a node of another cluster refuses the client even if it has the same tokens
  * @param token the application token, which can call functions
  * @param adminToken the token for exports and administration
  * @param caCertificate the cluster's certificate authority in PEM; if present, connections use TLS
@@ -30,7 +32,11 @@ import org.jspecify.annotations.Nullable;
  */
 @JsonInclude(JsonInclude.Include.NON_NULL)
 public record ClusterFile(
-        String token, @Nullable String adminToken, @Nullable String caCertificate, List<Node> nodes) {
+        @Nullable UUID clusterId,
+        String token,
+        @Nullable String adminToken,
+        @Nullable String caCertificate,
+        List<Node> nodes) {
     private static final int FORMAT_VERSION = 1;
     private static final ObjectMapper MAPPER = StrictJson.createMapperBuilder().build();
 
@@ -58,6 +64,10 @@ public record ClusterFile(
         if (nodes.stream().map(Node::id).distinct().count() < nodes.size()) {
             throw new IllegalArgumentException("nodes has a repeated id");
         }
+    }
+
+    public ClusterFile(String token, @Nullable String adminToken, @Nullable String caCertificate, List<Node> nodes) {
+        this(null, token, adminToken, caCertificate, nodes);
     }
 
     /** Reads path. The message of an IOException names the file, and the key that is invalid. */
@@ -103,21 +113,17 @@ public record ClusterFile(
     /** Returns this file with node in the position of its id, replacing any node with that id. */
     public ClusterFile withNode(Node node) {
         Stream<Node> others = nodes.stream().filter(other -> other.id() != node.id());
-        return new ClusterFile(
-                token,
-                adminToken,
-                caCertificate,
-                Stream.concat(others, Stream.of(node))
-                        .sorted(Comparator.comparingInt(Node::id))
-                        .toList());
+        return withNodes(Stream.concat(others, Stream.of(node))
+                .sorted(Comparator.comparingInt(Node::id))
+                .toList());
     }
 
     public ClusterFile withoutNode(int nodeId) {
-        return new ClusterFile(
-                token,
-                adminToken,
-                caCertificate,
-                nodes.stream().filter(node -> node.id() != nodeId).toList());
+        return withNodes(nodes.stream().filter(node -> node.id() != nodeId).toList());
+    }
+
+    public ClusterFile withNodes(List<Node> newNodes) {
+        return new ClusterFile(clusterId, token, adminToken, caCertificate, newNodes);
     }
 
     @Override
@@ -138,7 +144,20 @@ public record ClusterFile(
             nodes.add(parseNode(node, nodes.size()));
         }
         return new ClusterFile(
-                getString(root, "token"), findString(root, "adminToken"), findString(root, "caCertificate"), nodes);
+                findClusterId(root),
+                getString(root, "token"),
+                findString(root, "adminToken"),
+                findString(root, "caCertificate"),
+                nodes);
+    }
+
+    private static @Nullable UUID findClusterId(JsonNode root) {
+        String text = findString(root, "clusterId");
+        try {
+            return text == null ? null : UUID.fromString(text);
+        } catch (IllegalArgumentException e) {
+            throw new IllegalArgumentException("clusterId must be a UUID", e);
+        }
     }
 
     private static Node parseNode(JsonNode node, int index) {

@@ -56,6 +56,7 @@ final class CoreDriver {
         this.connector = new NettyConnector(eventLoop, tlsContext, this::requestPoll);
         this.core = new ClientCore(
                 seedAddresses,
+                cluster.clusterId(),
                 token,
                 options,
                 connector,

@@ -4,13 +4,29 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
 
-/** The first frame of a connection. A client sends {@link Frames#NO_NODE} as nodeId. */
-public record Hello(int nodeId, String token) {
+/**
+ * The first frame of a connection, and a node's answer to that of a peer.
+ *
+ * @param target the node that the sender intends to reach; any other node refuses the connection
+ * @param nodeId the sender, or {@link Frames#NO_NODE} for a client
+ * @param processId a random number that the sending node drew at its start
+ * @param probe whether the sender only asks for the receiver's processId, and then closes the connection
+ */
+public record Hello(NodeIdentity target, int nodeId, long processId, boolean probe, String token) {
+    public static final long NO_PROCESS = 0;
+
+    public static Hello createForClient(NodeIdentity target, String token) {
+        return new Hello(target, Frames.NO_NODE, NO_PROCESS, false, token);
+    }
+
     public byte[] encodeFrame() {
         ByteWriter writer = new ByteWriter();
         Frames.writeHeader(writer, FrameType.HELLO, Frames.NO_SHARD);
         writer.writeInt(Frames.PROTOCOL_VERSION);
+        target.encode(writer);
         writer.writeInt(nodeId);
+        writer.writeLong(processId);
+        writer.writeBoolean(probe);
         writer.writeString(token);
         return writer.toByteArray();
     }
@@ -19,10 +35,15 @@ public record Hello(int nodeId, String token) {
         ByteReader reader = Frames.readBody(frame);
         int version = reader.readInt();
         if (version != Frames.PROTOCOL_VERSION) {
-            throw new MalformedDataException(
-                    "protocol version=" + version + " is not the supported version=" + Frames.PROTOCOL_VERSION);
+            throw new MalformedDataException("protocol version=" + version + " is not the supported version="
+                    + Frames.PROTOCOL_VERSION + "; use the same release for all nodes and Java clients");
         }
-        return new Hello(reader.readInt(), reader.readString());
+        return new Hello(
+                NodeIdentity.decode(reader),
+                reader.readInt(),
+                reader.readLong(),
+                reader.readBoolean(),
+                reader.readString());
     }
 
     @Override

@@ -119,7 +119,8 @@ final class ScratchCluster implements AutoCloseable {
                 Node.startNode(config.dataDirectory(), config, catalog, dataDirectories.get(nodeId), tls, () -> false);
         ForwardingClients forwardingClients = new ForwardingClients(node, getClusterFile());
         nodes.add(new RunningNode(node, forwardingClients));
-        HttpRouter router = new HttpRouter(credentials.applicationToken(), credentials.adminToken());
+        HttpRouter router =
+                new HttpRouter(config.getIdentity(), credentials.applicationToken(), credentials.adminToken());
         new FunctionRoutes(() -> catalog, forwardingClients::getCurrentLoopClient).addTo(router);
         new OperatorRoutes(node, null).addTo(router);
         node.bindHttpPort(pipeline -> HttpPipeline.installHandlers(pipeline, router));

@@ -1,6 +1,7 @@
 package io.hotshard.server;
 
 import io.hotshard.client.ClusterFile;
+import io.hotshard.protocol.NodeIdentity;
 import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.server.admin.NodeStatus;
 import io.hotshard.server.application.LoadedApplication;
@@ -20,6 +21,7 @@ import io.hotshard.storage.Prefaulter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
@@ -83,7 +85,8 @@ public final class Server implements AutoCloseable {
             ApplicationHost applications = new ApplicationHost(
                     foundingApplication, data.getPath().resolve("application"), cluster, config.nodeId());
             server = new Server(config, cluster, applications, data, tls);
-            server.serveHttp(config.credentials(), tls == null ? null : directory.readCertificateExpiry());
+            server.serveHttp(
+                    config.getIdentity(), config.credentials(), tls == null ? null : directory.readCertificateExpiry());
             server.warmUps.startFirst(server::isLoadingReplicas);
             applications.followDeployments(server.node, server.warmUps::followApplication);
         } catch (IOException | RuntimeException e) {
@@ -99,6 +102,11 @@ public final class Server implements AutoCloseable {
                 config.getAddress().formatAddress(),
                 config.getAddress().formatHttpUrl(tls != null));
         return server;
+    }
+
+    /** See {@link Node#getFatalError}. */
+    public CompletableFuture<String> getFatalError() {
+        return node.getFatalError();
     }
 
     /** See {@link Node#startCoreReservation}. */
@@ -131,8 +139,8 @@ public final class Server implements AutoCloseable {
                 || replica.lastIndex() - replica.appliedIndex() > MAX_LIVE_UNAPPLIED_ENTRY_COUNT;
     }
 
-    private void serveHttp(Credentials credentials, @Nullable Instant certificateExpiry) {
-        HttpRouter router = new HttpRouter(credentials.applicationToken(), credentials.adminToken());
+    private void serveHttp(NodeIdentity identity, Credentials credentials, @Nullable Instant certificateExpiry) {
+        HttpRouter router = new HttpRouter(identity, credentials.applicationToken(), credentials.adminToken());
         new FunctionRoutes(applications::getFrontEndCatalog, forwardingClients::getCurrentLoopClient).addTo(router);
         applications.addRoutes(router);
         new OperatorRoutes(node, certificateExpiry).addTo(router);

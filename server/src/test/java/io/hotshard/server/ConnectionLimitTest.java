@@ -3,7 +3,6 @@ package io.hotshard.server;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.hotshard.api.ErrorCode;
-import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
 import io.hotshard.server.config.Transport;
 import java.io.IOException;
@@ -39,10 +38,13 @@ final class ConnectionLimitTest {
             try (FrameSocket _ = FrameSocket.connectClient(cluster.file, cluster.file.token());
                     FrameSocket secondClient = new FrameSocket(cluster.file);
                     FrameSocket peer = new FrameSocket(cluster.file)) {
-                secondClient.sendFrame(new Hello(Frames.NO_NODE, cluster.file.token()).encodeFrame());
+                secondClient.sendFrame(FrameSocket.createClientHello(cluster.file.token()));
                 secondClient.assertClosedWithError(ErrorCode.OVERLOADED, "maxClientConnections=2");
-                peer.sendFrame(new Hello(1, nodeSecret).encodeFrame());
-                assertEquals(new Hello(0, nodeSecret), Hello.decodeFrame(peer.receiveFrame()));
+                // Node 3 is newer than the cached directory, so it has no address to probe.
+                peer.sendFrame(FrameSocket.createPeerHello(3, nodeSecret));
+                Hello answer = Hello.decodeFrame(peer.receiveFrame());
+                assertEquals(0, answer.nodeId());
+                assertEquals(nodeSecret, answer.token());
             }
         }
     }

@@ -15,7 +15,6 @@ import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.ExportFrame;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
-import io.hotshard.protocol.Hello;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.config.Transport;
@@ -72,7 +71,7 @@ final class ConnectionTest {
                 cluster.getNodeDirectory(0).readConfig().credentials().nodeSecret();
         for (String token : List.of("", "wrong", nodeSecret)) {
             try (FrameSocket socket = new FrameSocket(cluster.file)) {
-                socket.sendFrame(new Hello(Frames.NO_NODE, token).encodeFrame());
+                socket.sendFrame(FrameSocket.createClientHello(token));
                 socket.assertClosedWithError(ErrorCode.UNAUTHENTICATED, "token");
             }
         }
@@ -82,9 +81,23 @@ final class ConnectionTest {
     void refusesClientTokensAsNodeSecret() throws IOException {
         for (String token : List.of(cluster.file.token(), cluster.file.adminToken())) {
             try (FrameSocket socket = new FrameSocket(cluster.file)) {
-                socket.sendFrame(new Hello(1, token).encodeFrame());
+                socket.sendFrame(FrameSocket.createPeerHello(1, token));
                 socket.assertClosedWithError(ErrorCode.UNAUTHENTICATED, "node secret");
             }
+        }
+    }
+
+    @Test
+    void namesBothVersionsToClientOfProtocolVersion1() throws IOException {
+        ByteWriter hello = new ByteWriter();
+        Frames.writeHeader(hello, FrameType.HELLO, Frames.NO_SHARD);
+        hello.writeInt(1);
+        hello.writeInt(Frames.NO_NODE);
+        hello.writeString(cluster.file.token());
+        try (FrameSocket socket = new FrameSocket(cluster.file)) {
+            socket.sendFrame(hello.toByteArray());
+            socket.assertClosedWithError(
+                    ErrorCode.INVALID_ARGUMENT, "version=1 is not the supported version=" + Frames.PROTOCOL_VERSION);
         }
     }
 
@@ -173,7 +186,7 @@ final class ConnectionTest {
     @Test
     void survivesFuzzedFramesUnchanged() throws IOException {
         ShardStatus before = cluster.admin.getNodeStatus(0).shards().getFirst();
-        byte[] hello = new Hello(Frames.NO_NODE, cluster.file.adminToken()).encodeFrame();
+        byte[] hello = FrameSocket.createClientHello(cluster.file.adminToken());
         List<byte[]> validFrames = List.of(hello, createReadFrame(0), createReadFrame(0), EXPORT_FRAME);
         SplittableRandom random = new SplittableRandom(eventLoopCount);
         for (int attempt = 0; attempt < 1_500; attempt++) {
@@ -207,7 +220,7 @@ final class ConnectionTest {
                         SocketChannel.open(new InetSocketAddress(address.getHostString(), address.getPort()));
                 Selector selector = Selector.open()) {
             ByteWriter hello = new ByteWriter();
-            byte[] helloFrame = new Hello(Frames.NO_NODE, cluster.file.token()).encodeFrame();
+            byte[] helloFrame = FrameSocket.createClientHello(cluster.file.token());
             hello.writeInt(helloFrame.length);
             hello.writeBytes(helloFrame);
             channel.write(ByteBuffer.wrap(hello.toByteArray()));

@@ -12,6 +12,7 @@ import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
+import io.hotshard.protocol.NodeIdentity;
 import io.hotshard.protocol.ReplyFrame;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -20,6 +21,8 @@ import java.net.Socket;
 
 /** A blocking connection that sends arbitrary frames to node 0. */
 final class FrameSocket implements AutoCloseable {
+    private static final NodeIdentity TARGET = new NodeIdentity(null, 0);
+
     final Socket socket;
     private final DataInputStream input;
 
@@ -33,9 +36,17 @@ final class FrameSocket implements AutoCloseable {
 
     static FrameSocket connectClient(ClusterFile cluster, String token) throws IOException {
         FrameSocket client = new FrameSocket(cluster);
-        client.sendFrame(new Hello(Frames.NO_NODE, token).encodeFrame());
+        client.sendFrame(createClientHello(token));
         assertEquals(FrameType.DIRECTORY, Frames.getType(client.receiveFrame()));
         return client;
+    }
+
+    static byte[] createClientHello(String token) {
+        return Hello.createForClient(TARGET, token).encodeFrame();
+    }
+
+    static byte[] createPeerHello(int nodeId, String nodeSecret) {
+        return new Hello(TARGET, nodeId, 1, false, nodeSecret).encodeFrame();
     }
 
     static byte[] createEmptyFrame(FrameType type, int shardId) {

@@ -30,7 +30,7 @@ final class SimulatedClient implements Connector {
             addresses.put(nodeId, directory.getNodeAddress(nodeId));
         }
         ClientOptions options = ClientOptions.DEFAULT.withMaxCallsPerFrame(1 << random.nextInt(8));
-        core = new ClientCore(addresses, "token", options, this, cluster.getEvents(), random);
+        core = new ClientCore(addresses, null, "token", options, this, cluster.getEvents(), random);
         pollTimer = new PollTimer(cluster.getEvents(), random, Runnable::run, core::poll);
     }
 

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,7 @@ public final class ClientCore {
     /** Creates a client that gets the directory from any of the seed nodes. */
     public ClientCore(
             Map<Integer, String> seedAddressesByNodeId,
+            @Nullable UUID clusterId,
             String token,
             ClientOptions options,
             Connector connector,
@@ -69,7 +71,8 @@ public final class ClientCore {
         this.options = options;
         this.clock = clock;
         this.random = random;
-        this.pool = new ConnectionPool(seedAddressesByNodeId, token, connector, clock, random, new EventHandler());
+        this.pool = new ConnectionPool(
+                seedAddressesByNodeId, clusterId, token, connector, clock, random, new EventHandler());
         this.routes = new RoutingTable(options, pool);
     }
 

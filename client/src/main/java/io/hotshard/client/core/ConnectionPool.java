@@ -7,6 +7,7 @@ import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
+import io.hotshard.protocol.NodeIdentity;
 import io.hotshard.protocol.ShardRange;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.UUID;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +48,8 @@ final class ConnectionPool {
 
     private final Map<Integer, String> seedAddresses;
     private final List<Integer> seedNodeIds;
-    private final byte[] helloFrame;
+    private final @Nullable UUID clusterId;
+    private final String token;
     private final Connector connector;
     private final Clock clock;
     private final RandomGenerator random;
@@ -65,6 +68,7 @@ final class ConnectionPool {
 
     ConnectionPool(
             Map<Integer, String> seedAddresses,
+            @Nullable UUID clusterId,
             String token,
             Connector connector,
             Clock clock,
@@ -72,7 +76,8 @@ final class ConnectionPool {
             Handler handler) {
         this.seedAddresses = Map.copyOf(seedAddresses);
         this.seedNodeIds = seedAddresses.keySet().stream().sorted().toList();
-        this.helloFrame = new Hello(Frames.NO_NODE, token).encodeFrame();
+        this.clusterId = clusterId;
+        this.token = token;
         this.connector = connector;
         this.clock = clock;
         this.random = random;
@@ -167,7 +172,8 @@ final class ConnectionPool {
 
     Connector.Connection openConnection(int nodeId, Connector.Listener listener) {
         Connector.Connection connection = connector.openConnection(nodeId, getAddress(nodeId), listener);
-        connection.sendFrame(helloFrame);
+        connection.sendFrame(Hello.createForClient(new NodeIdentity(clusterId, nodeId), token)
+                .encodeFrame());
         return connection;
     }
 

@@ -107,7 +107,7 @@ final class FakeCluster implements Connector, Clock {
 
     FakeCluster(ClientOptions options, long seed) {
         Map<Integer, String> seeds = Map.of(0, ADDRESSES.get(0), 1, ADDRESSES.get(1), 2, ADDRESSES.get(2));
-        client = new ClientCore(seeds, TOKEN, options, this, this, new SplittableRandom(seed));
+        client = new ClientCore(seeds, null, TOKEN, options, this, this, new SplittableRandom(seed));
     }
 
     static FakeCluster startConnected(ClientOptions options) {

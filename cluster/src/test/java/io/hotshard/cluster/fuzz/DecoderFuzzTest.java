@@ -24,10 +24,12 @@ import io.hotshard.protocol.ExportFrame;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
+import io.hotshard.protocol.NodeIdentity;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.protocol.ShardRange;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -125,7 +127,8 @@ final class DecoderFuzzTest {
 
     @Test
     void decodesHelloAndExport() {
-        fuzzDecoder(new Hello(1, "token").encodeFrame(), Hello::decodeFrame);
+        fuzzDecoder(
+                new Hello(new NodeIdentity(new UUID(1, 2), 0), 1, 3, false, "token").encodeFrame(), Hello::decodeFrame);
         fuzzDecoder(new ExportFrame(1, 2, 3, 4, 5, 6).encodeFrame(0), ExportFrame::decodeFrame);
     }
 

@@ -1,6 +1,7 @@
 package io.hotshard.server.admin;
 
 import io.hotshard.client.ClusterFile;
+import io.hotshard.protocol.NodeIdentity;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,6 +18,7 @@ import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
@@ -45,12 +47,15 @@ public final class NodeHttpClient {
     }
 
     private static final int CONNECT_TIMEOUT_MS = 2_000;
+    private static final int HTTP_MISDIRECTED_REQUEST = 421;
 
+    private final @Nullable UUID clusterId;
     private final String token;
     private final Duration readTimeout;
     private final @Nullable SSLSocketFactory socketFactory;
 
     public NodeHttpClient(ClusterFile cluster, String token, Duration readTimeout) {
+        this.clusterId = cluster.clusterId();
         this.token = token;
         this.readTimeout = readTimeout;
         this.socketFactory = cluster.caCertificate() == null
@@ -111,6 +116,7 @@ public final class NodeHttpClient {
         connection.setConnectTimeout(CONNECT_TIMEOUT_MS);
         connection.setReadTimeout(Math.toIntExact(readTimeout.toMillis()));
         connection.setRequestProperty("Authorization", "Bearer " + token);
+        connection.setRequestProperty(NodeIdentity.HTTP_HEADER, new NodeIdentity(clusterId, node.id()).formatHeader());
         return connection;
     }
 
@@ -118,7 +124,9 @@ public final class NodeHttpClient {
         int statusCode = connection.getResponseCode();
         boolean failed = statusCode >= HttpURLConnection.HTTP_BAD_REQUEST;
         try (InputStream input = failed ? connection.getErrorStream() : connection.getInputStream()) {
-            return new Response(statusCode, input == null ? new byte[0] : input.readAllBytes());
+            Response response = new Response(statusCode, input == null ? new byte[0] : input.readAllBytes());
+            // The intended node was not reached, so this is a failure to connect.
+            return statusCode == HTTP_MISDIRECTED_REQUEST ? response.requireOk() : response;
         }
     }
 

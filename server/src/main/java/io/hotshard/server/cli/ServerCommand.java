@@ -1,10 +1,12 @@
 package io.hotshard.server.cli;
 
 import io.hotshard.server.Server;
+import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.config.NodeDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.Security;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -12,19 +14,23 @@ import picocli.CommandLine.Option;
 @Command(name = "server", description = "Runs one node. SIGTERM hands over its shards and stops it.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class ServerCommand extends BaseCommand {
+    private static final String DNS_CACHE_SECONDS = "1";
+
     @Option(names = "--config", paramLabel = "DIR", required = true, description = "A node directory from 'init'.")
     private Path configPath;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws IOException {
         Thread.setDefaultUncaughtExceptionHandler(ServerCommand::haltProcess);
+        // A node that returns on a new IP address is refused until its host name resolves to that address.
+        Security.setProperty("networkaddress.cache.ttl", DNS_CACHE_SECONDS);
+        Security.setProperty("networkaddress.cache.negative.ttl", DNS_CACHE_SECONDS);
         Path directory = Files.isRegularFile(configPath) ? configPath.resolveSibling(".") : configPath;
         Server server = Server.startServer(new NodeDirectory(directory));
         server.startCoreReservation();
         // Everything acknowledged is on disk, so the process exits without closing its replicas.
         Runtime.getRuntime().addShutdownHook(new Thread(server::drainReplicas, "drain"));
-        Thread.currentThread().join();
-        return SUCCESS;
+        throw new ConfigurationException(server.getFatalError().join());
     }
 
     /** A node that has lost a thread would look alive and do nothing. Its supervisor can restart a dead one. */

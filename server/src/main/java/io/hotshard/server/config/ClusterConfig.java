@@ -112,7 +112,7 @@ public record ClusterConfig(
                         null,
                         null))
                 .toList();
-        return new ClusterFile(credentials.applicationToken(), credentials.adminToken(), caCertificate, fileNodes);
+        return new ClusterFile(id, credentials.applicationToken(), credentials.adminToken(), caCertificate, fileNodes);
     }
 
     private static void requireDistinctPorts(List<NodeAddress> nodes) {

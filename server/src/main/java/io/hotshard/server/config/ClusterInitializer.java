@@ -49,7 +49,7 @@ public record ClusterInitializer(
         writeNodeDirectory(NodeDirectory.locateTemplate(directory), configs.getFirst(), applicationJar);
         String caCertificate = cluster.usesTls() ? writeCertificates(directory) : null;
         ClusterFile clusterFile = cluster.createClusterFile(credentials, caCertificate);
-        new ClusterFile(clusterFile.token(), null, caCertificate, clusterFile.nodes())
+        new ClusterFile(cluster.id(), clusterFile.token(), null, caCertificate, clusterFile.nodes())
                 .writeFile(directory.resolve(CLIENT_FILE_NAME));
         clusterFile.writeFile(directory.resolve(CLUSTER_FILE_NAME));
         return clusterFile;

@@ -4,6 +4,7 @@ import io.hotshard.client.ClusterFile;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardOptions;
 import io.hotshard.cluster.relay.RelayOptions;
+import io.hotshard.protocol.NodeIdentity;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,10 @@ public record NodeConfig(
         }
         settings = settings == null ? Map.of() : new TreeMap<>(settings);
         Setting.validateSettings(settings);
+    }
+
+    public NodeIdentity getIdentity() {
+        return new NodeIdentity(cluster.id(), nodeId);
     }
 
     public NodeAddress getAddress() {

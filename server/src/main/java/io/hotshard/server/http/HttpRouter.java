@@ -6,6 +6,7 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.Outcome;
+import io.hotshard.protocol.NodeIdentity;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpHeaderNames;
@@ -40,15 +41,17 @@ public final class HttpRouter {
         }
     }
 
+    private final NodeIdentity identity;
     private final byte[] applicationToken;
     private final byte[] adminToken;
     private final List<Route> routes = new CopyOnWriteArrayList<>();
     private final Semaphore largeBodyPermits = new Semaphore(BodyLimiter.MAX_LARGE_BODY_COUNT);
 
-    public HttpRouter(String applicationToken, String adminToken) {
+    public HttpRouter(NodeIdentity identity, String applicationToken, String adminToken) {
         if (applicationToken.isEmpty() || adminToken.isEmpty()) {
             throw new IllegalArgumentException("applicationToken and adminToken must not be empty");
         }
+        this.identity = identity;
         this.applicationToken = applicationToken.getBytes(StandardCharsets.UTF_8);
         this.adminToken = adminToken.getBytes(StandardCharsets.UTF_8);
     }
@@ -71,6 +74,11 @@ public final class HttpRouter {
     }
 
     private CompletionStage<ApiResponse> invokeRoute(FullHttpRequest request) {
+        NodeIdentity target = findTarget(request);
+        if (target != null && !identity.matchesTarget(target)) {
+            return completedFuture(ErrorResponses.createRefusal(
+                    HttpResponseStatus.MISDIRECTED_REQUEST, "MISDIRECTED_REQUEST", identity.describeMismatch(target)));
+        }
         QueryStringDecoder uri = decodeUri(request.uri());
         for (Route route : routes) {
             if (route.method().equals(request.method()) && route.matchesPath(uri.path())) {
@@ -82,6 +90,15 @@ public final class HttpRouter {
             }
         }
         return completedFuture(createUnroutedResponse(request.method(), uri.path()));
+    }
+
+    private static @Nullable NodeIdentity findTarget(FullHttpRequest request) {
+        String value = request.headers().get(NodeIdentity.HTTP_HEADER);
+        try {
+            return value == null ? null : NodeIdentity.parseHeader(value);
+        } catch (IllegalArgumentException e) {
+            throw new InvalidArgumentException(NodeIdentity.HTTP_HEADER + " must be of the form NODE_ID[@CLUSTER_ID]");
+        }
     }
 
     private static QueryStringDecoder decodeUri(String uri) {

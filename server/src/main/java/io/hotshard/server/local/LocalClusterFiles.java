@@ -56,7 +56,7 @@ final class LocalClusterFiles {
                 ConfigFiles.writeText(nodePath.resolve(CPU_LIST_NAME), cpuLists.get(nodes.indexOf(node)));
             }
         }
-        new ClusterFile(cluster.token(), cluster.adminToken(), cluster.caCertificate(), nodes).writeFile(clusterFile);
+        cluster.withNodes(nodes).writeFile(clusterFile);
     }
 
     /** Returns the CPUs of a node, or null if it is not pinned. */

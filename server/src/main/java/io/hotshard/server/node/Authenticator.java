@@ -4,6 +4,7 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
+import io.hotshard.protocol.NodeIdentity;
 import io.hotshard.server.config.Credentials;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.Setting;
@@ -21,6 +22,7 @@ import java.util.concurrent.TimeUnit;
 final class Authenticator {
     private static final int MIN_PENDING_LIMIT = 1024;
 
+    private final NodeIdentity identity;
     private final Credentials credentials;
     private final long helloTimeoutMs;
 
@@ -31,6 +33,7 @@ final class Authenticator {
     private final SequencedSet<Connection> pendingConnections = new LinkedHashSet<>();
 
     Authenticator(NodeConfig config, FrameRouter router, PeerLinks peers) {
+        this.identity = config.getIdentity();
         this.credentials = config.credentials();
         this.helloTimeoutMs = config.getSetting(Setting.HELLO_TIMEOUT_MS);
 
@@ -80,7 +83,9 @@ final class Authenticator {
             }
             helloReceived = true;
             Hello hello = Hello.decodeFrame(frame);
-            if (hello.nodeId() == Frames.NO_NODE) {
+            if (!identity.matchesTarget(hello.target())) {
+                connection.closeWithError(ErrorCode.UNAVAILABLE, identity.describeMismatch(hello.target()));
+            } else if (hello.nodeId() == Frames.NO_NODE) {
                 admitClient(hello.token());
             } else {
                 admitPeer(hello);
@@ -114,10 +119,14 @@ final class Authenticator {
         private void admitPeer(Hello hello) {
             if (!credentials.isNodeSecret(hello.token())) {
                 connection.closeWithError(ErrorCode.UNAUTHENTICATED, "the node secret is not that of this cluster");
+            } else if (hello.probe()) {
+                connection.sendFrame(peers.getProcess().createHelloFrame(hello.nodeId(), true));
             } else if (!peers.isPeerNodeId(hello.nodeId())) {
                 connection.closeWithError(ErrorCode.INVALID_ARGUMENT, "nodeId=" + hello.nodeId() + " is not a peer");
             } else {
-                peers.adoptChannel(hello.nodeId(), connection.getChannel());
+                // The timer must not fire on this loop after the channel has left it. A probe has its own timeout.
+                timeoutTimer.cancel(false);
+                peers.adoptChannel(hello, connection.getChannel());
             }
         }
     }

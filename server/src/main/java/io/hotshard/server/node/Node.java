@@ -87,8 +87,14 @@ public final class Node implements AutoCloseable {
             node.loops.stopLoops();
             throw e;
         }
+        node.peers.probeOwnAddress(config.getAddress());
         node.agent.startAgent();
         return node;
+    }
+
+    /** Completes with a message for the operator once this node must not continue. */
+    public CompletableFuture<String> getFatalError() {
+        return peers.getProcess().getFatalError();
     }
 
     /** Lets a busy leader take a CPU from all other threads of the process, which must run no other node. */

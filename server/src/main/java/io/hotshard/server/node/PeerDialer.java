@@ -1,6 +1,7 @@
 package io.hotshard.server.node;
 
 import io.hotshard.client.net.Transports;
+import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.protocol.Hello;
 import io.hotshard.server.config.NodeAddress;
 import io.hotshard.server.config.NodeConfig;
@@ -16,29 +17,36 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.ObjLongConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Opens connections to peers. Each dial ends in one call of addDialedConnection or handleDialFailure on its link. */
-@SuppressWarnings("FutureReturnValueIgnored") // Every outcome reaches the link.
+/** Opens connections to nodes. Peer loop only. */
+@SuppressWarnings("FutureReturnValueIgnored") // Every outcome reaches a callback.
 final class PeerDialer {
+    /** A dial ends in one of these. onConnected also receives the processId that answered. */
+    record Callbacks(ObjLongConsumer<Connection> onConnected, Consumer<String> onFailure) {}
+
+    private record Dial(int nodeId, NodeAddress address, boolean probe, Callbacks callbacks) {}
+
     /** Below the kernel's first SYN retransmission, so that a healed partition is noticed sooner. */
     private static final int CONNECT_TIMEOUT_MS = 900;
 
     private final NodeConfig config;
     private final @Nullable NodeTls tls;
     private final NodeLoop loop;
-    private final FrameRouter router;
-    private final NodeRelay relay;
+    private final LocalProcess process;
     private final Bootstrap bootstrap;
     /** Name resolution blocks. */
     private final ExecutorService resolver = Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
 
-    PeerDialer(NodeConfig config, @Nullable NodeTls tls, NodeLoop loop, FrameRouter router, NodeRelay relay) {
+    PeerDialer(NodeConfig config, @Nullable NodeTls tls, NodeLoop loop, LocalProcess process) {
         this.config = config;
         this.tls = tls;
         this.loop = loop;
-        this.router = router;
-        this.relay = relay;
+        this.process = process;
         this.bootstrap = new Bootstrap()
                 .group(loop.getEventLoop())
                 .channel(Transports.getSocketChannelType())
@@ -46,25 +54,19 @@ final class PeerDialer {
                 .disableResolver();
     }
 
-    boolean isNodeSecret(String token) {
-        return config.credentials().isNodeSecret(token);
+    void dialPeer(NodeRecord peer, Callbacks callbacks) {
+        startDial(new Dial(peer.nodeId(), NodeAddress.parseAddress(peer.address()), false, callbacks));
     }
 
-    byte[] createHelloFrame() {
-        return new Hello(config.nodeId(), config.credentials().nodeSecret()).encodeFrame();
+    /** Asks which process of nodeId answers at address, without affecting its links. */
+    void probeAddress(int nodeId, NodeAddress address, LongConsumer onProcessId, Consumer<String> onFailure) {
+        ObjLongConsumer<Connection> onConnected = (connection, processId) -> {
+            connection.closeNow();
+            onProcessId.accept(processId);
+        };
+        startDial(new Dial(nodeId, address, true, new Callbacks(onConnected, onFailure)));
     }
 
-    void dialPeer(PeerLink link) {
-        NodeAddress address = link.findAddress();
-        if (address == null) {
-            link.handleDialFailure("the cached directory has no address for it");
-        } else if (!isStopped()) {
-            CompletableFuture.supplyAsync(() -> new InetSocketAddress(address.host(), address.port()), resolver)
-                    .thenAcceptAsync(resolved -> connectSocket(link, address, resolved), loop);
-        }
-    }
-
-    /** Peer loop only. */
     void stopDialing() {
         resolver.shutdown();
     }
@@ -73,32 +75,47 @@ final class PeerDialer {
         return resolver.isShutdown();
     }
 
-    private void connectSocket(PeerLink link, NodeAddress address, InetSocketAddress resolved) {
+    private void startDial(Dial dial) {
+        NodeAddress address = dial.address();
+        if (!isStopped()) {
+            CompletableFuture.supplyAsync(() -> new InetSocketAddress(address.host(), address.port()), resolver)
+                    .thenAcceptAsync(resolved -> connectSocket(dial, resolved), loop);
+        }
+    }
+
+    private void connectSocket(Dial dial, InetSocketAddress resolved) {
         if (resolved.isUnresolved()) {
-            link.handleDialFailure("host " + address.host() + " cannot be resolved");
+            dial.callbacks().onFailure().accept("host " + dial.address().host() + " cannot be resolved");
             return;
         }
         ChannelFuture connecting =
                 bootstrap.clone().handler(new ChannelInboundHandlerAdapter()).connect(resolved);
         connecting.addListener(_ -> {
             if (connecting.isSuccess()) {
-                startHandshake(link, address, (SocketChannel) connecting.channel());
+                startHandshake(dial, (SocketChannel) connecting.channel());
             } else {
-                link.handleDialFailure(String.valueOf(connecting.cause().getMessage()));
+                dial.callbacks()
+                        .onFailure()
+                        .accept(String.valueOf(connecting.cause().getMessage()));
             }
         });
     }
 
-    private void startHandshake(PeerLink link, NodeAddress address, SocketChannel channel) {
+    private void startHandshake(Dial dial, SocketChannel channel) {
         if (tls != null) {
-            channel.pipeline().addLast(tls.createClientHandler(channel, address));
+            channel.pipeline().addLast(tls.createClientHandler(channel, dial.address()));
         }
         Connection connection = new Connection(channel, loop);
-        PeerHandler handler = new PeerHandler(connection, link, router, relay, false);
+        Predicate<Hello> isExpectedPeer =
+                hello -> hello.nodeId() == dial.nodeId() && config.credentials().isNodeSecret(hello.token());
+        DialHandler handler = new DialHandler(connection, process, isExpectedPeer, dial.callbacks());
         Sockets.installFrameCodec(channel);
         channel.pipeline().addLast(handler);
-        connection.sendFrame(createHelloFrame());
+        connection.sendFrame(process.createHelloFrame(dial.nodeId(), dial.probe()));
         channel.eventLoop()
-                .schedule(handler::expireHandshake, config.getSetting(Setting.HELLO_TIMEOUT_MS), TimeUnit.MILLISECONDS);
+                .schedule(
+                        () -> handler.failHandshake("HELLO was not answered in time"),
+                        config.getSetting(Setting.HELLO_TIMEOUT_MS),
+                        TimeUnit.MILLISECONDS);
     }
 }

@@ -5,7 +5,9 @@ import io.hotshard.protocol.Hello;
 import io.hotshard.server.config.NodeAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 
@@ -22,6 +24,7 @@ final class PeerLink {
     private final NodeLoop loop;
     private final PeerDialer dialer;
     private final FrameRouter router;
+    private final NodeRelay relay;
     private final InjectedFaults faults;
     private final Logger logger;
     private final Backoff dialBackoff = new Backoff(5, 250);
@@ -30,6 +33,9 @@ final class PeerLink {
 
     private @Nullable NodeRecord peer;
     private boolean eager;
+    /** The process at the other end of both connections. */
+    private long peerProcessId = Hello.NO_PROCESS;
+
     private long pendingBytes;
     private @Nullable Connection dialed;
     private @Nullable Connection accepted;
@@ -44,6 +50,7 @@ final class PeerLink {
             NodeLoop loop,
             PeerDialer dialer,
             FrameRouter router,
+            NodeRelay relay,
             InjectedFaults faults,
             Logger logger) {
         this.logger = logger;
@@ -53,6 +60,7 @@ final class PeerLink {
         this.loop = loop;
         this.dialer = dialer;
         this.router = router;
+        this.relay = relay;
         this.faults = faults;
     }
 
@@ -67,17 +75,20 @@ final class PeerLink {
         dialIfNeeded();
     }
 
+    /**
+     * Returns the address at which processId must answer before its connection is accepted, or null if it need not. The
+     * first process of a lazy link displaces nothing and shares no shard with this node, so a first loan waits for no probe.
+     */
     @Nullable
-    NodeAddress findAddress() {
-        return peer == null ? null : NodeAddress.parseAddress(peer.address());
+    NodeAddress findAddressToProbe(long processId) {
+        if (peer == null || processId == peerProcessId || (!eager && peerProcessId == Hello.NO_PROCESS)) {
+            return null;
+        }
+        return NodeAddress.parseAddress(peer.address());
     }
 
     boolean isPartitioned() {
         return faults.isPartitioned();
-    }
-
-    boolean isExpectedPeer(Hello hello) {
-        return hello.nodeId() == peerNodeId && dialer.isNodeSecret(hello.token());
     }
 
     /** Drops frame if too many bytes already wait for the peer. */
@@ -100,17 +111,23 @@ final class PeerLink {
     private void dialIfNeeded() {
         if (!dialing && findActiveConnection() == null && (eager || !pendingFrames.isEmpty())) {
             dialing = true;
-            dialer.dialPeer(this);
+            if (peer == null) {
+                handleDialFailure("the cached directory has no address for it");
+            } else {
+                dialer.dialPeer(peer, new PeerDialer.Callbacks(this::addDialedConnection, this::handleDialFailure));
+            }
         }
     }
 
-    void addDialedConnection(Connection connection) {
+    private void addDialedConnection(Connection connection, long processId) {
+        switchToProcess(processId);
         dialing = false;
         dialed = connection;
         startUsing(connection);
     }
 
-    void addAcceptedConnection(Connection connection) {
+    void addAcceptedConnection(Connection connection, long processId) {
+        switchToProcess(processId);
         if (accepted != null) {
             // The peer dials only when it has no connection, so the old one is half-open.
             accepted.closeNow();
@@ -135,7 +152,7 @@ final class PeerLink {
         }
     }
 
-    void handleDialFailure(String reason) {
+    private void handleDialFailure(String reason) {
         if (findActiveConnection() == null) {
             clearPendingFrames();
             reportFailure(reason);
@@ -143,7 +160,24 @@ final class PeerLink {
         scheduleDial();
     }
 
+    /** Closes the connections of any other process. If that one still runs, it dials again and fails its probe. */
+    private void switchToProcess(long processId) {
+        if (processId != peerProcessId && findActiveConnection() != null) {
+            List<Connection> staleConnections =
+                    Stream.of(dialed, accepted).filter(Objects::nonNull).toList();
+            dialed = null;
+            accepted = null;
+            staleConnections.forEach(Connection::closeNow);
+            reportFailure("another process answers at its address");
+        }
+        peerProcessId = processId;
+    }
+
     private void startUsing(Connection connection) {
+        connection
+                .getChannel()
+                .pipeline()
+                .replace(FrameHandler.class, null, new PeerHandler(connection, this, router, relay));
         Sockets.configurePeerConnection(connection.getChannel());
         dialBackoff.resetDelay();
         if (!loggedFailure.isEmpty()) {

@@ -1,13 +1,17 @@
 package io.hotshard.server.node;
 
+import io.hotshard.api.ErrorCode;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.protocol.Hello;
 import io.hotshard.protocol.PeerNetwork;
+import io.hotshard.server.config.NodeAddress;
 import io.hotshard.server.config.NodeConfig;
 import io.netty.channel.socket.SocketChannel;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -19,6 +23,7 @@ final class PeerLinks implements PeerNetwork {
     private static final int MAX_FULL_MESH_NODE_COUNT = 32;
 
     private final int nodeId;
+    private final LocalProcess process;
     private final NodeLoop loop;
     private final FrameRouter router;
     private final PeerDialer dialer;
@@ -27,6 +32,8 @@ final class PeerLinks implements PeerNetwork {
     private final Logger logger;
     /** Indexed by node ID, and filled on demand. Peer loop only. */
     private final @Nullable PeerLink[] links = new PeerLink[NodeRecord.MAX_COUNT];
+    /** Completes on the peer loop once the links have their addresses. */
+    private final CompletableFuture<@Nullable Void> configured = new CompletableFuture<>();
 
     PeerLinks(
             String nodeName,
@@ -36,12 +43,13 @@ final class PeerLinks implements PeerNetwork {
             FrameRouter router,
             InjectedFaults faults) {
         this.nodeId = config.nodeId();
+        this.process = new LocalProcess(config);
         this.loop = loop;
         this.router = router;
         this.faults = faults;
         this.logger = LoggerFactory.getLogger(nodeName + ".PeerLink");
         this.relay = new NodeRelay(nodeId, config.createRelayOptions(), loop, this, router);
-        this.dialer = new PeerDialer(config, tls, loop, router, relay);
+        this.dialer = new PeerDialer(config, tls, loop, process);
     }
 
     /** Returns the network for replicas, which takes the way through relays where there is one. */
@@ -66,7 +74,22 @@ final class PeerLinks implements PeerNetwork {
                         && (fullMesh || replicaPeerIds.contains(peer.nodeId()));
                 getLink(peer.nodeId()).configureLink(peer, eager);
             }
+            configured.complete(null);
         });
+    }
+
+    LocalProcess getProcess() {
+        return process;
+    }
+
+    /** Fails this process if another one answers at its address. A node need not be able to reach its own address. */
+    void probeOwnAddress(NodeAddress address) {
+        LongConsumer checkProcessId = processId -> {
+            if (processId != process.getProcessId()) {
+                process.failAsDuplicate();
+            }
+        };
+        loop.execute(() -> dialer.probeAddress(nodeId, address, checkProcessId, _ -> {}));
     }
 
     void stopDialing() {
@@ -96,33 +119,56 @@ final class PeerLinks implements PeerNetwork {
      * nothing until its HELLO is answered, so the channel is idle while it moves to the peer loop.
      */
     @SuppressWarnings("FutureReturnValueIgnored") // A channel that fails to register closes itself.
-    void adoptChannel(int peerNodeId, SocketChannel channel) {
+    void adoptChannel(Hello hello, SocketChannel channel) {
+        Runnable admission = () -> configured.thenRun(() -> admitConnection(hello, new Connection(channel, loop)));
         if (loop.isCurrentThread()) {
-            attachChannel(peerNodeId, channel);
+            admission.run();
         } else {
             channel.deregister()
-                    .addListener(_ ->
-                            loop.getEventLoop().register(channel).addListener(_ -> attachChannel(peerNodeId, channel)));
+                    .addListener(_ -> loop.getEventLoop().register(channel).addListener(_ -> admission.run()));
         }
     }
 
     private PeerLink getLink(int peerNodeId) {
         PeerLink link = links[peerNodeId];
         if (link == null) {
-            link = new PeerLink(nodeId, peerNodeId, loop, dialer, router, faults, logger);
+            link = new PeerLink(nodeId, peerNodeId, loop, dialer, router, relay, faults, logger);
             links[peerNodeId] = link;
         }
         return link;
     }
 
-    private void attachChannel(int peerNodeId, SocketChannel channel) {
-        if (channel.isActive()) {
-            PeerLink link = getLink(peerNodeId);
-            Connection connection = new Connection(channel, loop);
-            channel.pipeline()
-                    .replace(FrameHandler.class, null, new PeerHandler(connection, link, router, relay, true));
-            connection.sendFrame(dialer.createHelloFrame());
-            link.addAcceptedConnection(connection);
+    /** The probe starts after hello arrived, so another processId in its answer is not that of a dead predecessor. */
+    private void admitConnection(Hello hello, Connection connection) {
+        NodeAddress address = getLink(hello.nodeId()).findAddressToProbe(hello.processId());
+        if (address == null) {
+            attachConnection(hello, connection);
+            return;
+        }
+        String peerName = "nodeId=" + hello.nodeId() + " at " + address.formatAddress();
+        LongConsumer checkProcessId = processId -> {
+            if (processId == hello.processId()) {
+                attachConnection(hello, connection);
+            } else {
+                logger.warn(
+                        "Refused a duplicate of {} from {}",
+                        peerName,
+                        connection.getChannel().remoteAddress());
+                connection.closeWithError(ErrorCode.PERMISSION_DENIED, "another process runs as " + peerName);
+            }
+        };
+        dialer.probeAddress(
+                hello.nodeId(),
+                address,
+                checkProcessId,
+                reason -> connection.closeWithError(
+                        ErrorCode.UNAVAILABLE, "nodeId=" + nodeId + " cannot reach " + peerName + ": " + reason));
+    }
+
+    private void attachConnection(Hello hello, Connection connection) {
+        if (connection.getChannel().isActive()) {
+            connection.sendFrame(process.createHelloFrame(hello.nodeId(), false));
+            getLink(hello.nodeId()).addAcceptedConnection(connection, hello.processId());
         }
     }
 }

@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
+import io.hotshard.protocol.NodeIdentity;
 import io.hotshard.server.http.HttpPeer.Response;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -23,7 +24,7 @@ class BodyLimiterTest {
     private static final String AUTHORIZATION = "Authorization: Bearer " + HttpPeer.TOKEN;
     private static final String LARGE_BODY = "x".repeat(MAX_SMALL_BODY_BYTES + 1);
 
-    private final HttpRouter router = new HttpRouter(HttpPeer.TOKEN, HttpPeer.ADMIN_TOKEN);
+    private final HttpRouter router = new HttpRouter(new NodeIdentity(null, 0), HttpPeer.TOKEN, HttpPeer.ADMIN_TOKEN);
     private final List<HttpPeer> largeSenders = new ArrayList<>();
 
     @BeforeEach

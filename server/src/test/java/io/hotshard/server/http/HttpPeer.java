@@ -2,6 +2,7 @@ package io.hotshard.server.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.hotshard.protocol.NodeIdentity;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -31,7 +32,7 @@ final class HttpPeer {
             new EmbeddedChannel(new HttpResponseDecoder(), new HttpObjectAggregator(Integer.MAX_VALUE));
 
     HttpPeer() {
-        this(new HttpRouter(TOKEN, ADMIN_TOKEN));
+        this(new HttpRouter(new NodeIdentity(null, 0), TOKEN, ADMIN_TOKEN));
     }
 
     HttpPeer(HttpRouter router) {

@@ -1,0 +1,73 @@
+package io.hotshard.server.node;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.FrameType;
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.Hello;
+import io.netty.channel.ChannelHandlerContext;
+import java.util.function.Predicate;
+
+/** Waits for the answer to the HELLO on a connection that this node dialed. */
+final class DialHandler extends FrameHandler {
+    private final LocalProcess process;
+    private final Predicate<Hello> isExpectedPeer;
+    private final PeerDialer.Callbacks callbacks;
+    private boolean finished;
+
+    DialHandler(
+            Connection connection,
+            LocalProcess process,
+            Predicate<Hello> isExpectedPeer,
+            PeerDialer.Callbacks callbacks) {
+        super(connection);
+        this.process = process;
+        this.isExpectedPeer = isExpectedPeer;
+        this.callbacks = callbacks;
+    }
+
+    @Override
+    void handleFrame(FrameType type, byte[] frame) {
+        switch (type) {
+            case HELLO -> completeHandshake(Hello.decodeFrame(frame));
+            case CONNECTION_ERROR -> handleRefusal(CallError.decode(Frames.readBody(frame)));
+            default -> throw createTypeError(type, "an answer to HELLO");
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        connection.closeForException(cause);
+        failHandshake(describeRootCause(cause));
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        failHandshake("the connection closed");
+    }
+
+    /** Does nothing once the handshake has finished. */
+    void failHandshake(String reason) {
+        if (!finished) {
+            finished = true;
+            connection.closeNow();
+            callbacks.onFailure().accept(reason);
+        }
+    }
+
+    private void completeHandshake(Hello hello) {
+        if (isExpectedPeer.test(hello)) {
+            finished = true;
+            callbacks.onConnected().accept(connection, hello.processId());
+        } else {
+            failHandshake("nodeId=" + hello.nodeId() + " answered at this address, or its node secret is wrong");
+        }
+    }
+
+    private void handleRefusal(CallError error) {
+        if (error.code() == ErrorCode.PERMISSION_DENIED) {
+            process.failAsDuplicate();
+        }
+        failHandshake(error.message());
+    }
+}

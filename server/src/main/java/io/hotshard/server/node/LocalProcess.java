@@ -1,0 +1,48 @@
+package io.hotshard.server.node;
+
+import io.hotshard.protocol.Hello;
+import io.hotshard.protocol.NodeIdentity;
+import io.hotshard.server.config.NodeConfig;
+import java.security.SecureRandom;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * This run of a node. Several processes can have a node's configuration, and only the one that answers at the node's
+ * address is the node. See journal/connection-identity.md. Thread-safe.
+ */
+final class LocalProcess {
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private final NodeConfig config;
+    private final long processId = RANDOM.nextLong(Hello.NO_PROCESS + 1, Long.MAX_VALUE);
+    private final CompletableFuture<String> fatalError = new CompletableFuture<>();
+
+    LocalProcess(NodeConfig config) {
+        this.config = config;
+    }
+
+    long getProcessId() {
+        return processId;
+    }
+
+    byte[] createHelloFrame(int targetNodeId, boolean probe) {
+        NodeIdentity target = new NodeIdentity(config.cluster().id(), targetNodeId);
+        return new Hello(
+                        target,
+                        config.nodeId(),
+                        processId,
+                        probe,
+                        config.credentials().nodeSecret())
+                .encodeFrame();
+    }
+
+    CompletableFuture<String> getFatalError() {
+        return fatalError;
+    }
+
+    void failAsDuplicate() {
+        fatalError.complete(
+                "another process already runs as nodeId=" + config.nodeId()
+                        + " and answers at that node's address, so this one stops; run each node directory on its own host only, and use 'hotshard add-node' for a new host");
+    }
+}
