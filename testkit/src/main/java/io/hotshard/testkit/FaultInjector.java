@@ -141,12 +141,12 @@ final class FaultInjector {
             case STALE_LEADER -> {
                 slowDownClock(node);
                 partitionNetwork(
-                        (1L << node.getNodeId()) | (1L << cluster.getNodes().size()), true, true);
+                        (1L << node.getEndpoint()) | (1L << cluster.getNodes().size()), true, true);
             }
-            case PARTITION -> partitionNetwork((1L << node.getNodeId()) | random.nextLong(), true, true);
+            case PARTITION -> partitionNetwork((1L << node.getEndpoint()) | random.nextLong(), true, true);
             case ONE_WAY_PARTITION -> {
                 boolean blocksOutgoing = random.nextBoolean();
-                partitionNetwork(1L << node.getNodeId(), blocksOutgoing, !blocksOutgoing);
+                partitionNetwork(1L << node.getEndpoint(), blocksOutgoing, !blocksOutgoing);
             }
             case LINK_FAILURES -> blockLinks((_, _) -> random.nextInt(4) == 0);
             case UNRELIABLE_FRAMES -> {

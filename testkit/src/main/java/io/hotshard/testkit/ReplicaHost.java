@@ -5,6 +5,7 @@ import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.agent.ReplicaFactory;
 import io.hotshard.storage.disk.MemoryFileSystem;
+import io.hotshard.testkit.DiskImage.ReplicaImage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.SplittableRandom;
@@ -89,6 +90,15 @@ final class ReplicaHost {
     void flipRandomBit() {
         everCorrupted = true;
         files.flipRandomBit();
+    }
+
+    ReplicaImage copyFiles() {
+        return new ReplicaImage(files.copyFiles(), everCorrupted);
+    }
+
+    void restoreFiles(ReplicaImage image) {
+        everCorrupted |= image.corrupted();
+        files.restoreFiles(image.files());
     }
 
     void setEnabled(boolean value) {

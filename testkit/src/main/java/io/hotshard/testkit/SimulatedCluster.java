@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Production replicas and clients on simulated time, networks and disks. Everything runs on the calling thread, and
@@ -23,10 +24,12 @@ import java.util.stream.IntStream;
 public final class SimulatedCluster implements AutoCloseable {
     private final ClusterOptions options;
     private final Catalog catalog;
+    private final SplittableRandom random;
     private final EventQueue events;
     private final ClusterState foundingState;
     private final SimulatedNetwork network;
     private final List<SimulatedNode> nodes = new ArrayList<>();
+    private final List<SimulatedNode> replacedMachines = new ArrayList<>();
     private final Map<Integer, SimulatedShard> shardsById = new HashMap<>();
     private final Requests requests;
     private final SimulatedRelay.Counts relayCounts = new SimulatedRelay.Counts();
@@ -39,7 +42,7 @@ public final class SimulatedCluster implements AutoCloseable {
     }
 
     public SimulatedCluster(long seed, Catalog catalog, ClusterOptions options) {
-        SplittableRandom random = new SplittableRandom(seed);
+        random = new SplittableRandom(seed);
         this.options = options;
         this.catalog = catalog;
         events = new EventQueue(random.split());
@@ -54,12 +57,12 @@ public final class SimulatedCluster implements AutoCloseable {
                 options.replicaCount());
         network = new SimulatedNetwork(events, random.split(), nodes, options);
         for (int nodeId = 0; nodeId < options.nodeCount(); nodeId++) {
-            nodes.add(new SimulatedNode(this, nodeId, random.split()));
+            nodes.add(new SimulatedNode(this, nodeId, nodeId, random.split()));
         }
         observeState(foundingState);
         shards.forEach(shard -> shard.getHosts().forEach(ReplicaHost::formatAsFounder));
-        List<SimulatedClient> clients = IntStream.range(options.nodeCount(), network.getEndpointCount())
-                .mapToObj(endpoint -> new SimulatedClient(this, endpoint, random.split()))
+        List<SimulatedClient> clients = getClientEndpoints().stream()
+                .map(endpoint -> new SimulatedClient(this, endpoint, random.split()))
                 .toList();
         requests = new Requests(events, clients, random.split());
         nodes.forEach(SimulatedNode::startProcess);
@@ -116,7 +119,27 @@ public final class SimulatedCluster implements AutoCloseable {
     /** Frees the replicas' memory. */
     @Override
     public void close() {
-        nodes.forEach(node -> node.getHosts().forEach(ReplicaHost::closeReplica));
+        Stream.concat(nodes.stream(), replacedMachines.stream())
+                .forEach(node -> node.getHosts().forEach(ReplicaHost::closeReplica));
+    }
+
+    /**
+     * Gives the address of nodeId to a new machine, which has an empty disk and has not been started. The previous
+     * machine keeps its process, its disk and its clients' connections, and can still send.
+     */
+    SimulatedNode replaceMachine(int nodeId) {
+        SimulatedNode machine = new SimulatedNode(this, nodeId, network.addEndpoint(), random.split());
+        events.trace("{} replaces {}", machine, nodes.get(nodeId));
+        replacedMachines.add(nodes.set(nodeId, machine));
+        network.resetRoutes(nodeId);
+        updateShards();
+        return machine;
+    }
+
+    List<Integer> getClientEndpoints() {
+        return IntStream.range(options.nodeCount(), options.nodeCount() + options.clientCount())
+                .boxed()
+                .toList();
     }
 
     private long countLoggedBatches() {
@@ -166,12 +189,16 @@ public final class SimulatedCluster implements AutoCloseable {
     void observeState(ClusterState state) {
         if (state.getVersion() > latestState.getVersion()) {
             latestState = state;
-            shards = (options.controlPlane() == null ? state.getDataShards() : state.getShards())
-                    .stream()
-                            .filter(record -> !record.getVoterNodeIds().isEmpty())
-                            .map(this::updateShard)
-                            .toList();
+            updateShards();
         }
+    }
+
+    private void updateShards() {
+        shards = (options.controlPlane() == null ? latestState.getDataShards() : latestState.getShards())
+                .stream()
+                        .filter(record -> !record.getVoterNodeIds().isEmpty())
+                        .map(this::updateShard)
+                        .toList();
     }
 
     /** Returns the shards that can own ranges. */
@@ -207,8 +234,13 @@ public final class SimulatedCluster implements AutoCloseable {
         return network;
     }
 
+    /** Returns the current machine of each node ID. */
     List<SimulatedNode> getNodes() {
         return nodes;
+    }
+
+    SimulatedShard getShard(int shardId) {
+        return Objects.requireNonNull(shardsById.get(shardId), () -> "no shard has shardId=" + shardId);
     }
 
     List<SimulatedShard> getShards() {

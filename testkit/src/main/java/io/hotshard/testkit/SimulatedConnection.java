@@ -52,8 +52,8 @@ final class SimulatedConnection implements Connector.Connection {
         this.node = node;
         this.nodeStartCount = node.getStartCount();
         this.listener = listener;
-        toNode = new Stream(clientEndpoint, node.getNodeId());
-        toClient = new Stream(node.getNodeId(), clientEndpoint);
+        toNode = new Stream(clientEndpoint, node.getEndpoint());
+        toClient = new Stream(node.getEndpoint(), clientEndpoint);
         if (!node.isRunning()) {
             resetConnection();
         }

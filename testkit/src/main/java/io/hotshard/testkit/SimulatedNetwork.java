@@ -5,10 +5,13 @@ import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 
-/** Carries frames between endpoints, which are the nodes followed by the clients. */
+/** Carries frames between endpoints, which are the nodes, then the clients, then the replacement machines. */
 final class SimulatedNetwork {
     /** The probabilities with which a frame between nodes is lost, sent twice, and delayed past later frames. */
     record FrameFaults(double lossRate, double duplicationRate, double delayRate) {
@@ -21,30 +24,45 @@ final class SimulatedNetwork {
         boolean admitFrame(int senderNodeId, int receiverNodeId, byte[] frame);
     }
 
+    /** The state of one endpoint's outgoing links. */
+    private static final class Endpoint {
+        final BitSet blockedReceivers = new BitSet();
+        final Map<Integer, Long> lastArrivalNsByReceiver = new HashMap<>();
+        /** A node ID without an entry resolves to its current machine. */
+        final Map<Integer, SimulatedNode> routesByNodeId = new HashMap<>();
+
+        int partitionId;
+    }
+
     private static final int MAX_FAULT_DELAY_MS = 2000;
 
     private final EventQueue events;
     private final RandomGenerator random;
     private final List<SimulatedNode> nodes;
-    private final int endpointCount;
     private final double maxLatencyMs;
-    private final long[] lastArrivalNsByLink;
-    private final BitSet blockedLinks = new BitSet();
+    private final List<Endpoint> endpoints = new ArrayList<>();
     private final List<SimulatedConnection> connections = new ArrayList<>();
     private FrameFaults frameFaults = FrameFaults.NONE;
     private FrameFilter frameFilter = (_, _, _) -> true;
+    private int lastPartitionId;
 
     SimulatedNetwork(EventQueue events, RandomGenerator random, List<SimulatedNode> nodes, ClusterOptions options) {
         this.events = events;
         this.random = random;
         this.nodes = nodes;
-        this.endpointCount = options.nodeCount() + options.clientCount();
         this.maxLatencyMs = options.maxLatencyMs();
-        lastArrivalNsByLink = new long[endpointCount * endpointCount];
+        while (endpoints.size() < options.nodeCount() + options.clientCount()) {
+            addEndpoint();
+        }
+    }
+
+    int addEndpoint() {
+        endpoints.add(new Endpoint());
+        return endpoints.size() - 1;
     }
 
     int getEndpointCount() {
-        return endpointCount;
+        return endpoints.size();
     }
 
     void setFrameFaults(FrameFaults faults) {
@@ -56,22 +74,53 @@ final class SimulatedNetwork {
     }
 
     void blockLink(int sender, int receiver) {
-        blockedLinks.set(getLink(sender, receiver), sender != receiver);
+        endpoints.get(sender).blockedReceivers.set(receiver, sender != receiver);
     }
 
     void unblockAllLinks() {
-        blockedLinks.clear();
+        endpoints.forEach(endpoint -> endpoint.blockedReceivers.clear());
+    }
+
+    /**
+     * Cuts machines and clientEndpoints off from all other endpoints until {@link #healPartitions}, and routes their
+     * frames for the machines' node IDs to those machines. Blocked links are independent of this.
+     */
+    void createPartition(List<SimulatedNode> machines, List<Integer> clientEndpoints) {
+        lastPartitionId++;
+        Stream.concat(machines.stream().map(SimulatedNode::getEndpoint), clientEndpoints.stream())
+                .forEach(endpoint -> {
+                    endpoints.get(endpoint).partitionId = lastPartitionId;
+                    machines.forEach(machine -> setRoute(endpoint, machine));
+                });
+    }
+
+    /** Leaves the routes unchanged. */
+    void healPartitions() {
+        endpoints.forEach(endpoint -> endpoint.partitionId = 0);
+    }
+
+    /** Makes the frames and new connections of sender for the node ID of machine go to that machine. */
+    void setRoute(int sender, SimulatedNode machine) {
+        endpoints.get(sender).routesByNodeId.put(machine.getNodeId(), machine);
+    }
+
+    /** Makes all endpoints reach the current machine of nodeId. */
+    void resetRoutes(int nodeId) {
+        endpoints.forEach(endpoint -> endpoint.routesByNodeId.remove(nodeId));
     }
 
     boolean isBlocked(int sender, int receiver) {
-        return blockedLinks.get(getLink(sender, receiver));
+        Endpoint source = endpoints.get(sender);
+        return source.blockedReceivers.get(receiver) || source.partitionId != endpoints.get(receiver).partitionId;
     }
 
     long drawLatencyNs() {
         return events.drawDurationNs(maxLatencyMs / 10, maxLatencyMs);
     }
 
-    void sendPeerFrame(SimulatedNode sender, SimulatedNode receiver, byte[] frame) {
+    void sendPeerFrame(SimulatedNode sender, int receiverNodeId, byte[] frame) {
+        SimulatedNode receiver =
+                receiverNodeId == sender.getNodeId() ? sender : resolveNode(sender.getEndpoint(), receiverNodeId);
         events.addToDigest(frame);
         if (frame.length > Frames.MAX_NODE_FRAME_BYTES) {
             throw new AssertionError(sender + " sent frameBytes=" + frame.length + ", which no node accepts");
@@ -89,14 +138,16 @@ final class SimulatedNetwork {
 
     Connector.Connection openConnection(int clientEndpoint, int nodeId, Connector.Listener listener) {
         connections.removeIf(SimulatedConnection::isClosed);
-        connections.add(new SimulatedConnection(events, this, clientEndpoint, nodes.get(nodeId), listener));
+        connections.add(
+                new SimulatedConnection(events, this, clientEndpoint, resolveNode(clientEndpoint, nodeId), listener));
         return connections.getLast();
     }
 
     /** Closes all connections of node, and lets the other ends know. */
     void closeConnections(SimulatedNode node) {
-        for (SimulatedNode peer : nodes) {
-            if (peer != node) {
+        for (int nodeId = 0; nodeId < nodes.size(); nodeId++) {
+            if (nodeId != node.getNodeId()) {
+                SimulatedNode peer = resolveNode(node.getEndpoint(), nodeId);
                 scheduleDelivery(node, peer, () -> peer.handlePeerDisconnect(node.getNodeId()));
             }
         }
@@ -106,8 +157,7 @@ final class SimulatedNetwork {
     }
 
     private void scheduleDelivery(SimulatedNode sender, SimulatedNode receiver, Runnable delivery) {
-        int link = getLink(sender.getNodeId(), receiver.getNodeId());
-        if (blockedLinks.get(link)) {
+        if (isBlocked(sender.getEndpoint(), receiver.getEndpoint())) {
             return;
         }
         if (random.nextDouble() < frameFaults.delayRate) {
@@ -115,11 +165,14 @@ final class SimulatedNetwork {
             return;
         }
         long nowNs = events.getMonotonicNs();
-        lastArrivalNsByLink[link] = Math.max(lastArrivalNsByLink[link], nowNs + drawLatencyNs());
-        events.schedule(lastArrivalNsByLink[link] - nowNs, delivery);
+        long arrivalNs = endpoints
+                .get(sender.getEndpoint())
+                .lastArrivalNsByReceiver
+                .merge(receiver.getEndpoint(), nowNs + drawLatencyNs(), Math::max);
+        events.schedule(arrivalNs - nowNs, delivery);
     }
 
-    private int getLink(int sender, int receiver) {
-        return sender * endpointCount + receiver;
+    private SimulatedNode resolveNode(int sender, int nodeId) {
+        return endpoints.get(sender).routesByNodeId.getOrDefault(nodeId, nodes.get(nodeId));
     }
 }

@@ -11,20 +11,26 @@ import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.PeerNetwork;
 import io.hotshard.protocol.ReplyFrame;
+import io.hotshard.testkit.DiskImage.ReplicaImage;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** One machine and its server process: a clock, and the replicas of some shards. */
+/**
+ * One machine and its server process: a clock, and the replicas of some shards. After a replacement, several machines
+ * have one node ID, and each has its own network endpoint.
+ */
 final class SimulatedNode implements Clock, PeerNetwork {
     private final SimulatedCluster cluster;
     private final EventQueue events;
     private final int nodeId;
+    private final int endpoint;
     private final SplittableRandom random;
     private final SortedMap<Integer, ReplicaHost> hostsByShardId = new TreeMap<>();
     private final List<Runnable> deferredActions = new ArrayList<>();
@@ -41,10 +47,11 @@ final class SimulatedNode implements Clock, PeerNetwork {
     private long wallOffsetMs;
     private @Nullable Runnable armedCrash;
 
-    SimulatedNode(SimulatedCluster cluster, int nodeId, SplittableRandom random) {
+    SimulatedNode(SimulatedCluster cluster, int nodeId, int endpoint, SplittableRandom random) {
         this.cluster = cluster;
         this.events = cluster.getEvents();
         this.nodeId = nodeId;
+        this.endpoint = endpoint;
         this.random = random;
         ClusterOptions.ControlPlane controlPlane = cluster.getOptions().controlPlane();
         agent = controlPlane == null ? null : new SimulatedAgent(cluster, this, controlPlane.options(), random.split());
@@ -78,6 +85,10 @@ final class SimulatedNode implements Clock, PeerNetwork {
 
     int getNodeId() {
         return nodeId;
+    }
+
+    int getEndpoint() {
+        return endpoint;
     }
 
     Collection<ReplicaHost> getHosts() {
@@ -132,7 +143,7 @@ final class SimulatedNode implements Clock, PeerNetwork {
     /** Sends frame over the direct link. */
     void transmitFrame(int receiverNodeId, byte[] frame) {
         traffic.countFrame(nodeId, receiverNodeId, frame);
-        cluster.getNetwork().sendPeerFrame(this, cluster.getNodes().get(receiverNodeId), frame);
+        cluster.getNetwork().sendPeerFrame(this, receiverNodeId, frame);
     }
 
     void startProcess() {
@@ -159,6 +170,38 @@ final class SimulatedNode implements Clock, PeerNetwork {
         if (relay != null) {
             relay.applyState(state);
         }
+    }
+
+    /** Returns an atomic snapshot of the data directory, unsynced writes included. */
+    DiskImage copyDisk() {
+        SortedMap<Integer, ReplicaImage> replicas = new TreeMap<>();
+        hostsByShardId.forEach((shardId, host) -> replicas.put(shardId, host.copyFiles()));
+        return new DiskImage(
+                replicas, agent == null ? Map.of() : agent.getFileSystem().copyFiles());
+    }
+
+    /** Replaces the data directory. The process must not be running. */
+    void restoreDisk(DiskImage image) {
+        if (running) {
+            throw new IllegalStateException("cannot restore the disk of " + this + " while its process is running");
+        }
+        events.trace(
+                "{} gets a disk with shardIds={}",
+                this,
+                image.replicasByShardId().keySet());
+        getHosts().forEach(host -> host.restoreFiles(ReplicaImage.EMPTY));
+        image.replicasByShardId().forEach((shardId, replica) -> getHost(shardId).restoreFiles(replica));
+        if (agent != null) {
+            agent.getFileSystem().restoreFiles(image.agentFiles());
+        }
+    }
+
+    /** Empties the data directory, and formats it as a server does that finds a first-start marker. */
+    void formatAsFounder() {
+        restoreDisk(DiskImage.EMPTY);
+        cluster.getFoundingState().getShardsOnNode(nodeId).stream()
+                .filter(shard -> agent != null || !shard.isDirectory())
+                .forEach(shard -> getHost(shard.shardId()).formatAsFounder());
     }
 
     /** Cuts the power for good. */
@@ -290,7 +333,7 @@ final class SimulatedNode implements Clock, PeerNetwork {
 
     @Override
     public String toString() {
-        return "node " + nodeId;
+        return "node " + nodeId + (endpoint == nodeId ? "" : " at endpoint " + endpoint);
     }
 
     private void setMonotonicNs(long monotonicNs) {

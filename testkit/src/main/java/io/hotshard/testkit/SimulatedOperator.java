@@ -12,7 +12,6 @@ import io.hotshard.protocol.ShardRange;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -160,8 +159,7 @@ final class SimulatedOperator {
             case EMPTY_DATA_DIRECTORY -> {
                 if (reserveDiskDamage(node)) {
                     restartNode(node);
-                    node.getHosts().forEach(host -> host.getFiles().restoreFiles(Map.of()));
-                    node.getAgent().getFileSystem().restoreFiles(Map.of());
+                    node.restoreDisk(DiskImage.EMPTY);
                 }
             }
             case DAMAGE_STATE_CACHE -> {

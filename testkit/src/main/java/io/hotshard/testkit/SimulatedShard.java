@@ -6,10 +6,12 @@ import io.hotshard.engine.EngineStatistics;
 import io.hotshard.engine.RangeStatus;
 import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.replication.ReplicaStatus.Role;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +87,24 @@ final class SimulatedShard {
                 }
             }
         }
+    }
+
+    /** Does what 'recover --accept-data-loss' does: trusts the intact replicas, and rejoining ones up to a majority. */
+    void forceRecovery() {
+        List<ReplicaHost> trustedHosts = new ArrayList<>(selectHosts(role -> role != Role.REJOINING));
+        selectHosts(role -> role == Role.REJOINING).stream()
+                .limit(Math.max(0, hosts.size() / 2 + 1 - trustedHosts.size()))
+                .forEach(trustedHosts::add);
+        trustedHosts.forEach(host -> host.deliverInput(ShardReplica::forceVerification));
+    }
+
+    private List<ReplicaHost> selectHosts(Predicate<Role> condition) {
+        return hosts.stream()
+                .filter(host -> {
+                    ShardStatus status = host.findStatus();
+                    return status != null && condition.test(status.replica().role());
+                })
+                .toList();
     }
 
     /** Returns whether the shard must elect a leader by itself, under every configuration that a replica holds. */
