@@ -48,6 +48,16 @@ public final class PrivateFilesTest {
     }
 
     @Test
+    void keepsTheModeOfDataDirectoryWithStickyBit() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 1, Transport.LOOPBACK, Map.of())) {
+            Path dataDirectory = Files.createDirectory(directory.resolve("node-0/data"));
+            Files.setAttribute(dataDirectory, "unix:mode", Integer.parseInt("1777", 8));
+            cluster.startAllNodes().stopNode(0);
+            assertEquals(List.of(dataDirectory), findExposedPaths(directory));
+        }
+    }
+
+    @Test
     void syncsTheParentOfEveryNewDirectory() throws IOException {
         Path recordingFile = directory.resolve("syncs.jfr");
         try (Recording recording = new Recording()) {
