@@ -8,10 +8,12 @@ import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.codec.Decoder;
 import io.hotshard.client.core.CallCallback;
 import io.hotshard.client.core.CallException;
 import io.hotshard.client.core.ClientCore;
 import io.hotshard.client.core.ClientOptions;
+import io.hotshard.client.core.EncodedCall;
 import io.hotshard.client.core.FunctionCall;
 import io.hotshard.client.net.Transports;
 import io.hotshard.protocol.CallError;
@@ -114,8 +116,16 @@ public final class HotshardClient implements AutoCloseable {
             TransactionFunction<A, V> function, A arguments, @Nullable RequestId requestId, Duration timeout) {
         CompletableFuture<Result<V>> future = new CompletableFuture<>();
         driver.submitCall(
-                new FunctionCall<>(function, arguments, requestId, new FutureCallback<>(future)),
+                FunctionCall.createCall(function, arguments, requestId, new FutureCallback<>(future)),
                 TimeUnit.NANOSECONDS.convert(timeout));
+        return future;
+    }
+
+    /** Starts a call for a proxy, which gets the result in its binary form. */
+    public CompletableFuture<byte[]> forwardCall(EncodedCall call, @Nullable RequestId requestId) {
+        CompletableFuture<byte[]> future = new CompletableFuture<>();
+        Decoder<byte[]> copier = reader -> reader.readBytes(reader.getRemainingBytes());
+        driver.submitCall(new FunctionCall<>(call, copier, requestId, new FutureCallback<>(future)), defaultTimeoutNs);
         return future;
     }
 
@@ -129,7 +139,8 @@ public final class HotshardClient implements AutoCloseable {
             @Nullable RequestId requestId,
             CallCallback<Result<V>> callback) {
         driver.submitCall(
-                new FunctionCall<>(function, arguments, requestId, new GuardedCallback<>(callback)), defaultTimeoutNs);
+                FunctionCall.createCall(function, arguments, requestId, new GuardedCallback<>(callback)),
+                defaultTimeoutNs);
     }
 
     /**

@@ -4,17 +4,19 @@ import io.hotshard.api.Priority;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import java.util.Arrays;
+import java.util.zip.CRC32C;
 
 /**
  * Writes, and iterates over, a batch of calls of one priority to one shard.
  *
  * <pre>
- * header priority:1 timeoutMs:4 { partitionTag:2 callId:4 functionId:4 requestId:16 length:var arguments }*
+ * header priority:1 timeoutMs:4 { partitionHash:8 callId:4 functionId:4 requestId:16 length:var arguments }*
  * </pre>
  *
  * The shard refuses calls that have been queued for timeoutMs. callId is unique among the connection's unanswered
- * calls. A read-only call's requestId is ignored. partitionTag is the low bits of the home partition's hash. It lets
- * the shard queue a call fairly without decoding it, and has no effect on its result.
+ * calls. A read-only call's requestId is ignored. partitionHash is that of the home partition. With it, the shard
+ * queues a call fairly and finds its stored result without decoding the arguments, which a later version of the
+ * application may refuse.
  */
 public final class CallFrame {
     /**
@@ -23,15 +25,22 @@ public final class CallFrame {
      */
     public static final int PROBE_FUNCTION_ID = 0;
 
+    /**
+     * Names no function. Its arguments are a {@link #computeFingerprint fingerprint}. The reply is the stored result of
+     * the request, REQUEST_ID_CONFLICT if that has another fingerprint, or UNKNOWN_FUNCTION if there is none.
+     */
+    public static final int LOOKUP_FUNCTION_ID = 1;
+
     /** The size of callId, functionId and requestId. */
     private static final int IDS_BYTES = 24;
 
-    private static final int MIN_CALL_BYTES = Character.BYTES + IDS_BYTES + 1;
+    private static final int MIN_CALL_BYTES = Long.BYTES + IDS_BYTES + 1;
     private static final Priority[] PRIORITIES = Priority.values();
 
     private final ByteReader reader;
     private final Priority priority;
     private final int timeoutMs;
+    private long partitionHash;
     private int callId;
     private int functionId;
     private long requestIdHigh;
@@ -59,7 +68,7 @@ public final class CallFrame {
             long requestIdHigh,
             long requestIdLow,
             byte[] arguments) {
-        writer.writeChar((char) partitionHash);
+        writer.writeLong(partitionHash);
         writer.writeInt(callId);
         writer.writeInt(functionId);
         writer.writeLong(requestIdHigh);
@@ -67,13 +76,27 @@ public final class CallFrame {
         writer.writeSizedBytes(arguments);
     }
 
-    /** Returns the partition tag of each call in frame, or throws MalformedDataException. */
+    /**
+     * Returns what a stored result keeps of its call, to detect a reused request ID. It ignores trailing zeros, so that a
+     * retry still matches after an optional argument has been added.
+     */
+    public static int computeFingerprint(int functionId, byte[] arguments, int offset, int length, CRC32C checksum) {
+        int significantLength = length;
+        while (significantLength > 0 && arguments[offset + significantLength - 1] == 0) {
+            significantLength--;
+        }
+        checksum.reset();
+        checksum.update(arguments, offset, significantLength);
+        return (int) checksum.getValue() * 31 + functionId;
+    }
+
+    /** Returns the low bits of each call's partitionHash in frame, or throws MalformedDataException. */
     public static char[] readPartitionTags(byte[] frame) {
         ByteReader reader = new CallFrame(frame).reader;
         char[] tags = new char[reader.getRemainingBytes() / MIN_CALL_BYTES];
         int callCount = 0;
         while (reader.hasRemaining()) {
-            char tag = reader.readChar();
+            char tag = (char) reader.readLong();
             reader.skipBytes(IDS_BYTES);
             reader.skipBytes(reader.readLength());
             tags[callCount++] = tag;
@@ -103,7 +126,7 @@ public final class CallFrame {
     }
 
     public void readNextCall() {
-        reader.skipBytes(Character.BYTES);
+        partitionHash = reader.readLong();
         callId = reader.readInt();
         functionId = reader.readInt();
         requestIdHigh = reader.readLong();
@@ -118,6 +141,10 @@ public final class CallFrame {
 
     public int getTimeoutMs() {
         return timeoutMs;
+    }
+
+    public long getPartitionHash() {
+        return partitionHash;
     }
 
     public int getCallId() {

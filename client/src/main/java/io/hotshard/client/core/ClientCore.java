@@ -83,7 +83,7 @@ public final class ClientCore {
             @Nullable RequestId requestId,
             long timeoutNs,
             CallCallback<Result<V>> callback) {
-        submitCall(new FunctionCall<>(function, arguments, requestId, callback), timeoutNs);
+        submitCall(FunctionCall.createCall(function, arguments, requestId, callback), timeoutNs);
     }
 
     /** Queues call, which {@link #poll} sends. A call that is refused locally fails before this method returns. */

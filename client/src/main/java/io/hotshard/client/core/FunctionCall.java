@@ -6,47 +6,39 @@ import io.hotshard.api.Result;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.Decoder;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Directory;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** A call of a transaction function. The constructor encodes the arguments, and can run on any thread. */
-public final class FunctionCall<V extends Record> extends PendingCall<Result<V>> {
-    private static final int MAX_RETAINED_WRITER_BYTES = 4096;
-    private static final ThreadLocal<ByteWriter> ARGUMENT_WRITERS = ThreadLocal.withInitial(ByteWriter::new);
-
-    private final TransactionFunction<?, V> function;
-    private final long partitionHash;
-    private final byte[] encodedArguments;
+/** A call of a transaction function, whose result is decoded as a T. The constructor can run on any thread. */
+public final class FunctionCall<T> extends PendingCall<T> {
+    private final EncodedCall call;
+    private final Decoder<T> resultDecoder;
     private @Nullable RequestId requestId;
 
-    public <A extends Record> FunctionCall(
+    public FunctionCall(
+            EncodedCall call, Decoder<T> resultDecoder, @Nullable RequestId requestId, CallCallback<T> callback) {
+        super(callback);
+        this.call = call;
+        this.resultDecoder = resultDecoder;
+        this.requestId = requestId;
+    }
+
+    public static <A extends Record, V extends Record> FunctionCall<Result<V>> createCall(
             TransactionFunction<A, V> function,
             A arguments,
             @Nullable RequestId requestId,
             CallCallback<Result<V>> callback) {
-        super(callback);
-        this.function = function;
-        this.partitionHash = function.hashHomePartition(arguments);
-        this.encodedArguments = encodeArguments(function, arguments);
-        this.requestId = requestId;
-    }
-
-    private static <A extends Record> byte[] encodeArguments(TransactionFunction<A, ?> function, A arguments) {
-        ByteWriter writer = ARGUMENT_WRITERS.get();
-        writer.clear();
-        function.getArgumentCodec().encode(arguments, writer);
-        if (writer.getLength() > MAX_RETAINED_WRITER_BYTES) {
-            ARGUMENT_WRITERS.remove();
-        }
-        return writer.toByteArray();
+        return new FunctionCall<>(
+                EncodedCall.encodeCall(function, arguments), function.getResultCodec(), requestId, callback);
     }
 
     /** Gives a write that has no request ID a new one. */
     void ensureRequestId(Clock clock, RandomGenerator random) {
-        if (requestId == null && !function.isReadOnly()) {
+        if (requestId == null && !call.readOnly) {
             requestId = RequestId.create(clock.getWallTimeMs(), random);
         }
     }
@@ -54,22 +46,22 @@ public final class FunctionCall<V extends Record> extends PendingCall<Result<V>>
     void writeAttempt(ByteWriter writer) {
         long highBits = requestId == null ? 0 : requestId.highBits();
         long lowBits = requestId == null ? 0 : requestId.lowBits();
-        CallFrame.writeCall(writer, callId, function.getId(), partitionHash, highBits, lowBits, encodedArguments);
+        CallFrame.writeCall(writer, callId, call.functionId, call.partitionHash, highBits, lowBits, call.arguments);
     }
 
     @Override
     int findShardId(Directory directory) {
-        return directory.findShardId(partitionHash);
+        return directory.findShardId(call.partitionHash);
     }
 
     @Override
     Priority getPriority() {
-        return function.getPriority();
+        return call.priority;
     }
 
     @Override
     int getArgumentBytes() {
-        return encodedArguments.length;
+        return call.arguments.length;
     }
 
     @Override
@@ -79,7 +71,7 @@ public final class FunctionCall<V extends Record> extends PendingCall<Result<V>>
     }
 
     @Override
-    Result<V> decodeResult(ByteReader reader) {
-        return function.getResultCodec().decode(reader);
+    T decodeResult(ByteReader reader) {
+        return resultDecoder.decode(reader);
     }
 }

@@ -2,6 +2,7 @@ package io.hotshard.engine.execution;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
+import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.Limits;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.RequestId;
@@ -13,7 +14,7 @@ import java.util.function.BiConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** Turns a call's bytes into a {@link ClientCall}, and refuses the calls that are invalid in any state. */
+/** Turns a call's bytes into a {@link ClientCall}, and refuses the calls that are invalid in any version. */
 final class CallDecoder {
     private final FunctionRunner runner;
     private final BiConsumer<Caller, CallError> onInvalidCall;
@@ -25,46 +26,73 @@ final class CallDecoder {
         this.onInvalidCall = onInvalidCall;
     }
 
-    /** Decodes frame's current call. Returns null if it is invalid. */
+    /** Decodes frame's current call. Returns null if it is invalid and cannot have a stored result. */
     @Nullable
     ClientCall decodeCall(Catalog catalog, Caller caller, CallFrame frame) {
-        TransactionFunction<?, ?> function = catalog.findFunction(frame.getFunctionId());
-        if (function == null || function.isInternal()) {
-            return refuseCall(
-                    caller, ErrorCode.UNKNOWN_FUNCTION, "no function has functionId=" + frame.getFunctionId());
-        }
-        if (function.isBulk() && !caller.connection().isAdministrator()) {
-            return refuseCall(caller, ErrorCode.PERMISSION_DENIED, function + " requires the admin token");
-        }
         if (frame.getArgumentLength() > Limits.MAX_ARGUMENT_BYTES) {
             return refuseCall(
                     caller, ErrorCode.TOO_LARGE, "the arguments exceed " + Limits.MAX_ARGUMENT_BYTES + " bytes");
         }
-        if (!function.isReadOnly() && !RequestId.isVersion7(frame.getRequestIdHigh(), frame.getRequestIdLow())) {
+        TransactionFunction<?, ?> function = catalog.findFunction(frame.getFunctionId());
+        if (function == null || function.isInternal()) {
+            String message = "no function has functionId=" + frame.getFunctionId();
+            return deferRefusal(catalog, caller, frame, ErrorCode.UNKNOWN_FUNCTION, message);
+        }
+        if (function.isBulk() && !caller.connection().isAdministrator()) {
+            String message = function + " requires the admin token";
+            return deferRefusal(catalog, caller, frame, ErrorCode.PERMISSION_DENIED, message);
+        }
+        if (!function.isReadOnly() && !hasRequestId(frame)) {
             return refuseCall(caller, ErrorCode.INVALID_REQUEST_ID, "the request ID is not a UUIDv7");
         }
         catalog.getMonitor().beginExecution();
         try {
             argumentReader.wrap(frame.getArray(), frame.getArgumentOffset(), frame.getArgumentLength());
             Record arguments = function.getArgumentCodec().decode(argumentReader);
-            return new ClientCall(caller, catalog, function, arguments, frame, computeFingerprint(frame));
+            ClientCall call = new ClientCall(caller, catalog, function, arguments, frame, computeFingerprint(frame));
+            if (call.partitionHash != frame.getPartitionHash() && !function.isReadOnly()) {
+                throw new InvalidArgumentException("the client's declaration of " + function
+                        + " selects another home partition than the deployed one");
+            }
+            return call;
         } catch (Throwable thrown) {
-            onInvalidCall.accept(caller, FunctionRunner.describeFailure(function, thrown, ErrorCode.INVALID_ARGUMENT));
-            return null;
+            CallError error = FunctionRunner.describeFailure(function, thrown, ErrorCode.INVALID_ARGUMENT);
+            return function.isReadOnly()
+                    ? refuseCall(caller, error.code(), error.message())
+                    : deferRefusal(catalog, caller, frame, error.code(), error.message());
         } finally {
             runner.endExecution(catalog.getMonitor());
         }
     }
 
-    /** Ignores trailing zeros, so that a retry still matches after an optional argument has been added. */
-    private int computeFingerprint(CallFrame frame) {
-        int length = frame.getArgumentLength();
-        while (length > 0 && frame.getArray()[frame.getArgumentOffset() + length - 1] == 0) {
-            length--;
+    /** Returns an {@link InvalidCall}, or refuses a call without a request ID at once. */
+    private @Nullable ClientCall deferRefusal(
+            Catalog catalog, Caller caller, CallFrame frame, ErrorCode code, String message) {
+        if (!hasRequestId(frame)) {
+            return refuseCall(caller, code, message);
         }
-        checksum.reset();
-        checksum.update(frame.getArray(), frame.getArgumentOffset(), length);
-        return (int) checksum.getValue() * 31 + frame.getFunctionId();
+        boolean isLookup =
+                frame.getFunctionId() == CallFrame.LOOKUP_FUNCTION_ID && frame.getArgumentLength() == Integer.BYTES;
+        int fingerprint = isLookup
+                ? argumentReader
+                        .wrap(frame.getArray(), frame.getArgumentOffset(), Integer.BYTES)
+                        .readInt()
+                : computeFingerprint(frame);
+        InvalidCall arguments = new InvalidCall(frame.getPartitionHash(), code, message);
+        return new ClientCall(caller, catalog, InvalidCall.FUNCTION, arguments, frame, fingerprint);
+    }
+
+    private int computeFingerprint(CallFrame frame) {
+        return CallFrame.computeFingerprint(
+                frame.getFunctionId(),
+                frame.getArray(),
+                frame.getArgumentOffset(),
+                frame.getArgumentLength(),
+                checksum);
+    }
+
+    private static boolean hasRequestId(CallFrame frame) {
+        return RequestId.isVersion7(frame.getRequestIdHigh(), frame.getRequestIdLow());
     }
 
     private @Nullable ClientCall refuseCall(Caller caller, ErrorCode code, String message) {

@@ -44,6 +44,10 @@ final class ClientCall extends FunctionCall {
         return Stream.concat(Stream.of(caller), retries.stream()).toList();
     }
 
+    boolean isValid() {
+        return !(arguments instanceof InvalidCall);
+    }
+
     boolean isSameRequest(ClientCall other) {
         return requestIdLow == other.requestIdLow
                 && requestIdHigh == other.requestIdHigh

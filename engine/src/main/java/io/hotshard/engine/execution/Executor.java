@@ -141,7 +141,9 @@ public final class Executor {
 
     public void startDecodedCall() {
         ClientCall call = decodedCalls.removeFirst();
-        statistics.samplePartition(call);
+        if (call.isValid()) {
+            statistics.samplePartition(call);
+        }
         dispatchClientCall(call);
         hintsAreUseful |= !transaction.getLendableAccesses().isEmpty();
     }
@@ -259,6 +261,10 @@ public final class Executor {
     }
 
     private void executeClientCall(ClientCall call) {
+        if (call.arguments instanceof InvalidCall invalidCall && !invalidCall.isFinal()) {
+            requests.failCall(call, invalidCall.createError());
+            return;
+        }
         String refusal = call.function.isReadOnly() ? null : writeLimits.getLogRefusal();
         if (refusal != null) {
             refuseCall(call, refusal);
@@ -267,6 +273,11 @@ public final class Executor {
         result.clear();
         result.writeByte(ownership.getResultEpochs().getEpoch(call.partitionHash));
         result.writeInt(call.fingerprint);
+        if (call.arguments instanceof InvalidCall invalidCall) {
+            result.writeBytes(invalidCall.createError().encodeReply());
+            requests.completeCall(call, result);
+            return;
+        }
         Status status = runner.runFunction(call, transaction, result);
         RowKey missingKey = transaction.getLendableAccesses().getFirstMissingKey();
         if (missingKey != null) {

@@ -168,7 +168,9 @@ final class Requests {
     }
 
     private void sendReply(ClientCall call, byte[] reply, int offset, int length) {
-        statistics.countReply(call.function, reply, offset, length);
+        if (call.isValid()) {
+            statistics.countReply(call.function, reply, offset, length);
+        }
         sendReply(call.caller, reply, offset, length);
         if (call.waiting) {
             waitingCalls.remove(call.hashRequest());

@@ -1,0 +1,57 @@
+package io.hotshard.client.core;
+
+import io.hotshard.api.Priority;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.protocol.CallFrame;
+import java.util.Arrays;
+import java.util.zip.CRC32C;
+
+/** A call as it is sent, which no longer depends on the application's classes. Immutable. */
+public final class EncodedCall {
+    private static final int MAX_RETAINED_WRITER_BYTES = 4096;
+    private static final ThreadLocal<ByteWriter> ARGUMENT_WRITERS = ThreadLocal.withInitial(ByteWriter::new);
+
+    final int functionId;
+    final Priority priority;
+    final boolean readOnly;
+    final long partitionHash;
+    final byte[] arguments;
+
+    private EncodedCall(int functionId, Priority priority, boolean readOnly, long partitionHash, byte[] arguments) {
+        this.functionId = functionId;
+        this.priority = priority;
+        this.readOnly = readOnly;
+        this.partitionHash = partitionHash;
+        this.arguments = arguments;
+    }
+
+    /** Runs function's home selector and encodes arguments, on any thread. */
+    public static <A extends Record> EncodedCall encodeCall(TransactionFunction<A, ?> function, A arguments) {
+        long partitionHash = function.hashHomePartition(arguments);
+        ByteWriter writer = ARGUMENT_WRITERS.get();
+        writer.clear();
+        function.getArgumentCodec().encode(arguments, writer);
+        if (writer.getLength() > MAX_RETAINED_WRITER_BYTES) {
+            ARGUMENT_WRITERS.remove();
+        }
+        return new EncodedCall(
+                function.getId(), function.getPriority(), function.isReadOnly(), partitionHash, writer.toByteArray());
+    }
+
+    /** Returns the call of {@link CallFrame#LOOKUP_FUNCTION_ID} that asks for this one's stored result. */
+    public EncodedCall createLookup() {
+        ByteWriter writer = new ByteWriter();
+        writer.writeInt(CallFrame.computeFingerprint(functionId, arguments, 0, arguments.length, new CRC32C()));
+        return new EncodedCall(CallFrame.LOOKUP_FUNCTION_ID, priority, readOnly, partitionHash, writer.toByteArray());
+    }
+
+    /** Returns whether a shard takes this call and other, given one request ID, for attempts of the same request. */
+    public boolean matchesCall(EncodedCall other) {
+        // Like a fingerprint, the comparison ignores trailing zeros.
+        int length = Math.max(arguments.length, other.arguments.length);
+        return functionId == other.functionId
+                && partitionHash == other.partitionHash
+                && Arrays.equals(Arrays.copyOf(arguments, length), Arrays.copyOf(other.arguments, length));
+    }
+}

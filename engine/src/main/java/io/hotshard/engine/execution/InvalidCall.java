@@ -1,0 +1,35 @@
+package io.hotshard.engine.execution;
+
+import io.hotshard.api.Empty;
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Outcome;
+import io.hotshard.api.PartitionKind;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.protocol.CallError;
+
+/**
+ * Replaces the arguments of a call that this version of the application cannot execute. Another version may have
+ * executed the request, so the call is routed and looked up like any write, and is refused only if it has no result.
+ */
+record InvalidCall(long partitionHash, ErrorCode code, String message) {
+    private static final PartitionKind KIND = PartitionKind.define("unknown");
+
+    static final TransactionFunction<InvalidCall, Empty> FUNCTION = TransactionFunction.define(
+                    "invalidCall", InvalidCall.class, Empty.class)
+            .homeIn(KIND, call -> KIND.getPartitionId(call.partitionHash()))
+            .writes((_, call) -> {
+                throw new IllegalStateException(call + " cannot be executed");
+            });
+
+    /**
+     * Returns whether the error becomes the request's result. A client takes these codes as proof that none of its
+     * attempts has an effect, so a delayed attempt must not execute under another version.
+     */
+    boolean isFinal() {
+        return code == ErrorCode.INVALID_ARGUMENT || code == ErrorCode.TOO_LARGE;
+    }
+
+    CallError createError() {
+        return new CallError(code, Outcome.NOT_APPLIED, message);
+    }
+}
