@@ -10,6 +10,7 @@ import io.hotshard.server.config.PrivateFiles;
 import io.hotshard.server.config.ScratchAddresses;
 import io.hotshard.server.config.Setting;
 import io.hotshard.server.config.Transport;
+import io.hotshard.server.http.FrontEndCatalogs;
 import io.hotshard.server.http.FunctionRoutes;
 import io.hotshard.server.http.HttpPipeline;
 import io.hotshard.server.http.HttpRouter;
@@ -121,7 +122,7 @@ final class ScratchCluster implements AutoCloseable {
         nodes.add(new RunningNode(node, forwardingClients));
         HttpRouter router =
                 new HttpRouter(config.getIdentity(), credentials.applicationToken(), credentials.adminToken());
-        new FunctionRoutes(() -> catalog, forwardingClients::getCurrentLoopClient).addTo(router);
+        new FunctionRoutes(() -> new FrontEndCatalogs(catalog), forwardingClients::getCurrentLoopClient).addTo(router);
         new OperatorRoutes(node, null).addTo(router);
         node.bindHttpPort(pipeline -> HttpPipeline.installHandlers(pipeline, router));
     }

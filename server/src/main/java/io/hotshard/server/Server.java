@@ -4,12 +4,12 @@ import io.hotshard.client.ClusterFile;
 import io.hotshard.protocol.NodeIdentity;
 import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.server.admin.NodeStatus;
-import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.config.Credentials;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.NodeDirectory;
 import io.hotshard.server.console.ConsoleRoutes;
+import io.hotshard.server.deploy.ApplicationCode;
 import io.hotshard.server.deploy.ApplicationHost;
 import io.hotshard.server.http.FunctionRoutes;
 import io.hotshard.server.http.HttpPipeline;
@@ -19,6 +19,7 @@ import io.hotshard.server.node.Node;
 import io.hotshard.server.node.NodeTls;
 import io.hotshard.storage.Prefaulter;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
@@ -63,19 +64,15 @@ public final class Server implements AutoCloseable {
         this.warmUps = new WarmUps(
                 config, applications.getEngineApplication(), tls, data.getPath().resolve("warm-up"));
         this.node = Node.startNode(
-                "node-" + config.nodeId(),
-                config,
-                applications.getEngineApplication().catalog(),
-                data,
-                tls,
-                warmUps::isFirstPending);
+                "node-" + config.nodeId(), config, applications.getEngineCatalog(), data, tls, warmUps::isFirstPending);
         this.forwardingClients = new ForwardingClients(node, cluster);
     }
 
     /** Checks the configuration, and returns once the node listens on both ports. It then warms up. */
     public static Server startServer(NodeDirectory directory) throws IOException {
         NodeConfig config = directory.readConfig();
-        LoadedApplication foundingApplication = loadApplication(directory, config);
+        ApplicationCode foundingApplication = loadApplication(directory, config);
+        boolean isFirstStart = Files.exists(directory.getFirstStartMarker());
         NodeTls tls = config.cluster().usesTls() ? NodeTls.loadCertificates(directory) : null;
         DataDirectory data = DataDirectory.openDirectory(
                 directory.path().resolve(config.dataDirectory()), config, directory.getFirstStartMarker());
@@ -83,7 +80,7 @@ public final class Server implements AutoCloseable {
         Server server = null;
         try {
             ApplicationHost applications = new ApplicationHost(
-                    foundingApplication, data.getPath().resolve("application"), cluster, config.nodeId());
+                    foundingApplication, data.getPath().resolve("application"), cluster, config, isFirstStart);
             server = new Server(config, cluster, applications, data, tls);
             server.serveHttp(
                     config.getIdentity(), config.credentials(), tls == null ? null : directory.readCertificateExpiry());
@@ -141,17 +138,17 @@ public final class Server implements AutoCloseable {
 
     private void serveHttp(NodeIdentity identity, Credentials credentials, @Nullable Instant certificateExpiry) {
         HttpRouter router = new HttpRouter(identity, credentials.applicationToken(), credentials.adminToken());
-        new FunctionRoutes(applications::getFrontEndCatalog, forwardingClients::getCurrentLoopClient).addTo(router);
+        new FunctionRoutes(applications::getFrontEndCatalogs, forwardingClients::getCurrentLoopClient).addTo(router);
         applications.addRoutes(router);
         new OperatorRoutes(node, certificateExpiry).addTo(router);
         console.addTo(router);
         node.bindHttpPort(pipeline -> HttpPipeline.installHandlers(pipeline, router));
     }
 
-    private static LoadedApplication loadApplication(NodeDirectory directory, NodeConfig config) throws IOException {
+    private static ApplicationCode loadApplication(NodeDirectory directory, NodeConfig config) throws IOException {
         Path jarFile = config.applicationJar() == null ? null : directory.path().resolve(config.applicationJar());
         try {
-            return LoadedApplication.loadFile(jarFile);
+            return ApplicationCode.loadFile(jarFile);
         } catch (ConfigurationException e) {
             throw directory.createKeyError("applicationJar", String.valueOf(e.getMessage()));
         }

@@ -3,6 +3,7 @@ package io.hotshard.api.codec;
 import io.hotshard.api.Result;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes a result as 0 and its value, or as the ordinal of its rejection plus 1. */
 public final class ResultCodec<V extends Record> implements Codec<Result<V>> {
@@ -31,10 +32,21 @@ public final class ResultCodec<V extends Record> implements Codec<Result<V>> {
 
     @Override
     public Result<V> decode(ByteReader reader) {
+        int status = readStatus(reader, rejections.size());
+        return status == 0 ? Result.ok(valueCodec.decode(reader)) : rejections.get(status - 1);
+    }
+
+    /** Reads the start of a result. Returns null if a value follows. */
+    public static @Nullable Enum<?> readRejection(ByteReader reader, List<Enum<?>> rejections) {
+        int status = readStatus(reader, rejections.size());
+        return status == 0 ? null : rejections.get(status - 1);
+    }
+
+    private static int readStatus(ByteReader reader, int rejectionCount) {
         int status = reader.readVarInt();
-        if (status > rejections.size()) {
+        if (status > rejectionCount) {
             throw new MalformedDataException("rejection ordinal=" + (status - 1) + " is not declared by the function");
         }
-        return status == 0 ? Result.ok(valueCodec.decode(reader)) : rejections.get(status - 1);
+        return status;
     }
 }

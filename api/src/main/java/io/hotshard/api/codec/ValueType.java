@@ -24,6 +24,11 @@ public record ValueType(
         RECORD
     }
 
+    /** Returns the element type of the innermost list, or this type if it is no list. */
+    public ValueType getInnermostType() {
+        return elementType == null ? this : elementType.getInnermostType();
+    }
+
     public ValueType requireElementType() {
         return Objects.requireNonNull(elementType, "elementType");
     }

@@ -1,18 +1,20 @@
 package io.hotshard.client.core;
 
 import io.hotshard.api.Priority;
+import io.hotshard.api.RequestId;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.protocol.CallFrame;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** A call as it is sent, which no longer depends on the application's classes. Immutable. */
 public final class EncodedCall {
     private static final int MAX_RETAINED_WRITER_BYTES = 4096;
     private static final ThreadLocal<ByteWriter> ARGUMENT_WRITERS = ThreadLocal.withInitial(ByteWriter::new);
 
-    final int functionId;
+    private final int functionId;
     final Priority priority;
     final boolean readOnly;
     final long partitionHash;
@@ -37,6 +39,13 @@ public final class EncodedCall {
         }
         return new EncodedCall(
                 function.getId(), function.getPriority(), function.isReadOnly(), partitionHash, writer.toByteArray());
+    }
+
+    /** Appends this call to a {@link CallFrame}. */
+    public void writeAttempt(ByteWriter writer, int callId, @Nullable RequestId requestId) {
+        long highBits = requestId == null ? 0 : requestId.highBits();
+        long lowBits = requestId == null ? 0 : requestId.lowBits();
+        CallFrame.writeCall(writer, callId, functionId, partitionHash, highBits, lowBits, arguments);
     }
 
     /** Returns the call of {@link CallFrame#LOOKUP_FUNCTION_ID} that asks for this one's stored result. */

@@ -7,7 +7,6 @@ import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.Decoder;
-import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Directory;
 import java.util.random.RandomGenerator;
@@ -44,9 +43,7 @@ public final class FunctionCall<T> extends PendingCall<T> {
     }
 
     void writeAttempt(ByteWriter writer) {
-        long highBits = requestId == null ? 0 : requestId.highBits();
-        long lowBits = requestId == null ? 0 : requestId.lowBits();
-        CallFrame.writeCall(writer, callId, call.functionId, call.partitionHash, highBits, lowBits, call.arguments);
+        call.writeAttempt(writer, callId, requestId);
     }
 
     @Override

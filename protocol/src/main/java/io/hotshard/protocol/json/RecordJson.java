@@ -12,6 +12,8 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.Result;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ResultCodec;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -73,6 +75,20 @@ public final class RecordJson {
             if (result.isOk()) {
                 RecordWriter.writeComponents(result.getValue(), output);
             }
+            output.writeEndObject();
+        });
+    }
+
+    /**
+     * Formats a binary result, so that the text depends on no constructor, accessor or appended field. Fields that
+     * function lacks remain in result, and a constant that it lacks causes a MalformedDataException.
+     */
+    public static byte[] formatResult(TransactionFunction<?, ?> function, ByteReader result) {
+        Enum<?> rejection = ResultCodec.readRejection(result, function.getRejections());
+        return formatJson(output -> {
+            output.writeStartObject();
+            output.writeStringField(STATUS_FIELD, rejection == null ? OK_STATUS : rejection.name());
+            new ResultTranscoder(result, output).copyComponents(function.getValueType());
             output.writeEndObject();
         });
     }

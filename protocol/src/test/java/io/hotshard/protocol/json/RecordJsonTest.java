@@ -11,6 +11,8 @@ import io.hotshard.api.OpaqueId;
 import io.hotshard.api.PartitionKind;
 import io.hotshard.api.Result;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -55,6 +57,22 @@ class RecordJsonTest {
         assertEquals(255L, sample.token());
         assertArrayEquals(new byte[] {0, -1}, sample.bytes());
         assertEquals(json, new String(RecordJson.formatRecord(sample), UTF_8));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\"id\":1}", """
+            "id":-9,"flag":true,"ratio":"NaN","text":"Zürich","color":"GREEN","bytes":"AP8=","ints":[1,-2],\
+            "longs":[9007199254740993],"items":[{"count":3},{"count":0}],"token":"00000000000000ff"}"""})
+    void formatsBinaryResultOfEveryComponentType(String fields) {
+        TransactionFunction<Sample, Sample> function = TransactionFunction.define("echo", Sample.class, Sample.class)
+                .homeIn(PartitionKind.define("sample"), Sample::id)
+                .reads((context, sample) -> Result.ok(sample));
+        ByteWriter result = new ByteWriter();
+        function.getResultCodec().encode(Result.ok(RecordJson.parseRecord(Sample.class, "{" + fields)), result);
+
+        byte[] json = RecordJson.formatResult(function, new ByteReader(result.toByteArray()));
+
+        assertEquals("{\"status\":\"OK\"," + fields, new String(json, UTF_8));
     }
 
     @Test

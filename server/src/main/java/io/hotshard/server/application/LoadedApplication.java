@@ -46,7 +46,23 @@ public record LoadedApplication(Application application, Catalog catalog) {
 
     /** Checks, instruments and initializes the application of jar. */
     public static LoadedApplication loadJar(byte[] jar, long version) throws IOException {
+        return loadEntries(readEntries(jar), version);
+    }
+
+    /** Loads jar, for analysis only, so that recordType and the records nested in it accept any components. */
+    public static LoadedApplication loadWithoutValidation(byte[] jar, Class<?> recordType) throws IOException {
         Map<String, byte[]> entriesByName = readEntries(jar);
+        RecordConstructors.removeValidation(recordType, entriesByName);
+        return loadEntries(entriesByName, 0);
+    }
+
+    /** Refuses a jar if neither it nor the server has a class that is reachable from its application. */
+    public static void checkLibraries(byte[] jar) throws IOException {
+        Map<String, byte[]> entriesByName = readEntries(jar);
+        LibraryChecker.checkReachableClasses(entriesByName, findApplicationClassName(entriesByName));
+    }
+
+    private static LoadedApplication loadEntries(Map<String, byte[]> entriesByName, long version) {
         String className = findApplicationClassName(entriesByName);
         ApplicationClassLoader loader = new ApplicationClassLoader(entriesByName, className);
         return ExecutionGuard.runInitialization(() -> {

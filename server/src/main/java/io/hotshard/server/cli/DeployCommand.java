@@ -17,10 +17,13 @@ final class DeployCommand extends ClusterCommand {
     @Option(names = "--allow-removals", description = "Accepts a jar that lacks functions, tables or last fields.")
     private boolean allowRemovals;
 
+    @Option(names = "--allow-missing-classes", description = "Accepts a jar that lacks optional dependencies.")
+    private boolean allowMissingClasses;
+
     @Override
     public Integer call() throws IOException {
         Deployer deployer = new Deployer(readClusterFile(), getErrorOutput()::println);
-        long version = deployer.deployJar(LoadedApplication.readJar(jarFile), allowRemovals);
+        long version = deployer.deployJar(LoadedApplication.readJar(jarFile), allowRemovals, allowMissingClasses);
         getOutput().println("Deployed " + jarFile + " as version " + version + ".");
         return SUCCESS;
     }

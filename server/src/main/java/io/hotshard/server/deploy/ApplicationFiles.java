@@ -5,12 +5,19 @@ import io.hotshard.server.config.ConfigFiles;
 import io.hotshard.server.config.PrivateFiles;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A node's durable copies of blob parts and of the deployment. Other nodes can replace any of them. */
+/** A node's durable copies of blob parts, the deployment and the version history. Other nodes can replace any of them. */
 record ApplicationFiles(Path directory) {
+    private static final int DIGEST_LENGTH = 64;
+    private static final String DEPLOYMENT_PREFIX = "{\"formatVersion\":1,\"revision\":";
+
     static ApplicationFiles openDirectory(Path directory) throws IOException {
         PrivateFiles.createDirectories(directory);
         return new ApplicationFiles(directory);
@@ -42,6 +49,43 @@ record ApplicationFiles(Path directory) {
         byte[] json = deployment.encodeJson();
         writePart(json);
         ConfigFiles.writeText(getDeploymentFile(), Blob.computeDigest(json));
+    }
+
+    /** Returns every deployment that this node has stored. It reads all parts. */
+    List<Deployment> listDeployments() throws IOException {
+        List<Deployment> deployments = new ArrayList<>();
+        try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory)) {
+            for (Path path : paths) {
+                String name = path.getFileName().toString();
+                byte[] part = isDigest(name) ? findPart(name) : null;
+                if (part != null && new String(part, StandardCharsets.ISO_8859_1).startsWith(DEPLOYMENT_PREFIX)) {
+                    deployments.add(Deployment.decodeJson(part));
+                }
+            }
+        }
+        return deployments;
+    }
+
+    /** Returns null if the file is absent or damaged. */
+    @Nullable
+    VersionHistory readHistory() throws IOException {
+        byte[] content = readIfPresent(getHistoryFile());
+        if (content == null || content.length < DIGEST_LENGTH) {
+            return null;
+        }
+        byte[] json = Arrays.copyOfRange(content, DIGEST_LENGTH, content.length);
+        String digest = new String(content, 0, DIGEST_LENGTH, StandardCharsets.US_ASCII);
+        return Blob.computeDigest(json).equals(digest) ? VersionHistory.decodeJson(json) : null;
+    }
+
+    /** Stores the digest of history's JSON, followed by that JSON. */
+    void writeHistory(VersionHistory history) throws IOException {
+        byte[] json = history.encodeJson();
+        ConfigFiles.writeText(getHistoryFile(), Blob.computeDigest(json) + new String(json, StandardCharsets.UTF_8));
+    }
+
+    private Path getHistoryFile() {
+        return directory.resolve("versions");
     }
 
     private Path getDeploymentFile() {

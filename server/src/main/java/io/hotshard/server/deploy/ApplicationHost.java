@@ -1,12 +1,18 @@
 package io.hotshard.server.deploy;
 
 import io.hotshard.api.Catalog;
+import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.server.application.LoadedApplication;
+import io.hotshard.server.config.ConfigurationException;
+import io.hotshard.server.config.NodeConfig;
+import io.hotshard.server.config.Setting;
 import io.hotshard.server.deploy.Deployment.Release;
+import io.hotshard.server.http.FrontEndCatalogs;
 import io.hotshard.server.http.HttpRouter;
 import io.hotshard.server.node.Node;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -29,6 +35,12 @@ public final class ApplicationHost implements AutoCloseable {
     private static final Duration PEER_TIMEOUT = Duration.ofSeconds(1);
     private static final long RETRY_DELAY_MS = 1000;
 
+    @FunctionalInterface
+    private interface Task {
+        /** Returns false if the task must run again. */
+        boolean runAttempt() throws IOException, IncompatibleApplicationException;
+    }
+
     private record State(Deployment deployment, Map<Long, LoadedApplication> applicationsByVersion) {
         LoadedApplication getApplication(Release release) {
             return Objects.requireNonNull(applicationsByVersion.get(release.version()));
@@ -38,31 +50,47 @@ public final class ApplicationHost implements AutoCloseable {
     private final LoadedApplication foundingApplication;
     private final ApplicationFiles files;
     private final ApplicationPeers peers;
+    private final VersionRegistry versions;
     private final ScheduledExecutorService loader = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("application-loader").daemon().factory());
     private volatile List<ClusterFile.Node> peerNodes;
     private volatile State state;
     private volatile byte[] latestSetting = {};
 
+    /** False while the node cannot tell whether its application fits the cluster's data. */
+    private volatile boolean activated;
+
+    private volatile boolean hasPeerHistory;
+
     /**
      * Loads the newest deployment that this node or its peers know. The directory would tell the node too, but only
-     * after it has warmed up and begun to answer HTTP requests.
+     * after it has warmed up and begun to answer HTTP requests. Throws ConfigurationException if the configured
+     * application is incompatible with the cluster's data.
      */
-    public ApplicationHost(LoadedApplication foundingApplication, Path directory, ClusterFile cluster, int nodeId)
+    public ApplicationHost(
+            ApplicationCode configured, Path directory, ClusterFile cluster, NodeConfig config, boolean isFirstStart)
             throws IOException {
-        this.foundingApplication = foundingApplication;
+        boolean ownsData =
+                isFirstStart || Files.exists(directory) || cluster.nodes().size() == 1;
+        this.foundingApplication = configured.application;
         this.files = ApplicationFiles.openDirectory(directory);
         this.peerNodes = cluster.nodes();
         this.peers = new ApplicationPeers(
                 cluster,
-                () -> peerNodes.stream().filter(node -> node.id() != nodeId).toList(),
+                () -> peerNodes.stream()
+                        .filter(node -> node.id() != config.nodeId())
+                        .toList(),
                 PEER_TIMEOUT);
+        this.versions =
+                new VersionRegistry(configured, files, peers, config.getSetting(Setting.RESULT_RETENTION_MS), ownsData);
         this.state = new State(Deployment.INITIAL, Map.of(0L, foundingApplication));
         Deployment deployment = findNewestDeployment();
         try {
             loadDeployment(deployment);
+        } catch (IncompatibleApplicationException | UnsupportedFormatException e) {
+            throw new ConfigurationException(String.valueOf(e.getMessage()), e);
         } catch (IOException | RuntimeException e) {
-            LOGGER.warn("Starting without the deployed application, so this node cannot lead yet: {}", e.toString());
+            LOGGER.warn("Starting without the cluster's application, so this node cannot lead yet: {}", e.toString());
         }
     }
 
@@ -71,15 +99,23 @@ public final class ApplicationHost implements AutoCloseable {
         return current.getApplication(current.deployment().engines());
     }
 
-    public Catalog getFrontEndCatalog() {
-        State current = state;
-        return current.getApplication(current.deployment().frontEnds()).catalog();
+    /** Until the application has been checked, the catalog is older than every shard's, so it executes nothing. */
+    public Catalog getEngineCatalog() {
+        return activated
+                ? getEngineApplication().catalog()
+                : new Catalog(
+                        foundingApplication.application(),
+                        -1,
+                        foundingApplication.catalog().getMonitor());
+    }
+
+    /** Throws UNAVAILABLE until the application has been checked. */
+    public FrontEndCatalogs getFrontEndCatalogs() {
+        return versions.getCatalogs();
     }
 
     public void addRoutes(HttpRouter router) {
-        new ApplicationRoutes(
-                        files, () -> state.deployment(), () -> Schema.describeCatalog(foundingApplication.catalog()))
-                .addTo(router);
+        new ApplicationRoutes(files, () -> state.deployment(), versions).addTo(router);
     }
 
     /**
@@ -87,17 +123,22 @@ public final class ApplicationHost implements AutoCloseable {
      * onFollowed then receives the application that the shards run, whether or not that has changed.
      */
     public void followDeployments(Node node, Consumer<LoadedApplication> onFollowed) {
+        scheduleTask(() -> exchangeHistory(node, onFollowed), 0);
         node.addSettingListener(SETTING_NAME, (setting, onApplied) -> {
-            latestSetting = setting.value();
+            byte[] json = setting.value();
+            latestSetting = json;
             peerNodes = node.getClusterState().getNodes().stream()
                     .filter(peer -> !peer.isRemoved())
                     .map(peer -> new ClusterFile.Node(peer.nodeId(), peer.address(), peer.httpUrl(), null, null))
                     .toList();
-            scheduleAttempt(
-                    setting.value(),
-                    application -> {
-                        node.updateCatalog(application.catalog(), onApplied);
-                        onFollowed.accept(application);
+            scheduleTask(
+                    () -> {
+                        if (json == latestSetting) {
+                            loadDeployment(Deployment.decodeJson(json));
+                            node.updateCatalog(getEngineCatalog(), onApplied);
+                            onFollowed.accept(getEngineApplication());
+                        }
+                        return true;
                     },
                     0);
         });
@@ -109,23 +150,46 @@ public final class ApplicationHost implements AutoCloseable {
         loader.close();
     }
 
-    private void scheduleAttempt(byte[] setting, Consumer<LoadedApplication> onLoaded, long delayMs) {
+    /** Completes the start of a node that found no peer up, or whose application was replaced. */
+    private boolean exchangeHistory(Node node, Consumer<LoadedApplication> onFollowed)
+            throws IOException, IncompatibleApplicationException {
+        if (!activated || !hasPeerHistory) {
+            loadDeployment(findNewestDeployment());
+            node.updateCatalog(getEngineCatalog(), () -> {});
+            onFollowed.accept(getEngineApplication());
+        }
+        versions.announceReplacement();
+        return hasPeerHistory || peerNodes.size() == 1;
+    }
+
+    private void scheduleTask(Task task, long delayMs) {
         try {
-            var _ = loader.schedule(() -> runAttempt(setting, onLoaded), delayMs, TimeUnit.MILLISECONDS);
+            var _ = loader.schedule(() -> runTask(task), delayMs, TimeUnit.MILLISECONDS);
         } catch (RejectedExecutionException e) {
             LOGGER.debug("The node is stopping, so it ignores the deployment", e);
         }
     }
 
-    private void runAttempt(byte[] setting, Consumer<LoadedApplication> onLoaded) {
+    private void runTask(Task task) {
         try {
-            if (setting == latestSetting) {
-                loadDeployment(Deployment.decodeJson(setting));
-                onLoaded.accept(getEngineApplication());
+            if (!task.runAttempt()) {
+                scheduleTask(task, RETRY_DELAY_MS);
             }
+        } catch (IncompatibleApplicationException | UnsupportedFormatException e) {
+            // The handler stops the node. The executor would only store the exception in a future.
+            Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), e);
         } catch (IOException | RuntimeException e) {
-            LOGGER.warn("Cannot load the deployed application, and will retry: {}", e.toString());
-            scheduleAttempt(setting, onLoaded, RETRY_DELAY_MS);
+            LOGGER.warn("Cannot load the cluster's application, and will retry: {}", e.toString());
+            scheduleTask(task, RETRY_DELAY_MS);
+        }
+    }
+
+    private VersionHistory fetchPeerHistory() {
+        try {
+            return peers.fetchVersionHistory();
+        } catch (IOException e) {
+            LOGGER.debug("No peer is up to report the application's versions", e);
+            return VersionHistory.EMPTY;
         }
     }
 
@@ -140,14 +204,28 @@ public final class ApplicationHost implements AutoCloseable {
         }
     }
 
-    private void loadDeployment(Deployment deployment) throws IOException {
-        if (deployment.revision() <= state.deployment().revision()) {
+    private void loadDeployment(Deployment deployment) throws IOException, IncompatibleApplicationException {
+        long revisionGap = deployment.revision() - state.deployment().revision();
+        boolean isStarting = !activated || !hasPeerHistory;
+        if (revisionGap < 0) {
             return;
         }
-        if (deployment.schemaHistory() != null) {
-            // The node keeps a copy for the next deploy.
-            deployment.schemaHistory().readContent(this::readPart);
+        // A node that has skipped revisions may have skipped a whole version.
+        VersionHistory peerHistory = isStarting || revisionGap > 1 ? fetchPeerHistory() : VersionHistory.EMPTY;
+        if (!activated || !peerHistory.entries().isEmpty()) {
+            versions.admitConfiguredApplication(deployment, peerHistory);
+        } else if (revisionGap == 0) {
+            return;
         }
+        activateDeployment(deployment);
+        if (!peerHistory.entries().isEmpty()) {
+            hasPeerHistory = true;
+        }
+    }
+
+    private void activateDeployment(Deployment deployment) throws IOException {
+        // The node keeps a copy for the next deploy.
+        deployment.readSchemas(versions::readPart);
         Map<Long, LoadedApplication> applicationsByVersion = new HashMap<>();
         for (Release release : List.of(deployment.engines(), deployment.frontEnds(), deployment.staged())) {
             if (!applicationsByVersion.containsKey(release.version())) {
@@ -155,7 +233,11 @@ public final class ApplicationHost implements AutoCloseable {
             }
         }
         files.writeDeployment(deployment);
-        state = new State(deployment, applicationsByVersion);
+        State next = new State(deployment, applicationsByVersion);
+        versions.activateDeployment(
+                deployment, release -> next.getApplication(release).catalog());
+        state = next;
+        activated = true;
         LOGGER.info(
                 "Application versions: staged={} engines={} frontEnds={}",
                 deployment.staged().version(),
@@ -170,15 +252,6 @@ public final class ApplicationHost implements AutoCloseable {
         LoadedApplication loaded = state.applicationsByVersion().get(release.version());
         return loaded != null
                 ? loaded
-                : LoadedApplication.loadJar(release.jar().readContent(this::readPart), release.version());
-    }
-
-    private byte[] readPart(String digest) throws IOException {
-        byte[] part = files.findPart(digest);
-        if (part == null) {
-            part = peers.fetchPart(digest);
-            files.writePart(part);
-        }
-        return part;
+                : LoadedApplication.loadJar(release.jar().readContent(versions::readPart), release.version());
     }
 }

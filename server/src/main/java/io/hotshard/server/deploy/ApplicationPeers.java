@@ -52,17 +52,22 @@ final class ApplicationPeers {
 
     /** Returns the distinct schemas that have run up to deployment. */
     List<Schema> fetchSchemaHistory(Deployment deployment) throws IOException {
-        Blob history = deployment.schemaHistory();
-        return history == null
-                ? List.of(fetchFoundingSchema())
-                : Deployment.MAPPER
-                        .readValue(history.readContent(this::fetchPart), Deployment.SchemaHistory.class)
-                        .schemas();
+        return deployment.schemaHistory() == null
+                ? fetchVersionHistory().readSchemas(this::fetchPart)
+                : deployment.readSchemas(this::fetchPart);
     }
 
-    private Schema fetchFoundingSchema() throws IOException {
-        return askUntilAnswered(node ->
-                Deployment.MAPPER.readValue(fetchBody(node, ApplicationRoutes.FOUNDING_SCHEMA_PATH), Schema.class));
+    /** Returns the merged histories of a sample of the nodes, which is never empty. */
+    VersionHistory fetchVersionHistory() throws IOException {
+        VersionHistory merged = VersionHistory.EMPTY;
+        for (byte[] json : askSample(node -> fetchBody(node, ApplicationRoutes.VERSIONS_PATH))) {
+            merged = merged.mergeEntries(VersionHistory.decodeJson(json).entries());
+        }
+        return merged;
+    }
+
+    void announceVersions(VersionHistory history) throws IOException {
+        postToSample(ApplicationRoutes.ANNOUNCEMENT_PATH, history.encodeJson());
     }
 
     byte[] fetchPart(String digest) throws IOException {
@@ -70,8 +75,11 @@ final class ApplicationPeers {
     }
 
     void uploadPart(byte[] part) throws IOException {
-        askSample(node -> http.sendPost(
-                        node, ApplicationRoutes.UPLOAD_PATH, Map.of(), ApplicationRoutes.PART_CONTENT_TYPE, part)
+        postToSample(ApplicationRoutes.UPLOAD_PATH, part);
+    }
+
+    private void postToSample(String path, byte[] body) throws IOException {
+        askSample(node -> http.sendPost(node, path, Map.of(), ApplicationRoutes.PART_CONTENT_TYPE, body)
                 .requireOk());
     }
 

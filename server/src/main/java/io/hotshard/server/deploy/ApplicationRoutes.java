@@ -16,9 +16,10 @@ import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
 
 /** The administrative routes through which jars reach the nodes. No route activates a jar. */
-record ApplicationRoutes(ApplicationFiles files, Supplier<Deployment> deployment, Supplier<Schema> foundingSchema) {
+record ApplicationRoutes(ApplicationFiles files, Supplier<Deployment> deployment, VersionRegistry versions) {
     static final String DEPLOYMENT_PATH = "/v1/admin/application/deployment";
-    static final String FOUNDING_SCHEMA_PATH = "/v1/admin/application/founding-schema";
+    static final String VERSIONS_PATH = "/v1/admin/application/versions";
+    static final String ANNOUNCEMENT_PATH = "/v1/admin/application/announce";
     static final String UPLOAD_PATH = "/v1/admin/application/upload";
     static final String PARTS_PATH = "/v1/admin/application/parts/";
     static final String PART_CONTENT_TYPE = "application/octet-stream";
@@ -31,9 +32,14 @@ record ApplicationRoutes(ApplicationFiles files, Supplier<Deployment> deployment
                 _ -> respondOffLoop(() -> ApiResponse.createJson(deployment.get())));
         router.addRoute(
                 HttpMethod.GET,
-                FOUNDING_SCHEMA_PATH,
+                VERSIONS_PATH,
                 Access.ADMIN,
-                _ -> respondOffLoop(() -> ApiResponse.createJson(foundingSchema.get())));
+                _ -> respondOffLoop(() -> ApiResponse.createJson(versions.getHistory())));
+        router.addRoute(
+                HttpMethod.POST,
+                ANNOUNCEMENT_PATH,
+                Access.ADMIN,
+                request -> respondOffLoop(() -> mergeHistory(request.body())));
         router.addRoute(
                 HttpMethod.GET,
                 PARTS_PATH,
@@ -49,6 +55,11 @@ record ApplicationRoutes(ApplicationFiles files, Supplier<Deployment> deployment
             throw new HotshardException(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, "this node lacks part " + digest);
         }
         return new ApiResponse(HttpResponseStatus.OK, PART_CONTENT_TYPE, part);
+    }
+
+    private ApiResponse mergeHistory(byte[] json) throws IOException {
+        versions.mergeHistory(VersionHistory.decodeJson(json));
+        return ApiResponse.createJson(Map.of("status", "OK"));
     }
 
     private ApiResponse storePart(byte[] part) throws IOException {

@@ -22,7 +22,6 @@ import java.util.function.Consumer;
  */
 public final class Deployer {
     private static final Duration STEP_TIMEOUT = Duration.ofSeconds(60);
-    private static final int MAX_REPORTED_PROBLEMS = 20;
 
     private final AdminClient admin;
     private final ApplicationPeers nodes;
@@ -34,29 +33,32 @@ public final class Deployer {
         this.progress = progress;
     }
 
-    /** Returns the new version. Throws ConfigurationException, having changed nothing, if the jar is refused. */
+    /** Deploys a jar that has all its libraries. */
     public long deployJar(byte[] jar, boolean allowRemovals) throws IOException {
-        Schema schema = Schema.describeCatalog(LoadedApplication.loadJar(jar, 0).catalog());
+        return deployJar(jar, allowRemovals, false);
+    }
+
+    /** Returns the new version. Throws ConfigurationException, having changed nothing, if the jar is refused. */
+    public long deployJar(byte[] jar, boolean allowRemovals, boolean allowMissingClasses) throws IOException {
+        if (!allowMissingClasses) {
+            LoadedApplication.checkLibraries(jar);
+        }
+        ApplicationCode candidate = ApplicationCode.loadJar(jar);
+        Schema schema = candidate.describeSchema();
         Deployment deployment = fetchDeployment();
         List<Schema> history = new ArrayList<>(nodes.fetchSchemaHistory(deployment));
         Schema activeSchema = history.get(deployment.engines().schemaIndex());
-        requireNoProblems(SchemaComparison.findProblems(history, activeSchema, schema, allowRemovals), deployment);
-
-        // A front end must be able to decode every result of the engines.
-        boolean frontEndsFirst = schema.addsResultConstants(activeSchema);
+        CompatibilityCheck check =
+                new CompatibilityCheck(history, activeSchema, nodes.fetchVersionHistory(), nodes::fetchPart);
+        requireNoProblems(check.describeProblems(candidate, allowRemovals), deployment);
         if (!history.contains(schema)) {
             history.add(schema);
         }
         Blob newHistory = uploadContent(Deployment.MAPPER.writeValueAsBytes(new SchemaHistory(history)));
         Release release = new Release(deployment.staged().version() + 1, uploadContent(jar), history.indexOf(schema));
         deployment = runStep("Staging version " + release.version(), deployment.stageRelease(release));
-        if (frontEndsFirst) {
-            deployment = runStep("Switching the HTTP front ends", deployment.switchFrontEnds(newHistory));
-        }
         deployment = runStep("Switching the shards", deployment.switchEngines(newHistory));
-        if (!frontEndsFirst) {
-            runStep("Switching the HTTP front ends", deployment.switchFrontEnds(newHistory));
-        }
+        runStep("Switching the HTTP front ends", deployment.switchFrontEnds());
         return release.version();
     }
 
@@ -84,14 +86,12 @@ public final class Deployer {
         return setting != null && setting.applied();
     }
 
-    private static void requireNoProblems(List<String> problems, Deployment deployment) {
+    private static void requireNoProblems(String problems, Deployment deployment) {
         if (problems.isEmpty()) {
             return;
         }
         StringBuilder message = new StringBuilder("the jar is incompatible with versions that this cluster has run:");
-        problems.stream()
-                .limit(MAX_REPORTED_PROBLEMS)
-                .forEach(problem -> message.append("\n  ").append(problem));
+        message.append(problems);
         if (deployment.engines().jar() == null) {
             message.append("\nTo run an unrelated application, create a cluster for it: 'hotshard local start' and"
                     + " 'hotshard init' take --application JAR.");

@@ -1,6 +1,8 @@
 package io.hotshard.server.deploy;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.hotshard.api.codec.UnsupportedFormatException;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -39,15 +41,32 @@ record Deployment(
     record SchemaHistory(List<Schema> schemas) {}
 
     static Deployment decodeJson(byte[] json) throws IOException {
-        Deployment deployment = MAPPER.readValue(json, Deployment.class);
-        if (deployment.formatVersion != FORMAT_VERSION) {
-            throw new IOException("deployment formatVersion=" + deployment.formatVersion + " is not " + FORMAT_VERSION);
-        }
-        return deployment;
+        return decodeDocument(json, Deployment.class, FORMAT_VERSION);
+    }
+
+    /** Checks formatVersion before it binds the other fields, which another version may have changed. */
+    static <T> T decodeDocument(byte[] json, Class<T> type, int expectedVersion) throws IOException {
+        JsonNode tree = MAPPER.readTree(json);
+        UnsupportedFormatException.checkVersion(
+                type.getSimpleName(), tree.path("formatVersion").asInt(), expectedVersion, expectedVersion);
+        return MAPPER.treeToValue(tree, type);
     }
 
     byte[] encodeJson() throws IOException {
         return MAPPER.writeValueAsBytes(this);
+    }
+
+    /** Returns the schema history, which is empty until the first deploy switches versions. */
+    List<Schema> readSchemas(Blob.PartReader reader) throws IOException {
+        return schemaHistory == null
+                ? List.of()
+                : MAPPER.readValue(schemaHistory.readContent(reader), SchemaHistory.class)
+                        .schemas();
+    }
+
+    /** Returns whether some part of a node runs the application of the node's configuration. */
+    boolean usesConfiguredApplication() {
+        return engines.jar() == null || frontEnds.jar() == null;
     }
 
     Deployment stageRelease(Release release) {
@@ -58,7 +77,7 @@ record Deployment(
         return new Deployment(formatVersion, revision + 1, newHistory, staged, staged, frontEnds);
     }
 
-    Deployment switchFrontEnds(Blob newHistory) {
-        return new Deployment(formatVersion, revision + 1, newHistory, staged, engines, staged);
+    Deployment switchFrontEnds() {
+        return new Deployment(formatVersion, revision + 1, schemaHistory, staged, engines, staged);
     }
 }

@@ -27,13 +27,7 @@ public record Schema(List<TableSchema> tables, List<FunctionSchema> functions) {
             boolean internal,
             List<Field> arguments,
             List<Field> value,
-            List<String> rejections) {
-        /** Counts the enum constants that a result can contain. */
-        long countResultConstants() {
-            return rejections.size()
-                    + value.stream().mapToLong(Field::countConstants).sum();
-        }
-    }
+            List<String> rejections) {}
 
     /** type is a text such as "optional list of record". fields and constants belong to the innermost type. */
     public record Field(String name, String type, List<Field> fields, List<String> constants) {
@@ -41,11 +35,6 @@ public record Schema(List<TableSchema> tables, List<FunctionSchema> functions) {
 
         boolean canBeAbsent() {
             return type.startsWith(OPTIONAL_PREFIX);
-        }
-
-        long countConstants() {
-            return constants.size()
-                    + fields.stream().mapToLong(Field::countConstants).sum();
         }
     }
 
@@ -59,14 +48,6 @@ public record Schema(List<TableSchema> tables, List<FunctionSchema> functions) {
                         .map(Schema::describeFunction)
                         .sorted(Comparator.comparing(FunctionSchema::name))
                         .toList());
-    }
-
-    /** Returns whether a function can return an enum constant that a decoder of other does not know. */
-    boolean addsResultConstants(Schema other) {
-        return functions.stream()
-                .anyMatch(function -> other.functions.stream()
-                        .anyMatch(old -> old.name().equals(function.name())
-                                && old.countResultConstants() < function.countResultConstants()));
     }
 
     static TableSchema describeTable(Table<?> table) {
@@ -107,11 +88,7 @@ public record Schema(List<TableSchema> tables, List<FunctionSchema> functions) {
     }
 
     private static Field describeField(Component component) {
-        ValueType innermostType = component.type();
-        while (innermostType.elementType() != null) {
-            innermostType = innermostType.elementType();
-        }
-        Class<?> javaType = innermostType.javaType();
+        Class<?> javaType = component.type().getInnermostType().javaType();
         return new Field(
                 component.getName(),
                 formatType(component.type()) + (component.opaqueId() ? " with @OpaqueId" : ""),

@@ -2,11 +2,11 @@ package io.hotshard.server.deploy;
 
 import static io.hotshard.server.application.CounterJar.BASE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.server.application.CounterJar;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
@@ -35,8 +35,18 @@ final class SchemaComparisonTest {
     void acceptsAdditionsAndTheirRollback() {
         assertEquals(List.of(), SchemaComparison.findProblems(List.of(base), base, extended, false));
         assertEquals(List.of(), SchemaComparison.findProblems(List.of(base, extended), extended, base, false));
-        assertTrue(extended.addsResultConstants(base));
-        assertFalse(base.addsResultConstants(extended));
+    }
+
+    /** A cluster of the first release stored no schema until its first deploy, so no node can make this check. */
+    @Test
+    void acceptsBundledApplicationAfterFirstRelease() throws IOException {
+        Schema released;
+        try (InputStream json = getClass().getResourceAsStream("/released-ticketing-schema.jsonl")) {
+            released = Deployment.MAPPER.readValue(json, Schema.class);
+        }
+        Schema bundled = ApplicationCode.loadFile(null).describeSchema();
+
+        assertEquals(List.of(), SchemaComparison.findProblems(List.of(released), released, bundled, false));
     }
 
     @Test

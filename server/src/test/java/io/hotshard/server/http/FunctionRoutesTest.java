@@ -13,11 +13,16 @@ import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.OpaqueId;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.PartitionKind;
+import io.hotshard.api.Priority;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.client.core.CallException;
+import io.hotshard.client.core.EncodedCall;
+import io.hotshard.protocol.CallFrame;
 import io.hotshard.server.http.HttpPeer.Response;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -56,7 +61,7 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
     @BeforeEach
     void addRoutes() {
         Catalog catalog = new Catalog(this);
-        new FunctionRoutes(() -> catalog, this).addTo(peer.router);
+        new FunctionRoutes(() -> new FrontEndCatalogs(catalog), this).addTo(peer.router);
     }
 
     @Override
@@ -75,12 +80,25 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
     }
 
     @Override
-    public <A extends Record, V extends Record> CompletableFuture<Result<V>> callAsync(
-            TransactionFunction<A, V> function, A arguments, RequestId requestId) {
+    public CompletableFuture<byte[]> forwardCall(EncodedCall call, RequestId requestId) {
         calledRequestIds.add(requestId);
+        ByteWriter writer = new ByteWriter();
+        CallFrame.writeHeader(writer, 0, Priority.NORMAL, 0);
+        call.writeAttempt(writer, 0, requestId);
+        CallFrame frame = new CallFrame(writer.toByteArray());
+        frame.readNextCall();
         return scriptedError == null
-                ? completedFuture(function.getBody().execute(null, arguments))
+                ? completedFuture(executeCall(new Catalog(this).findFunction(frame.getFunctionId()), frame))
                 : CompletableFuture.failedFuture(scriptedError);
+    }
+
+    private static <A extends Record, V extends Record> byte[] executeCall(
+            TransactionFunction<A, V> function, CallFrame frame) {
+        A arguments = function.getArgumentCodec()
+                .decode(new ByteReader(frame.getArray(), frame.getArgumentOffset(), frame.getArgumentLength()));
+        ByteWriter result = new ByteWriter();
+        function.getResultCodec().encode(function.getBody().execute(null, arguments), result);
+        return result.toByteArray();
     }
 
     @ParameterizedTest

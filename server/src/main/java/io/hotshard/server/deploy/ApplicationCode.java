@@ -1,0 +1,34 @@
+package io.hotshard.server.deploy;
+
+import io.hotshard.server.application.LoadedApplication;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/** A loaded application with the jar that it came from. */
+public final class ApplicationCode {
+    final LoadedApplication application;
+
+    /** Null for the bundled application. */
+    final byte @Nullable [] jar;
+
+    private ApplicationCode(LoadedApplication application, byte @Nullable [] jar) {
+        this.application = application;
+        this.jar = jar;
+    }
+
+    /** Loads version 0 from jarFile, or the bundled application if jarFile is null. */
+    public static ApplicationCode loadFile(@Nullable Path jarFile) throws IOException {
+        return jarFile == null
+                ? new ApplicationCode(LoadedApplication.loadFile(null), null)
+                : loadJar(LoadedApplication.readJar(jarFile));
+    }
+
+    static ApplicationCode loadJar(byte[] jar) throws IOException {
+        return new ApplicationCode(LoadedApplication.loadJar(jar, 0), jar);
+    }
+
+    Schema describeSchema() {
+        return Schema.describeCatalog(application.catalog());
+    }
+}

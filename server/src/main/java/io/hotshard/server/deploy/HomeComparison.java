@@ -1,0 +1,97 @@
+package io.hotshard.server.deploy;
+
+import io.hotshard.api.Catalog;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.server.application.LoadedApplication;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+
+/**
+ * Finds the writing functions to which two versions give different home partitions. A result is stored in its home
+ * partition, so a retry would execute again in the other one. Selectors and constructors are arbitrary code, so this
+ * runs both versions on the same sample arguments.
+ */
+final class HomeComparison {
+    private static final int SAMPLE_COUNT = 1000;
+    private static final int MIN_ACCEPTED_SAMPLE_COUNT = 20;
+
+    private enum Verdict {
+        EQUAL,
+        DIFFERENT,
+        TOO_FEW_SAMPLES
+    }
+
+    private HomeComparison() {}
+
+    /** The versions' schemas must be compatible. */
+    static List<String> findProblems(ApplicationCode oldCode, ApplicationCode newCode) throws IOException {
+        List<String> problems = new ArrayList<>();
+        Catalog oldCatalog = oldCode.application.catalog();
+        Catalog newCatalog = newCode.application.catalog();
+        for (TransactionFunction<?, ?> function : oldCatalog.getFunctions()) {
+            if (function.isReadOnly() || newCatalog.findFunction(function.getId()) == null) {
+                continue;
+            }
+            Verdict verdict = compareHomes(function, oldCatalog, newCatalog);
+            if (verdict == Verdict.TOO_FEW_SAMPLES) {
+                verdict = compareHomes(
+                        function, loadWithoutValidation(oldCode, function), loadWithoutValidation(newCode, function));
+            }
+            if (verdict == Verdict.DIFFERENT) {
+                problems.add(
+                        "the home partition of function " + function + " changes for the same arguments, so a retry"
+                                + " could execute twice; keep what homeIn selects, or give the function a new name");
+            }
+        }
+        return problems;
+    }
+
+    private static Verdict compareHomes(TransactionFunction<?, ?> function, Catalog oldCatalog, Catalog newCatalog) {
+        SampleArguments samples = new SampleArguments();
+        int acceptedCount = 0;
+        for (int index = 0; index < SAMPLE_COUNT; index++) {
+            byte[] arguments = samples.generateRecord(function.getArgumentType());
+            OptionalLong oldHash = tryHashHome(oldCatalog, function.getId(), arguments);
+            OptionalLong newHash = tryHashHome(newCatalog, function.getId(), arguments);
+            if (oldHash.isPresent() && newHash.isPresent()) {
+                if (!oldHash.equals(newHash)) {
+                    return Verdict.DIFFERENT;
+                }
+                acceptedCount++;
+            }
+        }
+        return acceptedCount < MIN_ACCEPTED_SAMPLE_COUNT ? Verdict.TOO_FEW_SAMPLES : Verdict.EQUAL;
+    }
+
+    private static Catalog loadWithoutValidation(ApplicationCode code, TransactionFunction<?, ?> function)
+            throws IOException {
+        Catalog catalog = code.application.catalog();
+        Class<?> argumentType =
+                Objects.requireNonNull(catalog.findFunction(function.getId())).getArgumentType();
+        return code.jar == null
+                ? catalog
+                : LoadedApplication.loadWithoutValidation(code.jar, argumentType)
+                        .catalog();
+    }
+
+    /** Returns nothing if the application refuses arguments. */
+    private static OptionalLong tryHashHome(Catalog catalog, int functionId, byte[] arguments) {
+        TransactionFunction<?, ?> function = Objects.requireNonNull(catalog.findFunction(functionId));
+        catalog.getMonitor().beginExecution();
+        try {
+            return OptionalLong.of(hashHome(function, arguments));
+        } catch (RuntimeException | Error _) {
+            return OptionalLong.empty();
+        } finally {
+            catalog.getMonitor().endExecution();
+        }
+    }
+
+    private static <A extends Record> long hashHome(TransactionFunction<A, ?> function, byte[] arguments) {
+        return function.hashHomePartition(function.getArgumentCodec().decode(new ByteReader(arguments)));
+    }
+}

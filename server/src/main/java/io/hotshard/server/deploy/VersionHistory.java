@@ -1,0 +1,87 @@
+package io.hotshard.server.deploy;
+
+import java.io.IOException;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every version of the application that a node knows to have run in its cluster, whether it was deployed or configured.
+ * Histories only grow, so nodes can merge them in any order.
+ *
+ * @param entries ordered by descending lastUseMs
+ * @param configured the version that this node's configuration named when the node last ran it
+ */
+record VersionHistory(
+        int formatVersion, List<Entry> entries, @Nullable Version configured) {
+    private static final int FORMAT_VERSION = 1;
+
+    /** A request ID can be 60 s ahead of its shard's time, and the rest allows for this node's clock. */
+    private static final long ID_LEAD_MS = 120_000;
+
+    static final VersionHistory EMPTY = new VersionHistory(FORMAT_VERSION, List.of(), null);
+
+    /**
+     * Identifies a version by its content.
+     *
+     * @param jar null for a bundled application
+     * @param schema as JSON; null for a deployed jar, whose schema the {@link Deployment} holds
+     */
+    record Version(@Nullable Blob jar, @Nullable Blob schema) {}
+
+    /** retainedUntilMs is when the results of the version's last use expire. */
+    record Entry(Version version, long lastUseMs, long retainedUntilMs) {
+        /** Returns the greatest request ID timestamp that the version can have executed. */
+        long computeLastIdMs() {
+            return lastUseMs + ID_LEAD_MS;
+        }
+    }
+
+    static VersionHistory decodeJson(byte[] json) throws IOException {
+        return Deployment.decodeDocument(json, VersionHistory.class, FORMAT_VERSION);
+    }
+
+    byte[] encodeJson() throws IOException {
+        return Deployment.MAPPER.writeValueAsBytes(this);
+    }
+
+    boolean containsVersion(Version version) {
+        return entries.stream().anyMatch(entry -> entry.version().equals(version));
+    }
+
+    VersionHistory mergeEntries(List<Entry> otherEntries) {
+        Map<Version, Entry> latestEntries = new LinkedHashMap<>();
+        Stream.concat(otherEntries.stream(), entries.stream())
+                .sorted(Comparator.comparingLong(Entry::lastUseMs).reversed())
+                .forEachOrdered(entry -> latestEntries.putIfAbsent(entry.version(), entry));
+        return new VersionHistory(formatVersion, List.copyOf(latestEntries.values()), configured);
+    }
+
+    VersionHistory recordUse(Collection<Version> versions, long nowMs, long retentionMs) {
+        return mergeEntries(versions.stream()
+                .map(version -> new Entry(version, nowMs, nowMs + ID_LEAD_MS + retentionMs))
+                .toList());
+    }
+
+    VersionHistory withConfigured(Version version) {
+        return new VersionHistory(formatVersion, entries, version);
+    }
+
+    /** Returns the distinct schemas of the versions that were not deployed, the most recently used first. */
+    List<Schema> readSchemas(Blob.PartReader reader) throws IOException {
+        Set<Schema> schemas = new LinkedHashSet<>();
+        for (Entry entry : entries) {
+            Blob schema = entry.version().schema();
+            if (schema != null) {
+                schemas.add(Deployment.MAPPER.readValue(schema.readContent(reader), Schema.class));
+            }
+        }
+        return List.copyOf(schemas);
+    }
+}

@@ -1,0 +1,59 @@
+package io.hotshard.server.http;
+
+import io.hotshard.api.Catalog;
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.HotshardException;
+import io.hotshard.api.Outcome;
+import io.hotshard.api.RequestId;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.client.core.EncodedCall;
+import io.hotshard.protocol.json.RecordJson;
+import java.util.List;
+
+/** A call as it arrives over HTTP. Each version of the application can encode it differently, or refuse it. */
+record JsonCall(ApiRequest request) {
+    String getFunctionName() {
+        return request.pathSuffix();
+    }
+
+    /** Returns the function if HTTP clients may call it, and otherwise throws UNKNOWN_FUNCTION. */
+    TransactionFunction<?, ?> getFunction(Catalog catalog) {
+        TransactionFunction<?, ?> function = catalog.findFunction(getFunctionName());
+        if (function == null || function.isInternal() || function.isBulk()) {
+            throw new HotshardException(
+                    ErrorCode.UNKNOWN_FUNCTION,
+                    Outcome.NOT_APPLIED,
+                    "there is no function named '" + getFunctionName() + "'");
+        }
+        return function;
+    }
+
+    /** The arguments' constructor and home selector are application code, and run here on a shard's thread. */
+    EncodedCall encodeCall(Catalog catalog) {
+        catalog.getMonitor().beginExecution();
+        try {
+            return encodeArguments(getFunction(catalog));
+        } finally {
+            catalog.getMonitor().endExecution();
+        }
+    }
+
+    RequestId parseRequestId() {
+        List<String> values = request.headers().getAll(FunctionRoutes.REQUEST_ID_HEADER);
+        if (values.size() != 1) {
+            throw new HotshardException(
+                    ErrorCode.INVALID_REQUEST_ID,
+                    Outcome.NOT_APPLIED,
+                    getFunctionName() + " writes, so it needs one " + FunctionRoutes.REQUEST_ID_HEADER
+                            + " header with a UUIDv7");
+        }
+        // The header's specification quotes the value, while most clients do not.
+        String value = values.getFirst();
+        boolean quoted = value.length() > 1 && value.startsWith("\"") && value.endsWith("\"");
+        return RequestId.parse(quoted ? value.substring(1, value.length() - 1) : value);
+    }
+
+    private <A extends Record> EncodedCall encodeArguments(TransactionFunction<A, ?> function) {
+        return EncodedCall.encodeCall(function, RecordJson.parseRecord(function.getArgumentType(), request.body()));
+    }
+}
