@@ -1,0 +1,2 @@
+# Adapts the sources of io.hotshard.bench.executor to the internal interfaces of commit b3c411d.
+s/seedAddresses,\s+null,/seedAddresses,/

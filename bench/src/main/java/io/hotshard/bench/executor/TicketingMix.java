@@ -1,0 +1,157 @@
+package io.hotshard.bench.executor;
+
+import io.hotshard.api.Catalog;
+import io.hotshard.api.Result;
+import io.hotshard.ticketing.AddSectionRequest;
+import io.hotshard.ticketing.CreateEventRequest;
+import io.hotshard.ticketing.DepositRequest;
+import io.hotshard.ticketing.EventRequest;
+import io.hotshard.ticketing.Functions;
+import io.hotshard.ticketing.OrderRequest;
+import io.hotshard.ticketing.Purchase;
+import io.hotshard.ticketing.SeatRequest;
+import io.hotshard.ticketing.SectionSpec;
+import io.hotshard.ticketing.Tables;
+import io.hotshard.ticketing.TicketingApplication;
+import io.hotshard.ticketing.WalletRequest;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.apache.commons.rng.sampling.distribution.DiscreteSampler;
+import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSampler;
+
+/** The hot event's calls of a built-in workload, without its background. */
+final class TicketingMix implements CallMix {
+    enum Kind {
+        SELLOUT(1, 2_000),
+        SALES(1, 1_000),
+        /** SALES with the wallets on eight shards. */
+        REMOTE(8, 400),
+        CHURN(8, 80);
+
+        private final int shardCount;
+        private final int attemptsPerMs;
+
+        Kind(int shardCount, int attemptsPerMs) {
+            this.shardCount = shardCount;
+            this.attemptsPerMs = attemptsPerMs;
+        }
+    }
+
+    /** As long as the IDs of the cluster benchmark, since encoded sizes depend on that. */
+    private static final long FIRST_ID = 1_800_000_000_000_000L;
+
+    private static final int STADIUM_SEAT_COUNT = 60_000;
+    private static final int SEATS_PER_ROW = 50;
+    private static final int MAX_SECTION_SEAT_COUNT = 100_000;
+    private static final int PREMIUM_SECTION_COUNT = 3;
+    private static final int PREMIUM_SECTION_SEAT_COUNT = 5_000;
+    private static final long PRICE_CENTS = 5_000;
+    private static final long INITIAL_BALANCE_CENTS = 10_000_000;
+
+    private final Kind kind;
+    private final long[] spentCentsByFan;
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final DiscreteSampler seatRanks =
+            RejectionInversionZipfSampler.of(random::nextLong, STADIUM_SEAT_COUNT, 0.99);
+    private long eventId;
+    private long revenueCents;
+    private long soldSeatCount;
+
+    TicketingMix(Kind kind, int fanCount) {
+        this.kind = kind;
+        this.spentCentsByFan = new long[fanCount];
+    }
+
+    @Override
+    public Catalog getCatalog() {
+        return new Catalog(new TicketingApplication());
+    }
+
+    @Override
+    public int getShardCount() {
+        return kind.shardCount;
+    }
+
+    @Override
+    public int getAttemptsPerMs() {
+        return kind.attemptsPerMs;
+    }
+
+    @Override
+    public void loadRows(InProcessClients clients, int attemptCount) {
+        eventId = clients.findHotPartitionId(Tables.EVENT, FIRST_ID);
+        int seatCount = kind == Kind.SALES || kind == Kind.REMOTE ? attemptCount : STADIUM_SEAT_COUNT;
+        for (int sectionIndex = 0; seatCount > 0; sectionIndex++) {
+            int maxSeatCount =
+                    sectionIndex < PREMIUM_SECTION_COUNT ? PREMIUM_SECTION_SEAT_COUNT : MAX_SECTION_SEAT_COUNT;
+            int rowCount = Math.ceilDiv(Math.min(maxSeatCount, seatCount), SEATS_PER_ROW);
+            SectionSpec section = new SectionSpec("section-" + sectionIndex, rowCount, SEATS_PER_ROW, PRICE_CENTS);
+            if (sectionIndex == 0) {
+                clients.sendCall(
+                        Functions.CREATE_EVENT, new CreateEventRequest(eventId, List.of(section)), Result::getValue);
+            } else {
+                clients.sendCall(Functions.ADD_SECTION, new AddSectionRequest(eventId, section), Result::getValue);
+            }
+            clients.runUntilIdle();
+            seatCount -= section.getSeatCount();
+        }
+        clients.runCalls(
+                spentCentsByFan.length,
+                fanIndex -> clients.sendCall(
+                        Functions.DEPOSIT_FUNDS,
+                        new DepositRequest(FIRST_ID + fanIndex, INITIAL_BALANCE_CENTS),
+                        Result::getValue));
+    }
+
+    @Override
+    public void sendAttempt(InProcessClients clients) {
+        int fanIndex = random.nextInt(spentCentsByFan.length);
+        clients.sendCall(Functions.PURCHASE_SEATS, drawRequest(FIRST_ID + fanIndex), result -> {
+            if (result.isOk()) {
+                Purchase purchase = result.getValue();
+                recordPayment(fanIndex, purchase.totalCents(), purchase.seats().length);
+                if (kind == Kind.CHURN) {
+                    clients.runAfter(random.nextInt(100, 301), () -> sendRefund(clients, fanIndex, purchase));
+                }
+            }
+        });
+    }
+
+    @Override
+    public void auditRows(InProcessClients clients) {
+        clients.sendCall(Functions.GET_AVAILABILITY, new EventRequest(eventId), result -> {
+            CallMix.requireEqual("soldCount", soldSeatCount, result.getValue().soldCount());
+            CallMix.requireEqual("revenueCents", revenueCents, result.getValue().revenueCents());
+        });
+        clients.runCalls(spentCentsByFan.length, fanIndex -> auditWallet(clients, fanIndex));
+    }
+
+    private void auditWallet(InProcessClients clients, int fanIndex) {
+        long expectedCents = INITIAL_BALANCE_CENTS - spentCentsByFan[fanIndex];
+        clients.sendCall(
+                Functions.GET_WALLET,
+                new WalletRequest(FIRST_ID + fanIndex),
+                result -> CallMix.requireEqual(
+                        "balanceCents", expectedCents, result.getValue().balanceCents()));
+    }
+
+    private SeatRequest drawRequest(long fanId) {
+        if (kind == Kind.SELLOUT || (kind == Kind.CHURN && random.nextInt(80) < 25)) {
+            return SeatRequest.ofSeats(eventId, fanId, seatRanks.sample() - 1);
+        }
+        return SeatRequest.ofQuantity(eventId, fanId, kind == Kind.CHURN ? random.nextInt(1, 3) : 1);
+    }
+
+    private void sendRefund(InProcessClients clients, int fanIndex, Purchase purchase) {
+        clients.sendCall(
+                Functions.REFUND_ORDER,
+                new OrderRequest(eventId, purchase.orderId()),
+                result -> recordPayment(fanIndex, -result.getValue().refundedCents(), -purchase.seats().length));
+    }
+
+    private void recordPayment(int fanIndex, long amountCents, int seatCount) {
+        spentCentsByFan[fanIndex] += amountCents;
+        revenueCents += amountCents;
+        soldSeatCount += seatCount;
+    }
+}
