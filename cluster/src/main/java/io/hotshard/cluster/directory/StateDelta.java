@@ -4,7 +4,7 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.Codec;
 import io.hotshard.api.codec.Codecs;
-import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.api.codec.UnsupportedFormatException;
 import java.util.List;
 
 /**
@@ -33,10 +33,7 @@ public record StateDelta(
 
     public static StateDelta decodeBytes(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
-        int formatVersion = reader.readByte();
-        if (formatVersion != FORMAT_VERSION) {
-            throw new MalformedDataException("formatVersion=" + formatVersion + " is not " + FORMAT_VERSION);
-        }
+        UnsupportedFormatException.checkVersion("the cluster state", reader.readByte(), FORMAT_VERSION, FORMAT_VERSION);
         return CODEC.decode(reader);
     }
 }

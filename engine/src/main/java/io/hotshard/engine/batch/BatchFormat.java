@@ -3,6 +3,7 @@ package io.hotshard.engine.batch;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.api.codec.UnsupportedFormatException;
 
 /**
  * Encodes the effects of one batch, and decodes them.
@@ -104,10 +105,7 @@ public final class BatchFormat implements EffectSink {
 
     public static void applyBatch(byte[] batch, EffectSink sink) {
         ByteReader reader = new ByteReader(batch);
-        int version = reader.readByte();
-        if (version != VERSION) {
-            throw new IllegalStateException("batch version=" + version + " is not the supported version=" + VERSION);
-        }
+        UnsupportedFormatException.checkVersion("a log batch", reader.readByte(), VERSION, VERSION);
         long partitionHash = 0;
         while (reader.hasRemaining()) {
             int effectType = reader.readByte();

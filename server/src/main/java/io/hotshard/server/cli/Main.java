@@ -1,6 +1,7 @@
 package io.hotshard.server.cli;
 
 import io.hotshard.api.HotshardException;
+import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.server.config.ConfigurationException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -91,7 +92,8 @@ public final class Main {
             case HotshardException e -> e.getErrorCode() + ": " + e.getMessage();
             // Its message is often only a path.
             case FileSystemException e -> e.getClass().getSimpleName() + ": " + e.getMessage();
-            case IOException _, ConfigurationException _, IllegalArgumentException _ -> cause.getMessage();
+            case IOException _, ConfigurationException _, IllegalArgumentException _, UnsupportedFormatException _ ->
+                cause.getMessage();
             default -> throw failure;
         };
         return printFailure(command, String.valueOf(message));

@@ -1,5 +1,6 @@
 package io.hotshard.server.node;
 
+import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.server.config.ConfigFiles;
@@ -15,21 +16,25 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.nio.file.StandardCopyOption;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * A node's replica state, locked against a second process: one directory per shard, one for the agent, and an empty
- * file whose name identifies the cluster and the node. No damage to the content of a file can change that name.
+ * file whose name holds the layout version, the cluster and the node. No damage to a file's content can change it.
  */
 public final class DataDirectory implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(DataDirectory.class);
-    private static final String OWNER_PREFIX = "owner-";
+    private static final Pattern OWNER_FILE_NAME = Pattern.compile("owner-v([0-9]{1,9})-(.*)");
     /** Excludes the entries of other programs, such as the lost+found of a mount point. */
     private static final String NODE_ENTRY_GLOB = "{lock,owner-*,shard-*,agent,application,warm-up}";
 
-    private static final int LAYOUT_VERSION = 1;
+    /** A release that changes any stored format raises this, so that earlier releases refuse the whole directory. */
+    private static final int LAYOUT_VERSION = 2;
 
     private final Path path;
     private final FileChannel lockFile;
@@ -95,9 +100,14 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     private void createLayout(NodeConfig config, Path firstStartMarker) throws IOException {
-        String ownerName = "%sv%d-cluster-%s-node-%d"
-                .formatted(OWNER_PREFIX, LAYOUT_VERSION, config.cluster().id(), config.nodeId());
-        boolean owned = isOwnedBy(ownerName);
+        String owner = "cluster-" + config.cluster().id() + "-node-" + config.nodeId();
+        Path ownerFile = path.resolve("owner-v" + LAYOUT_VERSION + "-" + owner);
+        Path storedOwnerFile = findOwnerFile(owner);
+        if (storedOwnerFile != null && !storedOwnerFile.equals(ownerFile)) {
+            Files.move(storedOwnerFile, ownerFile, StandardCopyOption.ATOMIC_MOVE);
+            ConfigFiles.syncPath(path);
+        }
+        boolean owned = storedOwnerFile != null;
         if (!owned && Files.exists(firstStartMarker)) {
             for (ShardRecord shard : config.cluster().createFoundingState().getShardsOnNode(config.nodeId())) {
                 FileSystem files = openShardFiles(shard.shardId());
@@ -107,7 +117,7 @@ public final class DataDirectory implements AutoCloseable {
             }
         }
         if (!owned) {
-            Files.createFile(path.resolve(ownerName));
+            Files.createFile(ownerFile);
             ConfigFiles.syncPath(path);
             ConfigFiles.syncPath(path.resolve(".."));
         }
@@ -116,21 +126,24 @@ public final class DataDirectory implements AutoCloseable {
         }
     }
 
-    /** Returns false for a directory without an owner, and refuses one that has another owner. */
-    private boolean isOwnedBy(String ownerName) throws IOException {
-        List<String> ownerNames = new LocalFileSystem(path)
-                .listFiles().stream()
-                        .filter(name -> name.startsWith(OWNER_PREFIX))
-                        .toList();
-        for (String name : ownerNames) {
-            if (!name.equals(ownerName)) {
-                throw new ConfigurationException("data directory " + path
-                        + " belongs to another cluster or node: it has "
-                        + name + ", not " + ownerName + "; set dataDirectory in node.json to this node's directory, or"
-                        + " to an empty one");
+    /** Returns null for a directory without an owner. Refuses one with a later layout or another owner. */
+    private @Nullable Path findOwnerFile(String expectedOwner) throws IOException {
+        Path ownerFile = null;
+        for (String name : new LocalFileSystem(path).listFiles()) {
+            Matcher matcher = OWNER_FILE_NAME.matcher(name);
+            if (!matcher.matches()) {
+                continue;
             }
+            UnsupportedFormatException.checkVersion(
+                    "data directory " + path, Integer.parseInt(matcher.group(1)), 1, LAYOUT_VERSION);
+            if (!matcher.group(2).equals(expectedOwner)) {
+                throw new ConfigurationException("data directory " + path
+                        + " belongs to another cluster or node: it has " + matcher.group(2) + ", not " + expectedOwner
+                        + "; set dataDirectory in node.json to this node's directory, or to an empty one");
+            }
+            ownerFile = path.resolve(name);
         }
-        return !ownerNames.isEmpty();
+        return ownerFile;
     }
 
     /** Only the owner can change a mode, and a mounted volume can belong to another user, so a failure is not fatal. */

@@ -4,6 +4,7 @@ import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.files.DamagedFileException;
 import io.hotshard.storage.files.FileDigest;
 import io.hotshard.storage.files.VerifyingReader;
+import io.hotshard.storage.results.ResultFileFormat;
 import io.hotshard.storage.rows.RowStore;
 import java.io.IOException;
 import java.util.HashSet;
@@ -27,6 +28,7 @@ final class CheckpointLoader {
         loader.checkFilesExist(manifest);
         for (Manifest.ResultEntry entry : manifest.resultEntries()) {
             loader.readFile(entry.fileName(), entry.descriptor().digest(), (_, _) -> {});
+            ResultFileFormat.checkVersion(files, entry.fileName());
         }
         try (RowsFileDecoder decoder = new RowsFileDecoder(manifest.rowsFileName())) {
             loader.readFile(manifest.rowsFileName(), manifest.rowsDigest(), decoder::decodeBytes);

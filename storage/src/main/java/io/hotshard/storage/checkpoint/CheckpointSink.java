@@ -3,6 +3,7 @@ package io.hotshard.storage.checkpoint;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.files.DamagedFileException;
@@ -11,6 +12,8 @@ import io.hotshard.storage.files.FileAppender;
 import io.hotshard.storage.files.FileDigest;
 import io.hotshard.storage.files.FileKind;
 import io.hotshard.storage.files.SharedFile;
+import io.hotshard.storage.results.ResultFile;
+import io.hotshard.storage.results.ResultFileFormat;
 import io.hotshard.storage.rows.RowStore;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -205,8 +208,11 @@ final class CheckpointSink implements CheckpointTransfer.Sink {
                 file.verifyDigest();
             }
             decoder.verifyBlocks();
-        } catch (DamagedFileException damage) {
-            LOGGER.warn("Discarding a received checkpoint: {}", damage.getMessage());
+            for (ResultFile file : received.resultFiles()) {
+                ResultFileFormat.checkVersion(files, file.getFile().getName());
+            }
+        } catch (DamagedFileException | UnsupportedFormatException failure) {
+            LOGGER.warn("Discarding a received checkpoint: {}", failure.getMessage());
             return false;
         }
         received.createManifest().publish(files);

@@ -1,5 +1,6 @@
 package io.hotshard.storage.checkpoint;
 
+import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.files.FileAllocator;
 import io.hotshard.storage.files.FileKind;
@@ -58,7 +59,7 @@ public final class CheckpointedShardStore implements ShardStore {
      *
      * @param resultMemoryBytes the budget for results in memory, at least {@link SpillingResultStore#MIN_MEMORY_BYTES}
      * @param hashSeed a number that clients cannot predict; it may differ between replicas and between opens
-     * @throws IOException if the file system fails, or the checkpoint has an unsupported version
+     * @throws UnsupportedFormatException if an intact file has another version; no file has then been changed
      */
     public static CheckpointedShardStore open(
             Disk disk, long resultMemoryBytes, long hashSeed, DamageRecorder damageRecorder) throws IOException {

@@ -2,6 +2,7 @@ package io.hotshard.storage.checkpoint;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.files.BlockChecksum;
 import io.hotshard.storage.files.DamagedFileException;
@@ -25,8 +26,6 @@ import java.util.List;
  * digest:     varint sizeBytes, int CRC32C
  * resultFile: string name, digest, varint minTimestampMs, varint maxTimestampMs, long hashSeed, varint blockCount
  * </pre>
- *
- * The version also covers the formats of the named files.
  */
 record Manifest(
         LogPosition startPosition,
@@ -57,7 +56,7 @@ record Manifest(
         }
     }
 
-    /** An intact manifest of another version is not damage; it throws a plain IOException. */
+    /** An intact manifest of another version is not damage; it throws UnsupportedFormatException. */
     static Manifest decode(byte[] bytes) throws IOException {
         ByteReader input = new ByteReader(bytes);
         if (bytes.length < HEADER_BYTES
@@ -65,10 +64,7 @@ record Manifest(
                 || input.readInt() != MAGIC) {
             throw new DamagedFileException(FILE_NAME, "checksum or magic mismatch with sizeBytes=" + bytes.length);
         }
-        int version = input.readInt();
-        if (version != VERSION) {
-            throw new IOException("checkpoint has version=" + version + ", but only " + VERSION + " is supported");
-        }
+        UnsupportedFormatException.checkVersion(FILE_NAME, input.readInt(), VERSION, VERSION);
         return new Manifest(
                 readPosition(input),
                 readPosition(input),

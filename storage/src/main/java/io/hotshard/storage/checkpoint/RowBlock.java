@@ -2,6 +2,7 @@ package io.hotshard.storage.checkpoint;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.files.BlockChecksum;
 import io.hotshard.storage.files.DamagedFileException;
@@ -112,10 +113,10 @@ final class RowBlock {
         int version = input.readInt();
         int length = input.readInt();
         int expectedChecksum = input.readInt();
-        if (magic != MAGIC || version != VERSION || length < 0 || length > MAX_LENGTH) {
+        UnsupportedFormatException.checkVersion(fileName, version, VERSION, VERSION);
+        if (magic != MAGIC || length < 0 || length > MAX_LENGTH) {
             throw new DamagedFileException(
-                    fileName,
-                    "blockIndex=" + blockIndex + " has magic=" + magic + ", version=" + version + ", length=" + length);
+                    fileName, "blockIndex=" + blockIndex + " has magic=" + magic + ", length=" + length);
         }
         expectedBytes = HEADER_BYTES + length;
         if (bytes.getLength() < expectedBytes) {

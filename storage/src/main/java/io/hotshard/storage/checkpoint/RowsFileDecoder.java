@@ -1,5 +1,6 @@
 package io.hotshard.storage.checkpoint;
 
+import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.storage.files.DamagedFileException;
 import io.hotshard.storage.rows.OffHeapRowStore;
 import io.hotshard.storage.rows.RowLoader;
@@ -17,16 +18,17 @@ final class RowsFileDecoder implements AutoCloseable {
     private final RowBlock block = RowBlock.createForReading();
     private long blockIndex;
     private @Nullable DamagedFileException damage;
+    private @Nullable UnsupportedFormatException versionError;
     private boolean ownsRows = true;
 
     RowsFileDecoder(String fileName) {
         this.fileName = fileName;
     }
 
-    /** Decodes the first length bytes of source. It ignores them after damage or {@link #close}. */
+    /** Decodes the first length bytes of source. It ignores them after an invalid block or {@link #close}. */
     synchronized void decodeBytes(byte[] source, int length) {
         try {
-            for (int offset = 0; offset < length && ownsRows && damage == null; ) {
+            for (int offset = 0; offset < length && ownsRows && damage == null && versionError == null; ) {
                 offset += block.receiveBytes(source, offset, length - offset);
                 if (block.decodeIfComplete(fileName, blockIndex, loader)) {
                     blockIndex++;
@@ -34,11 +36,19 @@ final class RowsFileDecoder implements AutoCloseable {
             }
         } catch (DamagedFileException e) {
             damage = e;
+        } catch (UnsupportedFormatException e) {
+            versionError = e;
         }
     }
 
-    /** Throws unless the bytes so far were intact, whole blocks. */
+    /**
+     * Throws unless the bytes so far were intact, whole blocks of a supported version. The caller verifies the file's
+     * digest first, because only that tells another version from a damaged version field.
+     */
     synchronized void verifyBlocks() throws DamagedFileException {
+        if (versionError != null) {
+            throw versionError;
+        }
         if (damage != null) {
             throw damage;
         }

@@ -47,11 +47,4 @@ final class LogFiles {
         }
         return bytes;
     }
-
-    static void checkVersion(String fileName, int version, int supportedVersion) throws IOException {
-        if (version != supportedVersion) {
-            throw new IOException(
-                    fileName + " has format version=" + version + ", but this build reads version=" + supportedVersion);
-        }
-    }
 }

@@ -1,5 +1,6 @@
 package io.hotshard.storage.log;
 
+import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.storage.disk.FileSystem;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -49,7 +50,7 @@ record SegmentHeader(long sequence, long firstSequence, LogPosition previousPosi
             return null;
         }
         ByteBuffer payload = record.payload().duplicate();
-        LogFiles.checkVersion(fileName, payload.getInt(), FORMAT_VERSION);
+        UnsupportedFormatException.checkVersion(fileName, payload.getInt(), FORMAT_VERSION, FORMAT_VERSION);
         return new SegmentHeader(record.sequence(), payload.getLong(), record.position(), payload.getInt());
     }
 }

@@ -1,5 +1,6 @@
 package io.hotshard.storage.log;
 
+import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.disk.FileSystem.OpenFile;
 import java.io.IOException;
@@ -19,6 +20,9 @@ record VoteFile(byte[] hardState, boolean logDamaged) {
     private static final int FORMAT_VERSION = 1;
     private static final int HEADER_BYTES = Integer.BYTES + Integer.BYTES + Byte.BYTES;
 
+    /** The limit for all versions, so that a longer file of a later one passes its checksum. */
+    private static final int MAX_FILE_BYTES = 1 << 20;
+
     VoteFile {
         if (hardState.length > MAX_HARD_STATE_BYTES) {
             throw new IllegalArgumentException(
@@ -31,11 +35,11 @@ record VoteFile(byte[] hardState, boolean logDamaged) {
         if (!files.listFiles().contains(NAME)) {
             return null;
         }
-        ByteBuffer bytes = LogFiles.readPrefix(files, NAME, HEADER_BYTES + MAX_HARD_STATE_BYTES);
+        ByteBuffer bytes = LogFiles.readPrefix(files, NAME, MAX_FILE_BYTES);
         if (bytes.limit() < HEADER_BYTES || bytes.getInt() != LogRecord.computeChecksum(bytes)) {
             return null;
         }
-        LogFiles.checkVersion(NAME, bytes.getInt(), FORMAT_VERSION);
+        UnsupportedFormatException.checkVersion(NAME, bytes.getInt(), FORMAT_VERSION, FORMAT_VERSION);
         boolean logDamaged = bytes.get() != 0;
         byte[] hardState = new byte[bytes.remaining()];
         bytes.get(hardState);

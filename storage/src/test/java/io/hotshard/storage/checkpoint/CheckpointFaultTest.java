@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.storage.disk.ManualDisk;
 import io.hotshard.storage.disk.MemoryFileSystem;
 import io.hotshard.storage.files.BlockChecksum;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -160,10 +162,35 @@ final class CheckpointFaultTest {
         ByteBuffer header = ByteBuffer.wrap(manifest).order(ByteOrder.LITTLE_ENDIAN);
         header.putInt(8, 99);
         header.putInt(0, BlockChecksum.compute(0, manifest, 4, manifest.length - 4));
-        MemoryFileSystem files = createFileSystem(contents);
+        assertRefusesVersion(contents, Manifest.FILE_NAME);
+    }
 
-        IOException failure = assertThrows(IOException.class, () -> openStore(files));
-        assertTrue(failure.getMessage().contains("version=99"), failure.getMessage());
+    @ParameterizedTest(name = "fileIndex={0}")
+    @ValueSource(ints = {0, 1})
+    void refusesIntactRowsOrResultFileOfUnsupportedVersion(int fileIndex) throws IOException {
+        Map<String, byte[]> contents = createCheckpointFiles();
+        byte[] manifest = contents.get(Manifest.FILE_NAME);
+        Manifest.FileEntry entry = Manifest.decode(manifest).listFiles().get(fileIndex);
+        byte[] content = contents.get(entry.fileName());
+        content[Integer.BYTES] = 99;
+        try (ShardStore store = openStore(createFileSystem(contents))) {
+            assertTrue(store.wasDamaged(), "a version that contradicts the file's digest is damage");
+        }
+
+        ByteBuffer fields = ByteBuffer.wrap(manifest).order(ByteOrder.LITTLE_ENDIAN);
+        int digestOffset = IntStream.range(0, manifest.length)
+                .filter(offset -> fields.getInt(offset) == entry.digest().checksum())
+                .findFirst()
+                .orElseThrow();
+        fields.putInt(digestOffset, BlockChecksum.compute(0, content, 0, content.length));
+        fields.putInt(0, BlockChecksum.compute(0, manifest, 4, manifest.length - 4));
+        assertRefusesVersion(contents, entry.fileName());
+    }
+
+    private void assertRefusesVersion(Map<String, byte[]> contents, String fileName) throws IOException {
+        MemoryFileSystem files = createFileSystem(contents);
+        Exception failure = assertThrows(UnsupportedFormatException.class, () -> openStore(files));
+        assertTrue(failure.getMessage().startsWith(fileName + " has format version=99"), failure.getMessage());
         assertEquals(List.copyOf(contents.keySet()), files.listFiles());
     }
 

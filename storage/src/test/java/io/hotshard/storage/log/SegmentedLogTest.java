@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.LocalFileSystem;
 import io.hotshard.storage.disk.ManualDisk;
@@ -103,8 +104,19 @@ class SegmentedLogTest {
         ByteBuffer bytes = ByteBuffer.allocate(SegmentHeader.RECORD_BYTES);
         record.writeHeader(bytes);
         files.restoreFiles(Map.of("log-1", bytes.put(record.payload()).array()));
-        IOException error = assertThrows(IOException.class, () -> SegmentedLog.open(disk, SEGMENT_BYTES, SECRET));
-        assertEquals("log-1 has format version=9, but this build reads version=1", error.getMessage());
+        Exception error =
+                assertThrows(UnsupportedFormatException.class, () -> SegmentedLog.open(disk, SEGMENT_BYTES, SECRET));
+        assertEquals(
+                "log-1 has format version=9, but this build reads version 1; run the release that wrote it",
+                error.getMessage());
+    }
+
+    @Test
+    void rejectsLongerVoteFileOfUnknownVersion() {
+        ByteBuffer vote = ByteBuffer.allocate(4 * VoteFile.MAX_HARD_STATE_BYTES).putInt(Integer.BYTES, 9);
+        vote.putInt(0, LogRecord.computeChecksum(vote.position(Integer.BYTES)));
+        files.restoreFiles(Map.of("vote", vote.array()));
+        assertThrows(UnsupportedFormatException.class, () -> SegmentedLog.open(disk, SEGMENT_BYTES, SECRET));
     }
 
     @Test
