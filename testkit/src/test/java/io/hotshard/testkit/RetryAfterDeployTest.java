@@ -71,7 +71,6 @@ final class RetryAfterDeployTest {
     static Stream<Arguments> listChanges() {
         TransactionFunction.Body<NotedCredit, Account> body = RetryAfterDeployTest::failExecution;
         return Stream.of(
-                Arguments.of("stricter constructor", LIMITED_CREDIT, ErrorCode.INVALID_ARGUMENT),
                 Arguments.of(
                         "removed argument",
                         TransactionFunction.define("credit", Credit.class, Account.class)
@@ -109,6 +108,11 @@ final class RetryAfterDeployTest {
                         .error()
                         .getErrorCode());
         assertEquals(List.of(new Account(7, 5000)), requests.exportTable(ACCOUNTS));
+    }
+
+    @Test
+    void repeatsStoredResultUnderStricterConstructor() {
+        repeatsStoredResultAndRefusesNewRequest("stricter constructor", LIMITED_CREDIT, ErrorCode.INVALID_ARGUMENT);
     }
 
     @Test
