@@ -15,7 +15,8 @@ export interface ClusterConfig {
 
 /** Reads the cluster.json of `hotshard init` or `hotshard local start`, without its admin token. */
 export async function readClusterFile(path: string): Promise<ClusterConfig> {
-  const text = await readFile(path, "utf8");
+  // Unlike readFile's own decoding, this drops a byte order mark.
+  const text = new TextDecoder().decode(await readFile(path));
   try {
     return validateCluster(JSON.parse(text));
   } catch (error) {

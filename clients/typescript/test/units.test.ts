@@ -69,3 +69,11 @@ test("names the invalid key of a configuration, and never quotes the token", asy
   await writeFile(path, '{"version": 2}');
   await assert.rejects(readClusterFile(path), /version=2/);
 });
+
+test("reads a cluster file with a byte order mark and CRLF", async (context) => {
+  const directory = await createTemporaryDirectory();
+  context.after(() => rm(directory, { recursive: true }));
+  const path = join(directory, "cluster.json");
+  await writeFile(path, '\uFEFF{"token": "t",\r\n"nodes": [{"httpUrl": "http://127.0.0.1:1"}]}\r\n');
+  assert.equal((await readClusterFile(path)).token, "t");
+});
