@@ -143,6 +143,11 @@ public record ClusterFile(
         for (JsonNode node : root.path("nodes")) {
             nodes.add(parseNode(node, nodes.size()));
         }
+        // Otherwise a misspelled key would send the token in plaintext.
+        if (!root.hasNonNull("caCertificate")
+                && nodes.stream().anyMatch(node -> node.httpUrl().startsWith("https:"))) {
+            throw new IllegalArgumentException("caCertificate is required, because a node's httpUrl uses https");
+        }
         return new ClusterFile(
                 findClusterId(root),
                 getString(root, "token"),

@@ -37,6 +37,7 @@ class ClusterFileTest {
             {"token": secret}                                                            | is not valid JSON at line: 1
             {"nodes": [{"id": 0, "address": "a:1", "httpUrl": "u"}]}                     | token must be
             {"token": "secret"}                                                          | nodes must be
+            {"token": "secret", "nodes": [{"id": 0, "address": "a:1", "httpUrl": "https://a"}]} | caCertificate is required
             {"token": "secret", "version": 2}                                            | version=2
             {"token": "secret", "nodes": [{"id": "0"}]}                                  | nodes[0].id must be
             {"token": "secret", "nodes": [{"id": 0, "address": "a", "httpUrl": "u"}]}    | nodes[0].address 'a'
