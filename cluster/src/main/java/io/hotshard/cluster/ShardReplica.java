@@ -72,7 +72,8 @@ public final class ShardReplica implements AutoCloseable {
                 resources,
                 store,
                 environment.network(),
-                clock);
+                clock,
+                environment.random());
         ReplicaOptions replicaOptions = new ReplicaOptions(
                 nodeId,
                 shardId,
@@ -233,6 +234,11 @@ public final class ShardReplica implements AutoCloseable {
         replica.forceVerification();
     }
 
+    /** Makes the shard elect a leader that continues without the lost history on which other shards depend. */
+    public void acceptDataLoss() {
+        engine.acceptDataLoss();
+    }
+
     /** Returns whether this replica leads and executes calls. */
     public boolean isServing() {
         return engine.isServing();
@@ -250,7 +256,8 @@ public final class ShardReplica implements AutoCloseable {
                 log.getBytesAfter(log.getStartPosition().index()),
                 replica.getStatus(),
                 engine.getStatistics(),
-                engine.getRangeStatus());
+                engine.getRangeStatus(),
+                engine.getHistoryStatus());
     }
 
     /** Returns a digest of all rows, which is equal on replicas at one applied index. Takes time linear in the rows. */

@@ -2,6 +2,7 @@ package io.hotshard.cluster;
 
 import io.hotshard.engine.EngineStatistics;
 import io.hotshard.engine.RangeStatus;
+import io.hotshard.engine.history.HistoryStatus;
 import io.hotshard.replication.ReplicaStatus;
 import org.jspecify.annotations.Nullable;
 
@@ -23,4 +24,5 @@ public record ShardStatus(
         long logBytes,
         ReplicaStatus replica,
         EngineStatistics engine,
-        @Nullable RangeStatus ranges) {}
+        @Nullable RangeStatus ranges,
+        HistoryStatus history) {}

@@ -6,6 +6,7 @@ import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.PeerNetwork;
 import io.hotshard.storage.checkpoint.ShardStore;
+import java.util.random.RandomGenerator;
 
 /** The identity, settings and collaborators of one replica's engine. */
 public record EngineContext(
@@ -20,4 +21,5 @@ public record EngineContext(
         WriteLimits writeLimits,
         ShardStore store,
         PeerNetwork network,
-        Clock clock) {}
+        Clock clock,
+        RandomGenerator random) {}

@@ -11,6 +11,7 @@ import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.execution.CallStatistics;
 import io.hotshard.engine.execution.Executor;
 import io.hotshard.engine.execution.WriteLimits;
+import io.hotshard.engine.history.Histories;
 import io.hotshard.engine.link.LinkMessage;
 import io.hotshard.engine.link.ShardLink;
 import io.hotshard.engine.link.ShardLinks;
@@ -53,6 +54,7 @@ final class Leader {
     private final AdmissionQueue queue;
     private final ShardMetadata metadata;
     private final CommitPipeline pipeline;
+    private final Histories histories;
     private final ShardLinks links;
     private final Ownership ownership;
     private final Loans loans;
@@ -88,7 +90,8 @@ final class Leader {
         MoveTable moveTable = new MoveTable(effects);
         WriteLimits limits = context.writeLimits();
         this.rows = effects.getRows();
-        this.links = new ShardLinks(shardId, term, directory, context.network(), pipeline);
+        this.histories = new Histories(shardId, term, context.random().nextInt(), pipeline, metadata);
+        this.links = new ShardLinks(shardId, term, directory, context.network(), pipeline, histories);
         this.ownership = new Ownership(shardId, moveTable, context.foundingDirectory(), directory.get());
         this.loans = new Loans(ownership, links, effects, metadata, () -> limits.getGrowthRefusal() == null);
         this.moves = new Moves(new MoveContext(
@@ -119,11 +122,15 @@ final class Leader {
 
     boolean startMove(ShardRange range) {
         executor.flushWrites();
-        return moves.startMove(range, clock.getMonotonicNs());
+        return metadata.canAllocateIds() && moves.startMove(range, clock.getMonotonicNs());
     }
 
     RangeStatus getRangeStatus() {
         return moves.getStatus();
+    }
+
+    Histories getHistories() {
+        return histories;
     }
 
     Loans getLoans() {
@@ -150,7 +157,8 @@ final class Leader {
         LinkFrame decoded = LinkFrame.decodeFrame(frame);
         long nowNs = clock.getMonotonicNs();
         loans.setTime(nowNs);
-        ShardLink link = links.receiveHeader(senderNodeId, decoded.header(), loans);
+        ShardLink link = links.receiveHeader(
+                senderNodeId, decoded.header(), !decoded.messages().isEmpty(), loans);
         if (link == null) {
             return;
         }
@@ -185,7 +193,7 @@ final class Leader {
         if (nowNs >= nextTimerNs) {
             nextTimerNs = nowNs + TIMER_INTERVAL_NS;
             loans.runTimers();
-            links.probeSilentLinks(nowNs);
+            links.sendDueProbes(nowNs);
         }
         if (canExecute && getNextMoveStepNs() <= nowNs) {
             executor.flushWrites();
@@ -211,6 +219,7 @@ final class Leader {
         }
         if (!replica.isTransferringLeadership() && pipeline.getCloseDeadlineNs() <= nowNs) {
             executor.flushWrites();
+            histories.logDependencies();
             pipeline.closeBatch(nowNs, nowNs - lastDrainedNs > MIN_BACKLOG_NS);
         }
     }

@@ -11,6 +11,7 @@ import io.hotshard.engine.batch.PipelineStatistics;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.StoreWriter;
 import io.hotshard.engine.execution.CallStatistics;
+import io.hotshard.engine.history.HistoryStatus;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.ExportFrame;
@@ -129,6 +130,15 @@ public final class ShardEngine implements StateMachine {
     /** Returns null unless this replica is serving. */
     public @Nullable RangeStatus getRangeStatus() {
         return leader == null ? null : leader.getRangeStatus();
+    }
+
+    public HistoryStatus getHistoryStatus() {
+        return leader == null ? HistoryStatus.NONE : leader.getHistories().getStatus();
+    }
+
+    /** Starts a recovery epoch above every term that this shard is known to have lost. */
+    public void acceptDataLoss() {
+        replica.startRecoveryEpoch(leader == null ? 0 : leader.getHistories().findHighestLostTerm());
     }
 
     /** Ignores a catalog that is not newer than the current one. */

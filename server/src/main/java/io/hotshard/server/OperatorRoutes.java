@@ -59,6 +59,7 @@ final class OperatorRoutes {
         router.addRoute(HttpMethod.POST, AdminPaths.PARTITION_NODE, Access.ADMIN, this::partitionNode);
         router.addRoute(HttpMethod.POST, AdminPaths.SLOW_DISK, Access.ADMIN, this::slowDisk);
         router.addRoute(HttpMethod.POST, AdminPaths.FORCE_VERIFICATION, Access.ADMIN, this::forceVerification);
+        router.addRoute(HttpMethod.POST, AdminPaths.ACCEPT_DATA_LOSS, Access.ADMIN, this::acceptDataLoss);
     }
 
     private ApiResponse createHealthResponse(NodeStatus status) {
@@ -111,6 +112,10 @@ final class OperatorRoutes {
 
     private CompletionStage<ApiResponse> forceVerification(ApiRequest request) {
         return runCommand(request, "force verification", ShardReplica::forceVerification);
+    }
+
+    private CompletionStage<ApiResponse> acceptDataLoss(ApiRequest request) {
+        return runCommand(request, "accept data loss", ShardReplica::acceptDataLoss);
     }
 
     private CompletionStage<ApiResponse> runCommand(

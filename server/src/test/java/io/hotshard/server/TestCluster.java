@@ -16,6 +16,7 @@ import io.hotshard.ticketing.Functions;
 import io.hotshard.ticketing.TransferFundsRequest;
 import io.hotshard.ticketing.WalletRequest;
 import java.io.IOException;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -101,6 +102,32 @@ public final class TestCluster implements AutoCloseable {
 
     public void deleteData(int nodeId) throws IOException {
         ScratchCluster.deleteRecursively(getNodeDirectory(nodeId).path().resolve("data"));
+    }
+
+    /** Copies every replica of shardId. The nodes must be stopped. */
+    public void backUpShard(int shardId) throws IOException {
+        copyReplicas("data/shard-" + shardId, "backup-" + shardId);
+    }
+
+    /** Replaces every replica of shardId with the copy that {@link #backUpShard} made. */
+    public void restoreShard(int shardId) throws IOException {
+        copyReplicas("backup-" + shardId, "data/shard-" + shardId);
+    }
+
+    private void copyReplicas(String sourceName, String targetName) throws IOException {
+        for (int nodeId = 0; nodeId < file.nodes().size(); nodeId++) {
+            Path nodePath = getNodeDirectory(nodeId).path();
+            Path target = nodePath.resolve(targetName);
+            if (Files.exists(target)) {
+                ScratchCluster.deleteRecursively(target);
+            }
+            Files.copy(nodePath.resolve(sourceName), target);
+            try (DirectoryStream<Path> sourceFiles = Files.newDirectoryStream(nodePath.resolve(sourceName))) {
+                for (Path sourceFile : sourceFiles) {
+                    Files.copy(sourceFile, target.resolve(sourceFile.getFileName()));
+                }
+            }
+        }
     }
 
     /** Copies the node's files from the output of a certificate renewal. */

@@ -13,6 +13,8 @@ import io.hotshard.api.Priority;
 import io.hotshard.engine.LinkFrame;
 import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.engine.batch.RowKey;
+import io.hotshard.engine.history.HistoryHeader;
+import io.hotshard.engine.history.HistoryPosition;
 import io.hotshard.engine.link.LinkHeader;
 import io.hotshard.engine.link.LinkMessage;
 import io.hotshard.engine.loan.LoanMessage;
@@ -63,7 +65,8 @@ final class DecoderFuzzTest {
     void decodesLinkFrameWithNestedEncodings(LinkMessage message) {
         byte[] frame = encodeBytes(writer -> {
             Frames.writeHeader(writer, FrameType.LOANS, 1);
-            new LinkHeader(2, 300, false).encode(writer);
+            HistoryPosition position = new HistoryPosition(300, 7, 9000);
+            new LinkHeader(2, new HistoryHeader(position, position, HistoryPosition.NONE), false).encode(writer);
             message.encode(writer);
         });
         fuzzDecoder(frame, input -> {

@@ -34,6 +34,7 @@ public final class CommitPipeline {
         long requiredIndex;
         long requiredRound;
         long expiryFloorMs;
+        long lastId;
 
         Batch(int shardId) {
             replies = new ReplyBuffer(shardId);
@@ -52,6 +53,7 @@ public final class CommitPipeline {
     private Batch openBatch;
     private long openBatchNumber;
     private long lastLoggedIndex;
+    private long committedLastId;
 
     public CommitPipeline(
             int shardId,
@@ -98,6 +100,16 @@ public final class CommitPipeline {
         return openBatchNumber;
     }
 
+    /** Returns the ID counter of this term's last committed batch, or 0 before the first. */
+    public long getCommittedLastId() {
+        return committedLastId;
+    }
+
+    /** Returns whether closing the open batch now would append it to the log. */
+    public boolean isOpenBatchLogged() {
+        return !effects.isEmpty() || metadata.needsLogging();
+    }
+
     public boolean isOpenBatchEmpty() {
         return effects.isEmpty() && openBatch.replies.isEmpty() && openBatch.actions.isEmpty();
     }
@@ -130,7 +142,7 @@ public final class CommitPipeline {
     /** backlogged is whether the executor is behind. */
     public void closeBatch(long nowNs, boolean backlogged) {
         Batch batch = openBatch;
-        batch.logged = !effects.isEmpty() || metadata.needsLogging();
+        batch.logged = isOpenBatchLogged();
         if (batch.logged) {
             metadata.writeRow(effects);
             byte[] payload = effects.takeBatch();
@@ -138,6 +150,7 @@ public final class CommitPipeline {
             store.getResults().closeBatch(lastLoggedIndex);
             batch.undoLog = effects.exchangeUndoLog(batch.undoLog);
             batch.expiryFloorMs = metadata.getExpiryFloorMs();
+            batch.lastId = metadata.getLastId();
             statistics.recordBatch(payload.length);
         } else {
             batch.requiredRound = replica.requestConfirmation();
@@ -156,6 +169,7 @@ public final class CommitPipeline {
             if (batch.logged) {
                 store.getResults().commitThrough(batch.requiredIndex);
                 store.getResults().expireBefore(batch.expiryFloorMs);
+                committedLastId = batch.lastId;
             }
             batch.replies.recordLatencies(statistics, nowNs);
             batch.replies.sendReplies();

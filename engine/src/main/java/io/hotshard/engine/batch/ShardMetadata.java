@@ -2,6 +2,7 @@ package io.hotshard.engine.batch;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.replication.Replica;
 import io.hotshard.storage.rows.RowStore;
 
 /** A shard's time, expiry floor, ID counter and catalog version. Every logged batch ends with their current values. */
@@ -10,8 +11,12 @@ public final class ShardMetadata {
     /** Limits how many stored results a wall clock that jumps ahead can expire. */
     private static final int MAX_FLOOR_SPEED = 2;
 
+    /** More IDs than an executor can allocate in a millisecond. At this rate, IDs stay below 2^53 for 69 years. */
+    private static final long MAX_IDS_PER_MILLI = 4096;
+
     private static final int CATALOG_VERSION_OFFSET = 3 * Long.BYTES;
 
+    private final long clusterCreationTimeMs;
     private final long retentionMs;
     private final ByteWriter encoded = new ByteWriter();
     private long timeMs;
@@ -22,8 +27,10 @@ public final class ShardMetadata {
     private long loggedFloorMs;
     private boolean loggingRequired;
     private long floorUpdatedMs;
+    private boolean hasSkippedIds;
 
     public ShardMetadata(RowStore rows, long clusterCreationTimeMs, long retentionMs, long nowNs) {
+        this.clusterCreationTimeMs = clusterCreationTimeMs;
         this.retentionMs = retentionMs;
         if (rows.get(SystemTables.PARTITION_HASH, SystemTables.METADATA, 0, 0, encoded) == RowStore.ABSENT) {
             expiryFloorMs = clusterCreationTimeMs - retentionMs;
@@ -68,7 +75,15 @@ public final class ShardMetadata {
         }
     }
 
+    /**
+     * A term's first known time also skips every ID that the shard can have allocated by then. A shard cannot tell
+     * whether it was restored from copies, and only the clocks keep running across a restore.
+     */
     public void advanceTime(long quorumTimeMs, long nowNs) {
+        if (!hasSkippedIds && quorumTimeMs != Replica.UNKNOWN_TIME) {
+            hasSkippedIds = true;
+            raiseLastId((quorumTimeMs - clusterCreationTimeMs) * MAX_IDS_PER_MILLI);
+        }
         timeMs = Math.max(timeMs, quorumTimeMs);
         long nowMs = nowNs / NANOS_PER_MILLI;
         long floorLimitMs = expiryFloorMs + MAX_FLOOR_SPEED * (nowMs - floorUpdatedMs);
@@ -99,6 +114,19 @@ public final class ShardMetadata {
         return expired;
     }
 
+    public long getLastId() {
+        return lastId;
+    }
+
+    public void raiseLastId(long minLastId) {
+        lastId = Math.max(lastId, minLastId);
+    }
+
+    /** Returns false until {@link #advanceTime} has had a known time. An ID allocated earlier could repeat a lost one. */
+    public boolean canAllocateIds() {
+        return hasSkippedIds;
+    }
+
     /** Returns the next ID for a transaction, a scheduled call or a loan. An ID that commits is never reused. */
     public long allocateId() {
         return ++lastId;
@@ -114,7 +142,7 @@ public final class ShardMetadata {
     public void raiseTo(long otherTimeMs, long otherExpiryFloorMs, long otherLastId) {
         timeMs = Math.max(timeMs, otherTimeMs);
         expiryFloorMs = Math.max(expiryFloorMs, otherExpiryFloorMs);
-        lastId = Math.max(lastId, otherLastId);
+        raiseLastId(otherLastId);
     }
 
     boolean needsLogging() {
@@ -125,7 +153,8 @@ public final class ShardMetadata {
         encoded.clear();
         encoded.writeLong(expiryFloorMs);
         encoded.writeLong(timeMs);
-        encoded.writeLong(lastId);
+        // Each batch takes an ID, so that the counter identifies a position in the log.
+        encoded.writeLong(allocateId());
         encoded.writeLong(catalogVersion);
         effects.putSystemRow(SystemTables.METADATA, 0, 0, encoded);
         loggedTimeMs = timeMs;

@@ -25,6 +25,9 @@ public final class SystemTables {
     /** Range ownership and moves in progress. */
     public static final int MOVES = Table.MAX_ID + 6;
 
+    /** This shard's terms, and the positions of other shards' logs on which it depends. */
+    public static final int HISTORY = Table.MAX_ID + 7;
+
     private SystemTables() {}
 
     public static boolean isSystemTable(int tableId) {

@@ -33,9 +33,6 @@ import org.slf4j.LoggerFactory;
 final class Scheduler {
     private static final Logger LOGGER = LoggerFactory.getLogger(Scheduler.class);
 
-    /** A call ID ends in its shard's ID, so that it stays unique when the call moves to another shard. */
-    private static final int SHARD_ID_BITS = 20;
-
     private final int shardId;
     private final Clock clock;
     private final FunctionRunner runner;
@@ -74,12 +71,20 @@ final class Scheduler {
         output.writeInt(function.getId());
         function.getArgumentCodec().encode(arguments, output);
         long dueMs = Math.max(timeMs, metadata.getTimeMs());
-        ScheduledCall key = new ScheduledCall(dueMs, metadata.allocateId() << SHARD_ID_BITS | shardId);
+        ScheduledCall key = new ScheduledCall(dueMs, allocateCallId());
         cursor.includeKey(key);
         if (!isExecutingDueCall) {
             pacer.prepayCall();
         }
         return key;
+    }
+
+    /**
+     * The shard ID fills a call ID from the top, so that it stays unique when the call moves to another shard, and leaves
+     * the most bits for the counter. The sign bit separates it from the IDs of the first release.
+     */
+    private long allocateCallId() {
+        return Long.reverse(2L * shardId + 1) ^ metadata.allocateId();
     }
 
     /** Hands out all due calls again, after the served partitions have changed. */

@@ -2,20 +2,21 @@ package io.hotshard.engine.link;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.history.HistoryHeader;
 
 /**
  * What precedes the messages of a LOANS frame.
  *
  * @param isProbe whether the receiver must answer even if it has nothing to say
  */
-public record LinkHeader(int senderShardId, long senderTerm, boolean isProbe) {
+public record LinkHeader(int senderShardId, HistoryHeader history, boolean isProbe) {
     public void encode(ByteWriter writer) {
         writer.writeVarLong(senderShardId);
-        writer.writeVarLong(senderTerm);
+        history.encode(writer);
         writer.writeBoolean(isProbe);
     }
 
     public static LinkHeader decode(ByteReader reader) {
-        return new LinkHeader(reader.readVarInt(), reader.readVarLong(), reader.readBoolean());
+        return new LinkHeader(reader.readVarInt(), HistoryHeader.decode(reader), reader.readBoolean());
     }
 }

@@ -1,8 +1,10 @@
 package io.hotshard.engine.link;
 
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.history.PeerHistory;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * reply is late. Only a serving leader sends or answers these frames.
  *
  * <pre>
- * header senderShardId:var senderTerm:var isProbe:1 message*
+ * header senderShardId:var historyHeader isProbe:1 message*
  * </pre>
  */
 public final class ShardLink {
@@ -20,7 +22,9 @@ public final class ShardLink {
 
     private final ShardLinks links;
     private final int shardId;
-    private final ByteWriter frame = new ByteWriter();
+    private final PeerHistory history;
+    private final ByteWriter unsentMessages = new ByteWriter();
+    private boolean isFrameOpen;
     private int leaderNodeId;
     private long term;
     private long waitingSinceNs = NOT_WAITING;
@@ -28,9 +32,10 @@ public final class ShardLink {
     /** The latest messages that wait for a commit. */
     ShardLinks.@Nullable HeldMessages heldMessages;
 
-    ShardLink(ShardLinks links, int shardId) {
+    ShardLink(ShardLinks links, int shardId, PeerHistory history) {
         this.links = links;
         this.shardId = shardId;
+        this.history = history;
         this.leaderNodeId =
                 links.getReplicaNodeIds(shardId).stream().findFirst().orElse(Frames.NO_NODE);
     }
@@ -44,20 +49,24 @@ public final class ShardLink {
         return term;
     }
 
+    PeerHistory getHistory() {
+        return history;
+    }
+
     public void sendMessage(LinkMessage message) {
         openFrame();
-        message.encode(frame);
+        message.encode(unsentMessages);
         flushIfFull();
     }
 
     void sendEncodedMessages(ByteWriter messages) {
         openFrame();
-        frame.writeBytes(messages.getArray(), 0, messages.getLength());
+        unsentMessages.writeBytes(messages.getArray(), 0, messages.getLength());
         flushIfFull();
     }
 
     private void flushIfFull() {
-        if (frame.getLength() >= FULL_FRAME_BYTES) {
+        if (unsentMessages.getLength() >= FULL_FRAME_BYTES) {
             flushFrame();
         }
     }
@@ -81,32 +90,42 @@ public final class ShardLink {
 
     /** Makes the next flush send a frame, even one without messages. */
     void openFrame() {
-        if (frame.getLength() == 0) {
-            writeHeader(frame, false);
+        if (!isFrameOpen) {
+            isFrameOpen = true;
             links.scheduleFlush(this);
         }
     }
 
     void flushFrame() {
-        if (frame.getLength() > 0 && leaderNodeId != Frames.NO_NODE) {
-            links.getNetwork().sendFrame(leaderNodeId, frame.toByteArray());
+        if (isFrameOpen && leaderNodeId != Frames.NO_NODE && links.canExchangeFrames() && !history.hasConflict()) {
+            ByteWriter header = encodeHeader(false);
+            byte[] frame = Arrays.copyOf(header.getArray(), header.getLength() + unsentMessages.getLength());
+            System.arraycopy(unsentMessages.getArray(), 0, frame, header.getLength(), unsentMessages.getLength());
+            links.getNetwork().sendFrame(leaderNodeId, frame);
         }
-        frame.clear();
+        isFrameOpen = false;
+        unsentMessages.clear();
     }
 
     void probeIfSilent(long nowNs) {
         if (waitingSinceNs <= nowNs - PROBE_INTERVAL_NS) {
             waitingSinceNs = nowNs;
-            ByteWriter probe = new ByteWriter();
-            writeHeader(probe, true);
-            for (int nodeId : links.getReplicaNodeIds(shardId)) {
-                links.getNetwork().sendFrame(nodeId, probe.toByteArray());
-            }
+            probeReplicas();
         }
     }
 
-    private void writeHeader(ByteWriter writer, boolean isProbe) {
+    void probeReplicas() {
+        links.getReplicaNodeIds(shardId).forEach(this::probeNode);
+    }
+
+    void probeNode(int nodeId) {
+        links.getNetwork().sendFrame(nodeId, encodeHeader(true).toByteArray());
+    }
+
+    private ByteWriter encodeHeader(boolean isProbe) {
+        ByteWriter writer = new ByteWriter();
         Frames.writeHeader(writer, FrameType.LOANS, shardId);
-        new LinkHeader(links.getLocalShardId(), links.getLocalTerm(), isProbe).encode(writer);
+        new LinkHeader(links.getLocalShardId(), history.createHeader(), isProbe).encode(writer);
+        return writer;
     }
 }

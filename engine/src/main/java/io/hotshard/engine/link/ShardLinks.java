@@ -2,6 +2,9 @@ package io.hotshard.engine.link;
 
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.CommitPipeline;
+import io.hotshard.engine.history.Histories;
+import io.hotshard.engine.history.PeerHistory;
+import io.hotshard.engine.history.PeerHistory.Verdict;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.PeerNetwork;
 import java.util.ArrayList;
@@ -30,6 +33,8 @@ public final class ShardLinks {
     private final Supplier<Directory> directory;
     private final PeerNetwork network;
     private final CommitPipeline pipeline;
+    private final Histories histories;
+    private final HistoryProber historyProber;
     private final Int2ObjectHashMap<ShardLink> linksByShardId = new Int2ObjectHashMap<>();
     private final List<ShardLink> unflushedLinks = new ArrayList<>();
     private long nextFlushNs;
@@ -39,12 +44,16 @@ public final class ShardLinks {
             long localTerm,
             Supplier<Directory> directory,
             PeerNetwork network,
-            CommitPipeline pipeline) {
+            CommitPipeline pipeline,
+            Histories histories) {
         this.localShardId = localShardId;
         this.localTerm = localTerm;
         this.directory = directory;
         this.network = network;
         this.pipeline = pipeline;
+        this.histories = histories;
+        this.historyProber =
+                new HistoryProber(histories, shardId -> getLink(shardId).probeReplicas());
     }
 
     public int getLocalShardId() {
@@ -58,19 +67,27 @@ public final class ShardLinks {
     public ShardLink getLink(int shardId) {
         ShardLink link = linksByShardId.get(shardId);
         if (link == null) {
-            link = new ShardLink(this, shardId);
+            link = new ShardLink(this, shardId, histories.getPeer(shardId));
             linksByShardId.put(shardId, link);
         }
         return link;
     }
 
-    /** Returns the link of a frame with header, or null if the frame is from a deposed leader. */
-    public @Nullable ShardLink receiveHeader(int senderNodeId, LinkHeader header, LeaderListener listener) {
-        ShardLink link = getLink(header.senderShardId());
-        long senderTerm = header.senderTerm();
-        if (senderTerm < link.getTerm()) {
+    /** Returns the link of a frame with header, or null unless {@link PeerHistory} accepts the frame. */
+    public @Nullable ShardLink receiveHeader(
+            int senderNodeId, LinkHeader header, boolean hasMessages, LeaderListener listener) {
+        if (!canExchangeFrames()) {
             return null;
         }
+        ShardLink link = getLink(header.senderShardId());
+        Verdict verdict = link.getHistory().checkHeader(header.history(), hasMessages);
+        if (verdict == Verdict.REQUEST_CONFIRMATION) {
+            link.probeNode(senderNodeId);
+        }
+        if (verdict != Verdict.ACCEPT) {
+            return null;
+        }
+        long senderTerm = header.history().position().term();
         boolean termAdvanced = senderTerm > link.getTerm();
         if (link.observeLeader(senderNodeId, senderTerm)) {
             listener.resendToNewLeader(link);
@@ -103,7 +120,7 @@ public final class ShardLinks {
 
     /** Flushes if that is due, and returns when it next is. */
     public long flushLinks(long nowNs) {
-        if (unflushedLinks.isEmpty()) {
+        if (unflushedLinks.isEmpty() || !canExchangeFrames()) {
             return Long.MAX_VALUE;
         }
         if (nowNs < nextFlushNs) {
@@ -116,7 +133,11 @@ public final class ShardLinks {
         return Long.MAX_VALUE;
     }
 
-    public void probeSilentLinks(long nowNs) {
+    public void sendDueProbes(long nowNs) {
+        if (!canExchangeFrames()) {
+            return;
+        }
+        historyProber.sendDueProbes(nowNs);
         for (ShardLink link : linksByShardId.values()) {
             link.probeIfSilent(nowNs);
         }
@@ -126,6 +147,10 @@ public final class ShardLinks {
     List<Integer> getReplicaNodeIds(int shardId) {
         Directory current = directory.get();
         return shardId < current.getShardCount() ? current.getReplicaNodeIds(shardId) : List.of();
+    }
+
+    boolean canExchangeFrames() {
+        return histories.isTermStarted();
     }
 
     PeerNetwork getNetwork() {

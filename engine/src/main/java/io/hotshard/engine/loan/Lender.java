@@ -45,6 +45,7 @@ final class Lender {
     private final EffectWriter effects;
     private final ShardMetadata metadata;
     private final BooleanSupplier canGrow;
+    private final long lastIdOfEarlierTerms;
     private final OwnedRows ownedRows = new OwnedRows();
     private final Long2ObjectHashMap<Loan> loansById = new Long2ObjectHashMap<>();
     private final Set<AcquireId> waitingAcquireIds = new HashSet<>();
@@ -63,6 +64,7 @@ final class Lender {
         this.effects = effects;
         this.metadata = metadata;
         this.canGrow = canGrow;
+        this.lastIdOfEarlierTerms = metadata.getLastId();
         effects.getRows()
                 .scanPartition(
                         SystemTables.PARTITION_HASH, SystemTables.LOANS, 0, 0, (_, _, loanId, _, value, length) -> {
@@ -200,10 +202,11 @@ final class Lender {
         return row != null && row.pinCount > 0 ? row : null;
     }
 
-    /** Recalls the loans that the link's shard took under an earlier leader. */
+    /** Recalls the loans to the link's shard that an earlier leader of either shard acquired or granted. */
     void recallLoansOfEarlierTerms(ShardLink link) {
         for (Loan loan : loansById.values()) {
-            if (loan.borrowerShardId == link.getShardId() && loan.borrowerTerm < link.getTerm()) {
+            if (loan.borrowerShardId == link.getShardId()
+                    && (loan.borrowerTerm < link.getTerm() || loan.loanId <= lastIdOfEarlierTerms)) {
                 recallLoan(loan);
             }
         }

@@ -1,5 +1,6 @@
 package io.hotshard.server.admin;
 
+import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.ReplicaSet;
@@ -37,10 +38,15 @@ final class ClusterAssessment {
     }
 
     ClusterStatus createStatus() {
-        List<ShardSummary> shardSummaries =
-                shardsById.values().stream().map(ShardAssessment::createSummary).toList();
-        List<HotPartition> hotPartitions = shardsById.values().stream()
+        List<ShardStatus> leaders = shardsById.values().stream()
                 .flatMap(shard -> shard.findLeader().stream())
+                .toList();
+        HistoryAssessment histories = new HistoryAssessment(leaders);
+        List<ShardSummary> shardSummaries = shardsById.values().stream()
+                .map(ShardAssessment::createSummary)
+                .map(histories::addProblem)
+                .toList();
+        List<HotPartition> hotPartitions = leaders.stream()
                 .flatMap(leader -> leader.engine().hotPartitions().stream())
                 .sorted(Comparator.comparingLong(HotPartition::callsPerSecond).reversed())
                 .limit(MAX_HOT_PARTITIONS)
@@ -53,6 +59,7 @@ final class ClusterAssessment {
                         .toList(),
                 shardSummaries.subList(0, shardSummaries.size() - 1),
                 shardSummaries.getLast(),
+                histories.listConflicts(),
                 listIsolations(),
                 describeOperations(),
                 hotPartitions);

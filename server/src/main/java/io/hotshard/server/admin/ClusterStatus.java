@@ -9,9 +9,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state of a cluster, combined from the reports of its nodes.
  *
- * @param healthy whether every shard has a leader and all its replicas are verified and caught up
+ * @param healthy whether every shard has a leader, all its replicas are verified and caught up, and it has the history on which other shards depend
  * @param shards indexed by shard ID; empty if no node is reachable
  * @param directory the shard that stores the placement; null if no node is reachable
+ * @param historyConflicts the shards that serve, but need a recovery
  * @param isolations the partitions that have a shard of their own
  * @param operations the changes of placement that are in progress
  * @param hotPartitions the busiest partitions of the cluster, in descending order
@@ -21,11 +22,16 @@ public record ClusterStatus(
         List<NodeSummary> nodes,
         List<ShardSummary> shards,
         @Nullable ShardSummary directory,
+        List<HistoryConflict> historyConflicts,
         List<IsolationSummary> isolations,
         List<String> operations,
         List<HotPartition> hotPartitions) {
     public boolean hasWarmingNode() {
         return nodes.stream().anyMatch(NodeSummary::warmingUp);
+    }
+
+    public boolean hasHistoryConflict(int shardId) {
+        return historyConflicts.stream().anyMatch(conflict -> conflict.shardId() == shardId);
     }
 
     /** Returns the data shards, followed by the directory shard. */
@@ -77,6 +83,21 @@ public record ClusterStatus(
                             voters -> voters.stream().filter(nodeIds::contains).count() > voters.size() / 2);
         }
 
+        /** Returns this shard as unhealthy, with newProblem ahead of any other. */
+        ShardSummary withProblem(String newProblem) {
+            return new ShardSummary(
+                    shardId,
+                    false,
+                    leaderNodeId,
+                    term,
+                    rowCount,
+                    queuedCallCount,
+                    replicas,
+                    voterSets,
+                    neededNodeIds,
+                    problem == null ? newProblem : newProblem + "; " + problem);
+        }
+
         /** Returns the node IDs of the replicas that meet condition. */
         public List<Integer> selectNodeIds(Predicate<ReplicaSummary> condition) {
             return replicas.stream()
@@ -90,6 +111,9 @@ public record ClusterStatus(
             return isMajority(voterSets, selectNodeIds(condition));
         }
     }
+
+    /** shardId has lost committed history on which dependentShardIds depend. */
+    public record HistoryConflict(int shardId, List<Integer> dependentShardIds) {}
 
     /** An isolated partition. automatic tells whether the controller, and not an operator, isolated it. */
     public record IsolationSummary(String partition, int shardId, boolean automatic) {}

@@ -15,11 +15,13 @@ import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-@Command(name = "recover", description = "Forces an unavailable shard to resume. Can lose acknowledged transactions.")
+@Command(
+        name = "recover",
+        description = "Resumes a shard that is unavailable or has lost history. Can lose acknowledged transactions.")
 final class RecoverCommand extends ClusterCommand {
     private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(30);
 
-    @Option(names = "--shard", paramLabel = "ID", required = true, description = "The unavailable shard.")
+    @Option(names = "--shard", paramLabel = "ID", required = true, description = "The shard that status names.")
     private int shardId;
 
     @Option(names = "--accept-data-loss", description = "Confirms the risk. Without this, nothing changes.")
@@ -30,12 +32,12 @@ final class RecoverCommand extends ClusterCommand {
         AdminClient admin = new AdminClient(readClusterFile());
         ClusterStatus status = admin.getClusterStatus();
         List<ShardSummary> shards = Stream.concat(
-                        Stream.of(getUnavailableShard(status)),
+                        Stream.of(getRecoverableShard(status)),
                         Stream.ofNullable(status.directory()).filter(RecoverCommand::needsAndAllowsRecovery))
                 .distinct()
                 .toList();
         for (ShardSummary shard : shards) {
-            getErrorOutput().print(describeRisk(shard, selectTrustedNodeIds(shard)));
+            getErrorOutput().print(describeRisk(shard));
         }
         if (!dataLossAccepted) {
             getErrorOutput().println("Nothing was changed. To proceed, repeat the command with --accept-data-loss.");
@@ -50,8 +52,12 @@ final class RecoverCommand extends ClusterCommand {
     }
 
     private static void recoverShard(AdminClient admin, ShardSummary shard) throws IOException {
-        for (int nodeId : selectTrustedNodeIds(shard)) {
-            admin.forceVerification(nodeId, shard.shardId());
+        if (shard.leaderNodeId() != null) {
+            admin.acceptDataLoss(shard.leaderNodeId(), shard.shardId());
+        } else {
+            for (int nodeId : selectTrustedNodeIds(shard)) {
+                admin.forceVerification(nodeId, shard.shardId());
+            }
         }
         admin.waitForStatus(
                 status -> status.listAllShards().stream()
@@ -92,19 +98,26 @@ final class RecoverCommand extends ClusterCommand {
         return trustedNodeIds;
     }
 
-    private static String describeRisk(ShardSummary shard, List<Integer> trustedNodeIds) {
+    private static String describeRisk(ShardSummary shard) {
         if (shard.shardId() == DirectoryShard.SHARD_ID) {
             return "The directory is " + shard.problem() + ". Recovery restores it from the nodes' cached copies.\n";
+        }
+        if (shard.leaderNodeId() != null) {
+            return """
+                Shard %d is %s.
+                Recovery continues without that history. Its ACKNOWLEDGED TRANSACTIONS ARE LOST for good, a retry can take
+                effect twice, and a transaction that involved another shard can remain applied there only.
+                """.formatted(shard.shardId(), shard.problem());
         }
         return """
             Shard %d is %s.
             Recovery trusts the replicas on nodes %s as they are. If one of their disks was emptied, damaged or
             restored from a copy, ACKNOWLEDGED TRANSACTIONS CAN BE LOST for good, a retry can take effect twice, and
             rows that were lent between shards can disagree. Bringing a missing node back with its data has no such risk.
-            """.formatted(shard.shardId(), shard.problem(), trustedNodeIds);
+            """.formatted(shard.shardId(), shard.problem(), selectTrustedNodeIds(shard));
     }
 
-    private ShardSummary getUnavailableShard(ClusterStatus status) throws IOException {
+    private ShardSummary getRecoverableShard(ClusterStatus status) throws IOException {
         if (status.shards().isEmpty()) {
             throw new IOException(
                     "no node gave its status: " + status.nodes().getFirst().error());
@@ -114,7 +127,7 @@ final class RecoverCommand extends ClusterCommand {
                 .findFirst()
                 .orElseThrow(() -> new ConfigurationException(
                         "shardId=" + shardId + " is not one of the shards that 'hotshard status' lists"));
-        if (shard.leaderNodeId() != null) {
+        if (shard.leaderNodeId() != null && !status.hasHistoryConflict(shardId)) {
             throw new ConfigurationException(
                     "shardId=" + shardId + " has leader node " + shard.leaderNodeId() + " and needs no recovery");
         }

@@ -196,6 +196,30 @@ final class CommandLineTest {
     }
 
     @Test
+    void recoverSettlesShardThatWasRestoredFromOlderCopies() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 3, Transport.LOOPBACK, Map.of()).startAllNodes()) {
+            cluster.fundWallets();
+            cluster.close();
+            cluster.backUpShard(1);
+            cluster.startAllNodes().fundWallets();
+            cluster.close();
+            cluster.restoreShard(1);
+            for (int nodeId = 0; nodeId < 3; nodeId++) {
+                cluster.startNode(nodeId);
+            }
+
+            assertFalse(cluster.waitForStatus(status -> status.healthy() || status.hasHistoryConflict(1))
+                    .healthy());
+            assertTrue(runToSuccess("status --cluster FILE")
+                    .contains("shard 1: missing history that is required by shard "));
+            assertFailure("recover --cluster FILE --shard 1", "ACKNOWLEDGED TRANSACTIONS ARE LOST");
+            runToSuccess("recover --cluster FILE --shard 1 --accept-data-loss");
+            cluster.admin.waitUntilHealthy(TestCluster.TIMEOUT);
+            cluster.fundWallets();
+        }
+    }
+
+    @Test
     void addsNodeWithCertificateAndRemovesAnother() throws IOException {
         Map<String, Long> settings = Map.of("controlPollIntervalMs", 200L, "balanceDelayMs", 0L);
         try (TestCluster cluster = new TestCluster(directory, 3, Transport.TLS, settings).startAllNodes()) {

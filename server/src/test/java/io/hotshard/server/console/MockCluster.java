@@ -105,6 +105,7 @@ final class MockCluster implements AutoCloseable {
                 .collect(Collectors.joining(","));
         return """
                 {"shardId": %d, "nodeId": %d, "serving": %b, "rowCount": 1000000, "engine": %s,
+                 "history": {"conflictingShardIds": [], "uncheckedShardIds": []},
                  "replica": {"role": "%s", "term": 1, "verified": true, "followers": [%s],
                   "membership": {"voterNodeIds": %s, "outgoingVoterNodeIds": []}}}""".formatted(
                         shardId,

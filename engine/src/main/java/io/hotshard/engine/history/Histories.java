@@ -1,0 +1,81 @@
+package io.hotshard.engine.history;
+
+import io.hotshard.engine.batch.CommitPipeline;
+import io.hotshard.engine.batch.ShardMetadata;
+import io.hotshard.engine.history.HistoryTable.RowKind;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * A leader's record of its shard's history, and of how far the shard depends on those of its peers: the shards with
+ * which it has exchanged frames. It detects the loss of committed entries that another shard has acted on.
+ * journal/shard-history.md gives the argument.
+ */
+public final class Histories {
+    private final int shardId;
+    private final CommitPipeline pipeline;
+    private final HistoryTable table;
+    private final LocalHistory localHistory;
+    private final SortedMap<Integer, PeerHistory> peersByShardId = new TreeMap<>();
+    private final List<PeerHistory> unloggedPeers = new ArrayList<>();
+
+    /** Must precede the term's first change to the ID counter of metadata. nonce is random. */
+    public Histories(int shardId, long term, int nonce, CommitPipeline pipeline, ShardMetadata metadata) {
+        this.shardId = shardId;
+        this.pipeline = pipeline;
+        this.table = new HistoryTable(pipeline.getEffects());
+        this.localHistory = new LocalHistory(new HistoryPosition(term, nonce, 0), table, pipeline, metadata);
+        table.listShardIds(RowKind.DEPENDENCY).forEach(this::getPeer);
+        table.listShardIds(RowKind.CONFLICT).forEach(this::getPeer);
+    }
+
+    /** Returns whether this term has a committed position and can allocate IDs. Until then, it exchanges no frames. */
+    public boolean isTermStarted() {
+        return localHistory.isTermStarted();
+    }
+
+    public PeerHistory getPeer(int peerShardId) {
+        return peersByShardId.computeIfAbsent(
+                peerShardId, _ -> new PeerHistory(shardId, peerShardId, localHistory, table, pipeline, unloggedPeers));
+    }
+
+    /**
+     * Must precede the end of each batch, so that no effect of a message commits before the dependency on its sender.
+     * A batch of reads stays unlogged.
+     */
+    public void logDependencies() {
+        if (pipeline.isOpenBatchLogged()) {
+            unloggedPeers.forEach(PeerHistory::logDependency);
+            unloggedPeers.clear();
+        }
+    }
+
+    /** Returns the highest lost term on which a peer is known to depend, or 0. */
+    public long findHighestLostTerm() {
+        return table.listShardIds(RowKind.CONFLICT).stream()
+                .mapToLong(peerShardId ->
+                        table.readPosition(RowKind.CONFLICT, peerShardId).term())
+                .max()
+                .orElse(0);
+    }
+
+    public List<Integer> listConsistentShardIds() {
+        return selectShardIds(PeerHistory::isConsistent);
+    }
+
+    public HistoryStatus getStatus() {
+        return new HistoryStatus(
+                selectShardIds(PeerHistory::isConflictCommitted),
+                selectShardIds(peer -> !peer.isConsistent() && !peer.isConflictCommitted()));
+    }
+
+    private List<Integer> selectShardIds(Predicate<PeerHistory> condition) {
+        return peersByShardId.values().stream()
+                .filter(condition)
+                .map(PeerHistory::getShardId)
+                .toList();
+    }
+}

@@ -1,0 +1,24 @@
+package io.hotshard.engine.history;
+
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+
+/**
+ * What a frame between two shards says about their histories.
+ *
+ * @param position the sender's committed history, which covers everything that the frame's messages reflect
+ * @param dependency the receiver's history on which the sender depends
+ * @param confirmedDependency a dependency of the receiver on an earlier term, which the sender has checked, or NONE
+ */
+public record HistoryHeader(HistoryPosition position, HistoryPosition dependency, HistoryPosition confirmedDependency) {
+    public static HistoryHeader decode(ByteReader reader) {
+        return new HistoryHeader(
+                HistoryPosition.decode(reader), HistoryPosition.decode(reader), HistoryPosition.decode(reader));
+    }
+
+    public void encode(ByteWriter writer) {
+        position.encode(writer);
+        dependency.encode(writer);
+        confirmedDependency.encode(writer);
+    }
+}

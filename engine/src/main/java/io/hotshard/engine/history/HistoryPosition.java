@@ -1,0 +1,36 @@
+package io.hotshard.engine.history;
+
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+
+/**
+ * Identifies a committed prefix of one shard's log.
+ *
+ * @param nonce drawn by the term's leader, since a shard that is restored from copies can repeat a term
+ * @param lastId the shard's ID counter, which every logged batch increases; 0 stands for the term's first batch
+ */
+public record HistoryPosition(long term, int nonce, long lastId) {
+    /** The empty prefix. */
+    public static final HistoryPosition NONE = new HistoryPosition(0, 0, 0);
+
+    public static HistoryPosition decode(ByteReader reader) {
+        long term = reader.readVarLong();
+        return term == 0 ? NONE : new HistoryPosition(term, reader.readInt(), reader.readVarLong());
+    }
+
+    public void encode(ByteWriter writer) {
+        writer.writeVarLong(term);
+        if (term != 0) {
+            writer.writeInt(nonce);
+            writer.writeVarLong(lastId);
+        }
+    }
+
+    boolean isInSameTerm(HistoryPosition other) {
+        return term == other.term && nonce == other.nonce;
+    }
+
+    HistoryPosition withLastId(long newLastId) {
+        return new HistoryPosition(term, nonce, newLastId);
+    }
+}

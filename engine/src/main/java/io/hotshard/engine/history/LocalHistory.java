@@ -1,0 +1,63 @@
+package io.hotshard.engine.history;
+
+import io.hotshard.engine.batch.CommitPipeline;
+import io.hotshard.engine.batch.ShardMetadata;
+import io.hotshard.engine.history.HistoryTable.RowKind;
+import io.hotshard.replication.Terms;
+
+/** Tells which positions this shard's log has passed through. It keeps one row per term, which outlives compaction. */
+final class LocalHistory {
+    private final HistoryTable table;
+    private final CommitPipeline pipeline;
+    private final ShardMetadata metadata;
+    private final HistoryPosition termStart;
+
+    /** Logs the end of the previous term. metadata must still have the last logged ID. */
+    LocalHistory(HistoryPosition termStart, HistoryTable table, CommitPipeline pipeline, ShardMetadata metadata) {
+        this.table = table;
+        this.pipeline = pipeline;
+        this.metadata = metadata;
+        this.termStart = termStart;
+        HistoryPosition previousStart = table.readPosition(RowKind.LATEST_TERM, 0);
+        if (!previousStart.equals(HistoryPosition.NONE)) {
+            table.writePosition(RowKind.TERM_END, previousStart.term(), previousStart.withLastId(metadata.getLastId()));
+        }
+        table.writePosition(RowKind.LATEST_TERM, 0, termStart);
+    }
+
+    boolean isTermStarted() {
+        return pipeline.getCommittedLastId() > 0 && metadata.canAllocateIds();
+    }
+
+    HistoryPosition getCommittedPosition() {
+        return termStart.withLastId(pipeline.getCommittedLastId());
+    }
+
+    boolean isInCurrentTerm(HistoryPosition position) {
+        return position.isInSameTerm(termStart);
+    }
+
+    boolean containsPosition(HistoryPosition position) {
+        if (isInCurrentTerm(position) || position.equals(HistoryPosition.NONE)) {
+            return true;
+        }
+        HistoryPosition termEnd = table.readPosition(RowKind.TERM_END, position.term());
+        return position.isInSameTerm(termEnd) && position.lastId() <= termEnd.lastId();
+    }
+
+    /** Returns whether an operator has recovered this shard since it was at lostPosition. */
+    boolean isLossAccepted(HistoryPosition lostPosition) {
+        return Terms.getRecoveryEpoch(lostPosition.term()) < Terms.getRecoveryEpoch(termStart.term());
+    }
+
+    /** Moves the ID counter past the IDs of lostPosition, whatever the clocks say. Returns whether that has committed. */
+    boolean skipLostIds(HistoryPosition lostPosition) {
+        metadata.raiseLastId(lostPosition.lastId());
+        if (lostPosition.lastId() <= pipeline.getCommittedLastId()) {
+            return true;
+        }
+        // Only a batch with an effect logs the counter.
+        table.writePosition(RowKind.LATEST_TERM, 0, termStart);
+        return false;
+    }
+}

@@ -1,0 +1,147 @@
+package io.hotshard.engine.history;
+
+import static io.hotshard.engine.history.HistoryPosition.NONE;
+
+import io.hotshard.engine.batch.CommitPipeline;
+import io.hotshard.engine.history.HistoryTable.RowKind;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether this shard and one peer may exchange messages: each must have the history on which the other depends.
+ *
+ * <p>Only the peer can tell whether its new term extends a position of an earlier one. So the frames of a new term are
+ * admitted once they confirm the dependency, which a deposed leader or a restored shard cannot do.
+ */
+public final class PeerHistory {
+    /** What to do with a frame from the peer. */
+    public enum Verdict {
+        ACCEPT,
+        /** Drop it, and send its sender the dependency. */
+        REQUEST_CONFIRMATION,
+        DROP
+    }
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(PeerHistory.class);
+
+    private final int localShardId;
+    private final int peerShardId;
+    private final LocalHistory localHistory;
+    private final HistoryTable table;
+    private final CommitPipeline pipeline;
+    private final List<PeerHistory> unloggedPeers;
+
+    private HistoryPosition dependency;
+    private boolean isDependencyLogged = true;
+    private HistoryPosition confirmedDependency = NONE;
+    private boolean hasAcceptedFrame;
+    private boolean hasConflict;
+
+    /** A deposed leader lacks its successor's history too, so only the commit of a conflict proves a loss. */
+    private boolean isConflictCommitted;
+
+    /** Adds itself to unloggedPeers whenever it needs {@link #logDependency}. */
+    PeerHistory(
+            int localShardId,
+            int peerShardId,
+            LocalHistory localHistory,
+            HistoryTable table,
+            CommitPipeline pipeline,
+            List<PeerHistory> unloggedPeers) {
+        this.localShardId = localShardId;
+        this.peerShardId = peerShardId;
+        this.localHistory = localHistory;
+        this.table = table;
+        this.pipeline = pipeline;
+        this.unloggedPeers = unloggedPeers;
+        dependency = table.readPosition(RowKind.DEPENDENCY, peerShardId);
+        HistoryPosition lostPosition = table.readPosition(RowKind.CONFLICT, peerShardId);
+        if (localHistory.isLossAccepted(lostPosition)) {
+            table.deletePosition(RowKind.CONFLICT, peerShardId);
+        } else if (!lostPosition.equals(NONE)) {
+            hasConflict = true;
+            isConflictCommitted = true;
+        }
+    }
+
+    /** Returns whether this leader lacks history on which the peer depends. It must then send no message. */
+    public boolean hasConflict() {
+        return hasConflict;
+    }
+
+    public HistoryHeader createHeader() {
+        return new HistoryHeader(localHistory.getCommittedPosition(), dependency, confirmedDependency);
+    }
+
+    /** Checks a frame's header. If the frame is accepted and hasMessages, this shard depends on its position. */
+    public Verdict checkHeader(HistoryHeader header, boolean hasMessages) {
+        if (hasConflict || !satisfyDependency(header.dependency())) {
+            return Verdict.DROP;
+        }
+        confirmedDependency = localHistory.isInCurrentTerm(header.dependency()) ? NONE : header.dependency();
+        HistoryPosition position = header.position();
+        if (!position.isInSameTerm(dependency)) {
+            if (!dependency.equals(NONE) && !dependency.equals(header.confirmedDependency())) {
+                return Verdict.REQUEST_CONFIRMATION;
+            }
+            setDependency(position.withLastId(0));
+        }
+        if (hasMessages && position.lastId() > dependency.lastId()) {
+            setDependency(position);
+        }
+        hasAcceptedFrame = true;
+        return Verdict.ACCEPT;
+    }
+
+    int getShardId() {
+        return peerShardId;
+    }
+
+    /** Returns whether this leader has found that both shards have the history on which the other depends. */
+    boolean isConsistent() {
+        return hasAcceptedFrame && !hasConflict;
+    }
+
+    boolean isConflictCommitted() {
+        return isConflictCommitted;
+    }
+
+    void logDependency() {
+        table.writePosition(RowKind.DEPENDENCY, peerShardId, dependency);
+        isDependencyLogged = true;
+    }
+
+    private void setDependency(HistoryPosition position) {
+        dependency = position;
+        if (isDependencyLogged) {
+            isDependencyLogged = false;
+            unloggedPeers.add(this);
+        }
+    }
+
+    /** Returns whether this shard has peerDependency, or may continue without it. */
+    private boolean satisfyDependency(HistoryPosition peerDependency) {
+        if (localHistory.containsPosition(peerDependency)) {
+            return true;
+        }
+        if (localHistory.isLossAccepted(peerDependency)) {
+            return localHistory.skipLostIds(peerDependency);
+        }
+        logConflict(peerDependency);
+        return false;
+    }
+
+    private void logConflict(HistoryPosition lostPosition) {
+        hasConflict = true;
+        table.writePosition(RowKind.CONFLICT, peerShardId, lostPosition);
+        pipeline.runAfterCommit(() -> {
+            isConflictCommitted = true;
+            LOGGER.error(
+                    "shardId={} has lost {}, on which shardId={} depends; they exchange no loans until it is recovered",
+                    localShardId,
+                    lostPosition,
+                    peerShardId);
+        });
+    }
+}

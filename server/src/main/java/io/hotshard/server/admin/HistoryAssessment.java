@@ -1,0 +1,59 @@
+package io.hotshard.server.admin;
+
+import io.hotshard.cluster.ShardStatus;
+import io.hotshard.server.admin.ClusterStatus.HistoryConflict;
+import io.hotshard.server.admin.ClusterStatus.ShardSummary;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** Judges whether each shard has the history on which the others depend, by the reports of their leaders. */
+final class HistoryAssessment {
+    private final NavigableMap<Integer, ShardStatus> leadersByShardId = new TreeMap<>();
+
+    HistoryAssessment(List<ShardStatus> leaders) {
+        leaders.forEach(leader -> leadersByShardId.put(leader.shardId(), leader));
+    }
+
+    List<HistoryConflict> listConflicts() {
+        return leadersByShardId.values().stream()
+                .map(leader -> new HistoryConflict(leader.shardId(), listDependentShardIds(leader)))
+                .filter(conflict -> !conflict.dependentShardIds().isEmpty())
+                .toList();
+    }
+
+    /** Returns shard, marked as unhealthy if it has a conflict or may still find one. */
+    ShardSummary addProblem(ShardSummary shard) {
+        ShardStatus leader = leadersByShardId.get(shard.shardId());
+        if (leader == null) {
+            return shard;
+        }
+        List<Integer> dependentShardIds = listDependentShardIds(leader);
+        if (!dependentShardIds.isEmpty()) {
+            return shard.withProblem("missing history that is required by " + formatShardIds(dependentShardIds)
+                    + ", so they exchange no loans; see 'hotshard recover --shard " + shard.shardId() + "'");
+        }
+        // A shard without a leader is reported as that, and not again by each of its peers.
+        List<Integer> uncheckedShardIds = leader.history().uncheckedShardIds().stream()
+                .filter(leadersByShardId::containsKey)
+                .filter(shardId -> !dependsOnLostHistory(shard.shardId(), shardId))
+                .toList();
+        return uncheckedShardIds.isEmpty()
+                ? shard
+                : shard.withProblem("comparing its history with " + formatShardIds(uncheckedShardIds));
+    }
+
+    private boolean dependsOnLostHistory(int shardId, int peerShardId) {
+        ShardStatus peer = leadersByShardId.get(peerShardId);
+        return peer != null && listDependentShardIds(peer).contains(shardId);
+    }
+
+    private static List<Integer> listDependentShardIds(ShardStatus leader) {
+        return leader.history().conflictingShardIds();
+    }
+
+    private static String formatShardIds(List<Integer> shardIds) {
+        return shardIds.stream().map(StatusReport::formatShardName).collect(Collectors.joining(", "));
+    }
+}
