@@ -40,7 +40,7 @@ final class Candidate implements Role {
     public long poll() {
         if (context.getNowNs() >= retryDeadlineNs) {
             retryDeadlineNs = context.getNowNs() + context.drawDelayNs(retryDelayNs);
-            retryDelayNs = Math.min(2 * retryDelayNs, context.electionTimeoutNs / 2);
+            retryDelayNs = Math.min(2 * retryDelayNs, context.electionTimeoutNs / 4);
             if (!context.isSavingVote()) {
                 startPreVote();
             }
