@@ -47,7 +47,7 @@ A checkpoint has a position P, after which the log is replayed, and an end E. Bo
 A follower never installs a checkpoint whose P its log holds, because the reset would discard acknowledged entries. For the same reason it accepts no entries during an installation.
 
 ## Forced verification
-It adds 1,000,000 to the term, so that the survivors reuse no term of the lost replicas. A lost replica that returns has its log truncated as usual. If its checkpoint holds lost entries, it detects the conflict and stops, and the error says to empty its directory. Forcing exactly the intact replicas loses nothing.
+It moves the term to the next multiple of 10^9 ([shard-history.md](shard-history.md#recovery)), so that the survivors reuse no term of the lost replicas. A lost replica that returns has its log truncated as usual. If its checkpoint holds lost entries, it detects the conflict and stops, and the error says to empty its directory. Forcing exactly the intact replicas loses nothing.
 
 At first a rejoining replica never voted, so a full power loss that also damaged one disk needed this command; 38% of the randomized seeds used it. Now no seed needs it in order to recover.
 

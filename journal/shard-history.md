@@ -1,0 +1,68 @@
+# Shards whose histories disagree
+
+## The problem
+A forced recovery, or a restore of all of a shard's replicas, loses committed entries that other shards have acted on.
+`DataLossScenarioTest` reproduced four consequences before the fix, and all 20 seeds of `DataLossSimulationTest` failed.
+
+- An owner reissued loan IDs, so the return of a lost loan wrote its value into another row.
+- A restored borrower repeated a term and its acquire numbers, and accepted an old grant for another row.
+- A borrower whose term had gone down was ignored as a deposed leader, so its rows stayed lent.
+- Copies of different times formed a healthy cluster in which a payment had been received but never paid.
+
+## Detection
+A **position** is a term, a random nonce of that term, and the shard's ID counter, which every logged batch increases. A
+shard keeps the last position of each of its terms, one small row per election, so it can tell whether its log passed
+through a position however much was compacted. Every link frame names the sender's committed position, and the receiver's
+position on which the sender depends. A dependency is logged no later than the effects of the messages that created it.
+So a set of restored logs is a consistent cut exactly when each contains all dependencies on it.
+
+A leader that lacks a dependency logs a conflict and drops that peer's frames. **A committed conflict is a real loss:** only
+committed positions are sent, a leader has all committed entries of earlier terms, and a leader that hears of a committed
+later term can commit nothing more.
+
+The dependent shard must not overwrite its evidence with a position of the restored shard's new term. So it accepts a new
+term only from a frame that echoes its dependency as checked. A deposed leader cannot produce that echo either, which
+replaced the comparison of terms on a link.
+
+| Option (reasoned, not built) | Why not |
+|---|---|
+| Compare log indexes or counters | A restored shard passes its lost position after a few local transactions |
+| Terms without a nonce | A restored shard repeats its terms |
+| Collect all dependencies in `status` | A million entries at 1,000 shards, and loans continue until someone looks |
+| Every new leader greets all shards | Three million frames after a full restart of 1,000 shards, even without loans |
+| A dependency on every frame | Probes would turn the loss of purely local transactions into a conflict |
+
+A new leader probes the peers that its log names, at most 400 a second. That covers a full restore, in which the dependent
+shard has a new leader too. If only the other shard was restored, to before their first contact, neither has a reason to
+speak, so each leader also probes one peer in turn every 500 ms.
+
+The cost is 20 to 30 bytes per frame (computed from the encoding), one row per batch and active peer, and after an election
+one commit and at most one round trip before loans resume.
+
+## Recovery
+A recovery moves the shard's term to the next multiple of 10^9 (`Terms`). A lost position of an earlier such epoch counts as
+accepted. A logged recovery record would need a second step after the forced election, which a crash can separate from it;
+the term changes with the election, and peers see it anyway. It also covers a peer that is down during the recovery.
+
+Loans need no settlement protocol. Once IDs and terms are unique, an owner acknowledges and ignores the return of a loan
+that it has lost, and a borrower answers the recall of a loan that it has lost as unchanged.
+
+## Identifiers
+| Identifier | Why a lost one is not issued again |
+|---|---|
+| Transaction, scheduled call, loan and move IDs (one counter) | Each term starts at 4,096 times the cluster's age in milliseconds, which no executor outruns |
+| Loan and move IDs that a peer has seen | Also without clocks: the counter passes the peer's dependency, and commits, before their link reopens |
+| Terms | A recovery starts a new epoch. After a restore they can repeat, with another nonce, and a peer that saw the lost one causes a conflict. |
+| Acquire numbers; chunk sequences | Scoped by the borrower's term; by the move ID |
+
+Nothing on disk survives a restore, so only a clock can protect an ID that only a client has seen. A fixed jump at each
+recovery fails twice: the same copy restored again jumps to the same IDs, and a counter that is ahead of the clock loses
+the clock's protection. Random IDs would not increase.
+
+A scheduled call's ID was the counter followed by 20 bits of shard ID, which the new counter overflows after 25 days. The
+shard ID now fills the ID from the top in reverse bit order. The two parts stay disjoint for 35 years at 2,048 shards; beyond
+that, a collision also needs the same due time and a move to the same shard.
+
+## A side effect
+Drawing the nonce shifted the simulator's random numbers, and `startsShardsTogetherAfterLateNode` failed. Without the draw it
+failed for 51 of 300 node delays too. Pre-votes now repeat within half an election timeout, and none of the 300 fails.
