@@ -4,6 +4,7 @@ import io.hotshard.client.ClusterFile;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.ClusterResizer;
 import io.hotshard.server.admin.ClusterStatus;
+import io.hotshard.server.admin.StatusReport;
 import io.hotshard.server.config.ClusterInitializer;
 import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.config.LoopbackPorts;
@@ -144,19 +145,23 @@ public final class LocalCluster implements AutoCloseable {
         stopNodes(getNodes(getNodeIds()));
     }
 
-    /** Starts the stopped nodes and returns when all are healthy and warm. If one exits, stops them again. */
+    /**
+     * Starts the stopped nodes and returns when all are healthy and warm. If one exits, stops them again. A history conflict throws too, but leaves them running for the recover command.
+     */
     public void startAllNodes() throws IOException {
         List<Integer> stoppedNodeIds = findStoppedNodeIds();
+        ClusterStatus settledStatus;
         try {
             for (int nodeId : stoppedNodeIds) {
                 startNode(nodeId);
             }
-            Predicate<ClusterStatus> hasSettled =
-                    status -> status.healthy() || !findStoppedNodeIds().isEmpty();
-            adminClient.waitForStatus(hasSettled, START_TIMEOUT);
+            Predicate<ClusterStatus> hasSettled = status -> status.healthy()
+                    || !status.historyConflicts().isEmpty()
+                    || !findStoppedNodeIds().isEmpty();
+            settledStatus = adminClient.waitForStatus(hasSettled, START_TIMEOUT);
             if (findStoppedNodeIds().isEmpty()) {
                 adminClient.waitUntilWarm(WARM_UP_TIMEOUT);
-                adminClient.waitForStatus(hasSettled, START_TIMEOUT);
+                settledStatus = adminClient.waitForStatus(hasSettled, START_TIMEOUT);
             }
             List<Integer> exitedNodeIds = findStoppedNodeIds();
             if (!exitedNodeIds.isEmpty()) {
@@ -167,6 +172,10 @@ public final class LocalCluster implements AutoCloseable {
         } catch (IOException | RuntimeException e) {
             stopNodes(getNodes(stoppedNodeIds));
             throw e;
+        }
+        if (!settledStatus.historyConflicts().isEmpty()) {
+            throw new IOException(
+                    "the nodes are running, but a shard needs recovery\n" + StatusReport.formatStatus(settledStatus));
         }
     }
 
