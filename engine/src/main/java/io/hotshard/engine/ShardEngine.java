@@ -10,6 +10,7 @@ import io.hotshard.engine.admission.RefusalPacer;
 import io.hotshard.engine.batch.PipelineStatistics;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.StoreWriter;
+import io.hotshard.engine.batch.SystemSchema;
 import io.hotshard.engine.execution.CallStatistics;
 import io.hotshard.engine.history.HistoryStatus;
 import io.hotshard.protocol.CallError;
@@ -52,6 +53,7 @@ public final class ShardEngine implements StateMachine {
     private long stalledUntilNs;
 
     public ShardEngine(EngineContext context, Function<StateMachine, Replica> replicaFactory) {
+        SystemSchema.checkVersion(context.store().getRows(), scratch);
         this.context = context;
         this.catalog = context.catalog();
         this.directory = context.foundingDirectory();
@@ -183,6 +185,7 @@ public final class ShardEngine implements StateMachine {
     public void applyBatch(LogPosition position, byte[] batch) {
         ResultStore results = context.store().getResults();
         storeWriter.applyBatch(batch, context.store().getRows(), results);
+        SystemSchema.checkVersion(context.store().getRows(), scratch);
         results.closeBatch(position.index());
         results.commitThrough(position.index());
         results.expireBefore(ShardMetadata.readExpiryFloorMs(context.store().getRows(), scratch));
@@ -213,6 +216,7 @@ public final class ShardEngine implements StateMachine {
     @Override
     public void restoreCheckpoint(LogPosition position) {
         // A follower keeps no state outside the store.
+        SystemSchema.checkVersion(context.store().getRows(), scratch);
     }
 
     public EngineStatistics getStatistics() {

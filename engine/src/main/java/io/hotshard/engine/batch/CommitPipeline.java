@@ -107,7 +107,7 @@ public final class CommitPipeline {
 
     /** Returns whether closing the open batch now would append it to the log. */
     public boolean isOpenBatchLogged() {
-        return !effects.isEmpty() || metadata.needsLogging();
+        return !effects.isEmpty() || metadata.needsLogging() || metadata.isFloorLoggingDue(store.getResults());
     }
 
     public boolean isOpenBatchEmpty() {
@@ -130,7 +130,7 @@ public final class CommitPipeline {
 
     /** Returns when the open batch should close, or Long.MAX_VALUE if it is empty or must wait for a commit. */
     public long getCloseDeadlineNs() {
-        if (isOpenBatchEmpty()) {
+        if (isOpenBatchEmpty() && !metadata.isFloorLoggingDue(store.getResults())) {
             return Long.MAX_VALUE;
         }
         if (isOpenBatchFull()) {
@@ -144,6 +144,9 @@ public final class CommitPipeline {
         Batch batch = openBatch;
         batch.logged = isOpenBatchLogged();
         if (batch.logged) {
+            if (lastLoggedIndex == 0) {
+                SystemSchema.writeVersion(effects);
+            }
             metadata.writeRow(effects);
             byte[] payload = effects.takeBatch();
             lastLoggedIndex = replica.appendBatch(payload);

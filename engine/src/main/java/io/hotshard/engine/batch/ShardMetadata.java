@@ -3,6 +3,7 @@ package io.hotshard.engine.batch;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.replication.Replica;
+import io.hotshard.storage.results.ResultStore;
 import io.hotshard.storage.rows.RowStore;
 
 /** A shard's time, expiry floor, ID counter and catalog version. Every logged batch ends with their current values. */
@@ -13,6 +14,9 @@ public final class ShardMetadata {
 
     /** More IDs than an executor can allocate in a millisecond. At this rate, IDs stay below 2^53 for 69 years. */
     private static final long MAX_IDS_PER_MILLI = 4096;
+
+    /** Bounds how long an idle shard keeps expired results, at the cost of one small batch per interval. */
+    private static final long FLOOR_LOGGING_INTERVAL_MS = 10_000;
 
     private static final int CATALOG_VERSION_OFFSET = 3 * Long.BYTES;
 
@@ -143,6 +147,11 @@ public final class ShardMetadata {
         timeMs = Math.max(timeMs, otherTimeMs);
         expiryFloorMs = Math.max(expiryFloorMs, otherExpiryFloorMs);
         raiseLastId(otherLastId);
+    }
+
+    /** Returns whether the floor needs a batch of its own. Replicas delete results only below a committed floor. */
+    boolean isFloorLoggingDue(ResultStore results) {
+        return expiryFloorMs - loggedFloorMs >= FLOOR_LOGGING_INTERVAL_MS && results.hasResultsFrom(loggedFloorMs);
     }
 
     boolean needsLogging() {

@@ -11,7 +11,7 @@ public final class SystemTables {
     /** Every shard keeps its system rows under this hash, whether or not it owns the hash. */
     public static final long PARTITION_HASH = 0;
 
-    /** One row: {@link ShardMetadata}. */
+    /** The rows of {@link ShardMetadata} and {@link SystemSchema}. */
     public static final int METADATA = Table.MAX_ID + 1;
     /** Rows that this shard has lent, by (loanId). */
     public static final int LOANS = Table.MAX_ID + 2;

@@ -39,6 +39,14 @@ record Checkpoint(
         return new Manifest(startPosition, endPosition, metadata, rowsFile.getName(), rowsDigest, resultEntries);
     }
 
+    /** Returns this checkpoint without the result files whose request IDs are all older than timestampMs. */
+    Checkpoint withResultsFrom(long timestampMs) {
+        List<ResultFile> remainingFiles = resultFiles.stream()
+                .filter(file -> file.getDescriptor().maxTimestampMs() >= timestampMs)
+                .toList();
+        return new Checkpoint(startPosition, endPosition, metadata, rowsFile, rowsDigest, remainingFiles);
+    }
+
     void retainFiles() {
         rowsFile.retain();
         resultFiles.forEach(file -> file.getFile().retain());

@@ -142,6 +142,18 @@ public final class CheckpointedShardStore implements ShardStore {
     }
 
     @Override
+    public void deleteExpiredResultFiles() {
+        if (durableCheckpoint == null || isCheckpointInProgress()) {
+            return;
+        }
+        Checkpoint unexpired = durableCheckpoint.withResultsFrom(results.getExpiryFloorMs());
+        if (unexpired.resultFiles().size() < durableCheckpoint.resultFiles().size()) {
+            unexpired.retainFiles();
+            publishCheckpoint(unexpired);
+        }
+    }
+
+    @Override
     public Source openSource() {
         if (durableCheckpoint == null) {
             throw new IllegalStateException("there is no durable checkpoint to send");

@@ -7,7 +7,7 @@ import io.hotshard.storage.rows.RowStore;
 /**
  * One shard's rows and request results, and their checkpoints. No method blocks. Shard thread only.
  *
- * <p>A checkpoint holds exactly the results through its start position. Its rows are copied while later entries are
+ * <p>A checkpoint holds the unexpired results through its start position. Its rows are copied while later entries are
  * applied, so they are consistent only after the log has been replayed through its end position.
  */
 public interface ShardStore extends CheckpointTransfer, AutoCloseable {
@@ -42,6 +42,12 @@ public interface ShardStore extends CheckpointTransfer, AutoCloseable {
 
     /** Discards the checkpoint being written, unless its end has committed. Must precede any undo of a batch. */
     void cancelCheckpoint();
+
+    /**
+     * Removes the expired result files from the durable checkpoint, which takes disk space only for a new manifest. That
+     * counts as a checkpoint in progress, and has no effect during another.
+     */
+    void deleteExpiredResultFiles();
 
     /** Frees the memory. No disk task may be running. */
     @Override

@@ -234,6 +234,15 @@ public final class SegmentedLog implements Log, AutoCloseable {
         }
     }
 
+    /** Deletes the compacted segments that are kept for reuse, except those for the next two segments. */
+    public void deleteSurplusFiles() {
+        spareFiles.deleteSurplusFiles();
+    }
+
+    public int getSegmentBytes() {
+        return segmentBytes;
+    }
+
     @Override
     public void reset(LogPosition position) {
         List<Segment> removed = index.getSegments();

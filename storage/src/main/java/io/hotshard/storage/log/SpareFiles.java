@@ -65,8 +65,18 @@ final class SpareFiles {
     void recycleFile(SegmentFile file) {
         if (spareFiles.size() < MAX_FILE_COUNT && file.writtenBytes() > segmentBytes / 2) {
             addFile(file);
-            return;
+        } else {
+            deleteFile(file);
         }
+    }
+
+    void deleteSurplusFiles() {
+        while (spareFiles.size() > MIN_FILE_COUNT) {
+            deleteFile(spareFiles.removeLast());
+        }
+    }
+
+    private void deleteFile(SegmentFile file) {
         Disk.Task<Boolean> deletion = files -> {
             files.deleteFile(file.name());
             return true;

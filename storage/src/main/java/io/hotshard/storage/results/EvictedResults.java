@@ -30,6 +30,10 @@ final class EvictedResults {
         return Collections.unmodifiableList(files);
     }
 
+    long getMaxTimestampMs() {
+        return maxTimestampMs;
+    }
+
     boolean mayContain(long timestampMs) {
         if (timestampMs > maxTimestampMs) {
             return false;

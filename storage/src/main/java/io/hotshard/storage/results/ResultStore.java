@@ -49,6 +49,9 @@ public interface ResultStore {
     /** Allows the removal of results whose request ID has a timestamp below the committed expiry floor. */
     void expireBefore(long floorMs);
 
+    /** Returns whether a stored result can have a request ID with a timestamp of at least timestampMs. */
+    boolean hasResultsFrom(long timestampMs);
+
     /** Returns whether over half of the memory budget waits for file writes; no batch should begin until it ends. */
     boolean isBacklogged();
 

@@ -170,6 +170,21 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
     }
 
     @Override
+    public boolean hasResultsFrom(long timestampMs) {
+        for (Generation generation : openGenerations) {
+            if (generation != null && generation.getMaxTimestampMs() >= timestampMs) {
+                return true;
+            }
+        }
+        return Math.max(sealedMaxTimestampMs, evictedResults.getMaxTimestampMs()) >= timestampMs;
+    }
+
+    /** Returns the highest floor that {@link #expireBefore} has received. */
+    public long getExpiryFloorMs() {
+        return expiryFloorMs;
+    }
+
+    @Override
     public boolean isBacklogged() {
         // The other half of the budget is for the open generations and the batch in progress.
         return allocator.getPinnedBytes() > allocator.getBudgetBytes() / 2;
