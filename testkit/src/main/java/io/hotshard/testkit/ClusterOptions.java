@@ -90,6 +90,19 @@ public record ClusterOptions(
                 relayOptions);
     }
 
+    ClusterOptions withRelayOptions(RelayOptions options) {
+        return new ClusterOptions(
+                nodeCount,
+                shardCount,
+                replicaCount,
+                clientCount,
+                maxLatencyMs,
+                maxDiskDelayMs,
+                shardOptions,
+                controlPlane,
+                options);
+    }
+
     /** Adds nodes that can serve as relays, and doubles the shards and the clients. */
     public ClusterOptions withRelays(RelayOptions options, int addedNodeCount) {
         return new ClusterOptions(

@@ -12,7 +12,7 @@ final class PollTimer {
     private final EventQueue events;
     private final RandomGenerator random;
     private final Consumer<Runnable> executor;
-    private final LongSupplier poll;
+    private final Runnable pollTask;
     private long scheduledNs = Long.MAX_VALUE;
 
     /** Creates a timer whose polls run on executor. poll returns the next deadline, or Long.MAX_VALUE. */
@@ -20,7 +20,7 @@ final class PollTimer {
         this.events = events;
         this.random = random;
         this.executor = executor;
-        this.poll = poll;
+        this.pollTask = () -> schedulePoll(poll.getAsLong());
     }
 
     void requestPoll() {
@@ -38,7 +38,7 @@ final class PollTimer {
         events.schedule(timeNs - nowNs, () -> {
             if (scheduledNs == timeNs) {
                 scheduledNs = Long.MAX_VALUE;
-                executor.accept(() -> schedulePoll(poll.getAsLong()));
+                executor.accept(pollTask);
             }
         });
     }

@@ -22,6 +22,10 @@ final class SimulatedClient implements Connector {
     private final PollTimer pollTimer;
 
     SimulatedClient(SimulatedCluster cluster, int endpoint, RandomGenerator random) {
+        this(cluster, endpoint, ClientOptions.DEFAULT.withMaxCallsPerFrame(1 << random.nextInt(8)), random);
+    }
+
+    SimulatedClient(SimulatedCluster cluster, int endpoint, ClientOptions options, RandomGenerator random) {
         this.network = cluster.getNetwork();
         this.endpoint = endpoint;
         Directory directory = cluster.getDirectory();
@@ -29,7 +33,6 @@ final class SimulatedClient implements Connector {
         for (int nodeId = 0; nodeId < directory.getNodeCount(); nodeId++) {
             addresses.put(nodeId, directory.getNodeAddress(nodeId));
         }
-        ClientOptions options = ClientOptions.DEFAULT.withMaxCallsPerFrame(1 << random.nextInt(8));
         core = new ClientCore(addresses, null, "token", options, this, cluster.getEvents(), random);
         pollTimer = new PollTimer(cluster.getEvents(), random, Runnable::run, core::poll);
     }

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
 /** A TCP connection from a client to one process of a node: ordered, and stalled but not lossy during a partition. */
 final class SimulatedConnection implements Connector.Connection {
     private static final long RETRANSMISSION_DELAY_NS = 100 * EventQueue.MS;
+    /** The client's write buffer and both kernels' socket buffers together. */
+    private static final int MAX_UNREAD_BYTES = 1024 * 1024;
 
     private final EventQueue events;
     private final SimulatedNetwork network;
@@ -20,13 +22,14 @@ final class SimulatedConnection implements Connector.Connection {
     private SimulatedRelay.@Nullable Session session;
     private boolean closedByClient;
     private boolean closedByNode;
+    private int unreadBytes;
 
     private final ClientConnection nodeSide = new ClientConnection() {
         @Override
         public void sendFrame(byte[] frame) {
             events.addToDigest(frame);
             if (!closedByNode) {
-                sendToClient(() -> listener.receiveFrame(frame));
+                node.getCpu().sendFrame(this, frame.length, () -> sendToClient(() -> listener.receiveFrame(frame)));
             }
         }
 
@@ -72,12 +75,13 @@ final class SimulatedConnection implements Connector.Connection {
     public void sendFrame(byte[] frame) {
         events.addToDigest(frame);
         if (!closedByClient) {
+            unreadBytes += frame.length;
             toNode.sendInOrder(() -> {
                 if (node.getStartCount() != nodeStartCount) {
                     resetConnection();
                 } else if (!closedByNode) {
                     node.getTraffic().countClientFrame();
-                    node.execute(() -> deliverFrame(frame));
+                    node.getCpu().receiveFrame(nodeSide, frame.length, () -> deliverFrame(frame));
                 }
             });
         }
@@ -85,7 +89,8 @@ final class SimulatedConnection implements Connector.Connection {
 
     @Override
     public boolean isWritable() {
-        return !closedByClient;
+        return !closedByClient
+                && (unreadBytes < MAX_UNREAD_BYTES || !node.getCpu().isLimited());
     }
 
     @Override
@@ -104,6 +109,7 @@ final class SimulatedConnection implements Connector.Connection {
     }
 
     private void deliverFrame(byte[] frame) {
+        unreadBytes -= frame.length;
         SimulatedRelay relay = node.findRelay();
         if (session != null) {
             try {
@@ -128,7 +134,7 @@ final class SimulatedConnection implements Connector.Connection {
         closedByNode = true;
         SimulatedRelay.Session closedSession = session;
         if (closedSession != null) {
-            node.execute(closedSession::closeSession);
+            node.getCpu().receiveFrame(nodeSide, 0, closedSession::closeSession);
         }
     }
 

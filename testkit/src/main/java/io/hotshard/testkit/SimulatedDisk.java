@@ -30,6 +30,7 @@ final class SimulatedDisk implements Disk {
         ArrayDeque<Runnable> tasks = tasksByQueue.computeIfAbsent(queue, _ -> new ArrayDeque<>());
         tasks.add(() -> {
             try {
+                host.getNode().getCpu().chargeDiskTask();
                 T result = task.run(host.getFiles());
                 scheduleStep(() -> {
                     tasks.removeFirst();

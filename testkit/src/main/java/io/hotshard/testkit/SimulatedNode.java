@@ -36,6 +36,7 @@ final class SimulatedNode implements Clock, PeerNetwork {
     private final List<Runnable> deferredActions = new ArrayList<>();
     private final @Nullable SimulatedAgent agent;
     private final TrafficMeter traffic = new TrafficMeter();
+    private final SimulatedCpu cpu;
     private @Nullable SimulatedRelay relay;
     private boolean destroyed;
     private boolean running;
@@ -53,6 +54,7 @@ final class SimulatedNode implements Clock, PeerNetwork {
         this.nodeId = nodeId;
         this.endpoint = endpoint;
         this.random = random;
+        cpu = new SimulatedCpu(events, this::runTask);
         ClusterOptions.ControlPlane controlPlane = cluster.getOptions().controlPlane();
         agent = controlPlane == null ? null : new SimulatedAgent(cluster, this, controlPlane.options(), random.split());
     }
@@ -83,6 +85,10 @@ final class SimulatedNode implements Clock, PeerNetwork {
         return traffic;
     }
 
+    SimulatedCpu getCpu() {
+        return cpu;
+    }
+
     int getNodeId() {
         return nodeId;
     }
@@ -106,7 +112,7 @@ final class SimulatedNode implements Clock, PeerNetwork {
 
     @Override
     public long getMonotonicNs() {
-        return clockBaseNs + (events.getMonotonicNs() - clockBaseSimulatedNs) / clockSlowdown;
+        return clockBaseNs + (cpu.getTimeNs() - clockBaseSimulatedNs) / clockSlowdown;
     }
 
     @Override
@@ -143,7 +149,8 @@ final class SimulatedNode implements Clock, PeerNetwork {
     /** Sends frame over the direct link. */
     void transmitFrame(int receiverNodeId, byte[] frame) {
         traffic.countFrame(nodeId, receiverNodeId, frame);
-        cluster.getNetwork().sendPeerFrame(this, receiverNodeId, frame);
+        cpu.sendFrame(
+                receiverNodeId, frame.length, () -> cluster.getNetwork().sendPeerFrame(this, receiverNodeId, frame));
     }
 
     void startProcess() {
@@ -220,6 +227,7 @@ final class SimulatedNode implements Clock, PeerNetwork {
         paused = false;
         armedCrash = null;
         deferredActions.clear();
+        cpu.discardTasks();
         relay = null;
         if (agent != null) {
             agent.stopAgent(powerLoss);
@@ -257,8 +265,12 @@ final class SimulatedNode implements Clock, PeerNetwork {
         actions.forEach(this::execute);
     }
 
-    /** Runs action in the process: now, when it resumes, or never if it is not running. */
+    /** Runs action in the process: when the CPU is free, when it resumes, or never if it is not running. */
     void execute(Runnable action) {
+        cpu.submitTask(action);
+    }
+
+    private void runTask(Runnable action) {
         if (paused) {
             deferredActions.add(action);
         } else if (running) {
@@ -278,7 +290,7 @@ final class SimulatedNode implements Clock, PeerNetwork {
 
     void receivePeerFrame(int senderNodeId, byte[] frame) {
         traffic.countFrame(nodeId, senderNodeId, frame);
-        execute(() -> {
+        cpu.receiveFrame(senderNodeId, frame.length, () -> {
             FrameType type = Frames.getType(frame);
             if (type == FrameType.RELAY) {
                 getRelay().deliverInput(router -> router.receivePeerFrame(frame));
@@ -338,6 +350,6 @@ final class SimulatedNode implements Clock, PeerNetwork {
 
     private void setMonotonicNs(long monotonicNs) {
         clockBaseNs = monotonicNs;
-        clockBaseSimulatedNs = events.getMonotonicNs();
+        clockBaseSimulatedNs = cpu.getTimeNs();
     }
 }

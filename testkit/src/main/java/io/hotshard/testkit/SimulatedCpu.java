@@ -1,0 +1,200 @@
+package io.hotshard.testkit;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * One machine's CPU, which the kernel's network stack and the server process share. Until {@link #setCosts}, all work
+ * runs at once and takes no time. From then on it waits for its turn, and the frames that wait on one socket share one
+ * packet and one read, as they do with TCP.
+ */
+final class SimulatedCpu {
+    /** Under contention the network stack gets this many times the process's share. */
+    private static final int NETWORK_WEIGHT = 3;
+
+    private static final int MIN_STALL_MS = 10;
+    private static final int MAX_STALL_MS = 100;
+
+    /** Totals since the machine was created. Frames and packets count both directions. */
+    record Usage(long busyNs, long frameCount, long packetCount, long diskTaskCount) {}
+
+    private record Outbound(Object socket) {}
+
+    /** Tasks in arrival order. Those with one key run together, at the position of the first. */
+    private static final class RunQueue {
+        final SequencedMap<Object, List<Runnable>> tasksByKey = new LinkedHashMap<>();
+
+        void addTask(Object key, Runnable task) {
+            List<Runnable> tasks = tasksByKey.computeIfAbsent(key, _ -> new ArrayList<>());
+            if (tasks.isEmpty() || !tasks.getLast().equals(task)) {
+                tasks.add(task);
+            }
+        }
+
+        boolean isEmpty() {
+            return tasksByKey.isEmpty();
+        }
+
+        List<Runnable> removeFirstTasks() {
+            return tasksByKey.pollFirstEntry().getValue();
+        }
+    }
+
+    private final EventQueue events;
+    private final Consumer<Runnable> process;
+    private final RunQueue networkQueue = new RunQueue();
+    private final RunQueue processQueue = new RunQueue();
+    private CpuCosts costs = CpuCosts.NONE;
+    private boolean limited;
+    private int slowdown = 1;
+    private boolean turnScheduled;
+    private boolean runningProcess;
+    private long busyUntilNs;
+    /** How far the network stack is ahead of its share. */
+    private long networkLeadNs;
+
+    private long busyNs;
+    private long frameCount;
+    private long packetCount;
+    private long diskTaskCount;
+
+    /** Creates a CPU that passes each task of the server to process when its turn has come. */
+    SimulatedCpu(EventQueue events, Consumer<Runnable> process) {
+        this.events = events;
+        this.process = process;
+    }
+
+    /** Limits the CPU from now on, and draws its stalls from random. Call it once. */
+    void setCosts(CpuCosts newCosts, RandomGenerator random) {
+        costs = newCosts;
+        limited = true;
+        scheduleStall(random);
+    }
+
+    /** Makes all work take factor times as long. */
+    void setSlowdown(int factor) {
+        slowdown = factor;
+    }
+
+    /** Returns the true time as the machine sees it, which advances within a task as that is charged for its work. */
+    long getTimeNs() {
+        return Math.max(events.getMonotonicNs(), busyUntilNs);
+    }
+
+    Usage getUsage() {
+        return new Usage(busyNs, frameCount, packetCount, diskTaskCount);
+    }
+
+    boolean isLimited() {
+        return limited;
+    }
+
+    /** Runs task in the process. A task that is already waiting, such as a poll, runs only once. */
+    void submitTask(Runnable task) {
+        submitToProcess(task, task);
+    }
+
+    /** Runs handler in the process, after the earlier input of socket. A close has frameBytes=0. */
+    void receiveFrame(Object socket, int frameBytes, Runnable handler) {
+        submitToNetwork(
+                socket,
+                () -> submitToProcess(socket, () -> {
+                    chargeFrame(frameBytes);
+                    handler.run();
+                }));
+    }
+
+    /** Runs transmission when the frame leaves the machine, after the earlier output of socket. */
+    void sendFrame(Object socket, int frameBytes, Runnable transmission) {
+        chargeFrame(frameBytes);
+        submitToNetwork(new Outbound(socket), transmission);
+    }
+
+    /** Charges one execution of a function, if this machine is the one that is executing. */
+    void chargeCallIfRunning() {
+        if (runningProcess) {
+            chargeTime(costs.callNs());
+        }
+    }
+
+    void chargeDiskTask() {
+        diskTaskCount++;
+        chargeTime(costs.diskTaskNs());
+    }
+
+    /** Drops the work of a process that has ended. */
+    void discardTasks() {
+        networkQueue.tasksByKey.clear();
+        processQueue.tasksByKey.clear();
+    }
+
+    private void submitToProcess(Object key, Runnable task) {
+        if (limited) {
+            processQueue.addTask(key, task);
+            scheduleTurn();
+        } else {
+            process.accept(task);
+        }
+    }
+
+    private void submitToNetwork(Object key, Runnable task) {
+        if (limited) {
+            networkQueue.addTask(key, task);
+            scheduleTurn();
+        } else {
+            task.run();
+        }
+    }
+
+    private void scheduleTurn() {
+        if (!turnScheduled && !(networkQueue.isEmpty() && processQueue.isEmpty())) {
+            turnScheduled = true;
+            events.schedule(getTimeNs() - events.getMonotonicNs(), () -> {
+                // A stall may have begun meanwhile.
+                if (busyUntilNs <= events.getMonotonicNs()) {
+                    runTurn();
+                }
+                turnScheduled = false;
+                scheduleTurn();
+            });
+        }
+    }
+
+    private void runTurn() {
+        long startNs = getTimeNs();
+        if (!networkQueue.isEmpty() && (processQueue.isEmpty() || networkLeadNs <= 0)) {
+            packetCount++;
+            chargeTime(costs.packetNs());
+            networkLeadNs = processQueue.isEmpty() ? 0 : networkLeadNs + getTimeNs() - startNs;
+            networkQueue.removeFirstTasks().forEach(Runnable::run);
+        } else if (!processQueue.isEmpty()) {
+            long previousLeadNs = networkQueue.isEmpty() ? 0 : networkLeadNs;
+            runningProcess = true;
+            processQueue.removeFirstTasks().forEach(process);
+            runningProcess = false;
+            networkLeadNs = previousLeadNs - NETWORK_WEIGHT * (getTimeNs() - startNs);
+        }
+    }
+
+    private void chargeFrame(int frameBytes) {
+        frameCount++;
+        chargeTime(costs.frameNs() + frameBytes * costs.byteNs());
+    }
+
+    private void chargeTime(long costNs) {
+        busyNs += slowdown * costNs;
+        busyUntilNs = getTimeNs() + slowdown * costNs;
+    }
+
+    private void scheduleStall(RandomGenerator random) {
+        long intervalMs = random.nextLong(MAX_STALL_MS * 2, 2 * costs.meanStallIntervalMs() - MAX_STALL_MS * 2);
+        events.schedule(intervalMs * EventQueue.MS, () -> {
+            busyUntilNs = getTimeNs() + events.drawDurationNs(MIN_STALL_MS, MAX_STALL_MS);
+            scheduleStall(random);
+        });
+    }
+}
