@@ -44,5 +44,41 @@ the bundled application is not instrumented. The effect on a whole cluster was n
 - The JDK can allocate on a function's behalf. `-XX:+ExitOnOutOfMemoryError` would turn that into an exit of each leader,
   so it is off, and an `OutOfMemoryError` in a replica's own code ends the process instead.
 
-**Not solved.** A single long JDK call cannot be interrupted. A stream of runaway calls costs at least 50 ms each, and
-there is no circuit breaker.
+## Loops in the JDK
+
+I assumed that the body of a loop in the JDK is always a lambda. `LongStream.iterate(1, App::negate).max()` disproved
+that: it hung one leader after another, and as a scheduled call did so again after a restart. Counting the entries of
+referenced methods would still miss `Math::negateExact`, so each method reference is rewritten as a lambda. Methods
+that override one of the JDK count their entries, and generated streams count their elements. All 10 loops of
+`JdkLoopTest` ran into its timeout before.
+
+## Calls that cannot be interrupted
+
+| Option | Result |
+|---|---|
+| Log an intent before each execution | Reasoned only: needs no timing assumption, but costs a round trip per call. |
+| A new leader runs calls on a thread that it can abandon | Reasoned only: two thread switches per call, just when the backlog is greatest. |
+| JVMTI's `StopThread` | Not tried: it needs native code, and can leave shared JDK state inconsistent. It alone would also save the first node. |
+| Blame the request ID | Reasoned only: reads have none, and the next request has the same input. |
+| A setting in the directory, or a frame on the peer connections | Reasoned only: the blocked loop can own both. |
+| The watchdog reports the function over HTTP, from other threads | Chosen. |
+
+The report must precede the election, because a new leader runs a scheduled call at once. That is too early for a
+verdict: in each of 3 test runs, a node that had just started also suspected an innocent execution. So a suspicion only
+defers calls and expires, and a quarantine needs far more CPU time. With three nodes and the test on 2 cores of a loaded
+machine, without TLS, the peers had the suspicion 39 to 62 ms after the call began (12 reports of 6 calls), against an
+election timeout of 200 ms.
+
+A call of 300 ms ends by itself, but its leader is deposed before the failure commits, so it would circulate for ever.
+That is the reason for the temporary quarantine. Arguments and body are quarantined separately, so that a quarantined
+body does not keep the HTTP front end from finding a stored result.
+
+The first complete test hung in the deploy of the fix: the comparison of home partitions runs the old constructor on
+sample arguments, and one sample was the blocking input. That comparison now has a timeout.
+
+The monitor's calls for one request (two executions, nothing else) took 6.6, 12.1 and 10.2 ns before and 14.7, 13.8 and
+8.6 ns after: best of 200 rounds, in alternating processes on a loaded machine. The added flag reads in method references
+and callbacks were not measured.
+
+**Not solved.** Calls that start on several nodes within the report's delay block all of them until they exit. A stream
+of interruptible runaway calls costs at least 50 ms each, and there is no circuit breaker for those.

@@ -7,7 +7,15 @@ package io.hotshard.api;
 public interface FunctionMonitor {
     FunctionMonitor NONE = new FunctionMonitor() {};
 
-    default void beginExecution() {}
+    /** The part of a function that an execution runs. */
+    enum Phase {
+        /** The constructor of the arguments, and the partition selectors. */
+        ARGUMENTS,
+        BODY
+    }
+
+    /** Throws {@link FunctionRefusedException} if the code must not run. {@link #endExecution} may follow either way. */
+    default void beginExecution(TransactionFunction<?, ?> function, Phase phase) {}
 
     /** Throws if the current execution has exceeded a limit, even if its code caught the error. */
     default void checkLimits() {}

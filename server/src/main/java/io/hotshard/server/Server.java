@@ -4,6 +4,7 @@ import io.hotshard.client.ClusterFile;
 import io.hotshard.protocol.NodeIdentity;
 import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.server.admin.NodeStatus;
+import io.hotshard.server.application.QuarantineExchange;
 import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.config.Credentials;
 import io.hotshard.server.config.NodeConfig;
@@ -46,6 +47,7 @@ public final class Server implements AutoCloseable {
 
     private final DataDirectory data;
     private final ApplicationHost applications;
+    private final QuarantineExchange quarantines;
     private final WarmUps warmUps;
     private final Node node;
     private final ConsoleRoutes console;
@@ -61,6 +63,7 @@ public final class Server implements AutoCloseable {
         this.data = data;
         this.console = new ConsoleRoutes(cluster, config.nodeId());
         this.applications = applications;
+        this.quarantines = new QuarantineExchange(data.getPath().resolve("quarantines.json"), cluster, config.nodeId());
         this.warmUps = new WarmUps(
                 config, applications.getEngineApplication(), tls, data.getPath().resolve("warm-up"));
         this.node = Node.startNode(
@@ -84,6 +87,7 @@ public final class Server implements AutoCloseable {
             server = new Server(config, cluster, applications, data, tls);
             server.serveHttp(
                     config.getIdentity(), config.credentials(), tls == null ? null : directory.readCertificateExpiry());
+            server.quarantines.startReporting(server.node::getClusterState, applications::getEngineCatalog);
             server.warmUps.startFirst(server::isLoadingReplicas);
             applications.followDeployments(server.node, server.warmUps::followApplication);
         } catch (IOException | RuntimeException e) {
@@ -122,6 +126,7 @@ public final class Server implements AutoCloseable {
         warmUps.cancelAndWait();
         forwardingClients.close();
         node.close();
+        quarantines.close();
         data.close();
     }
 
@@ -140,6 +145,7 @@ public final class Server implements AutoCloseable {
         HttpRouter router = new HttpRouter(identity, credentials.applicationToken(), credentials.adminToken());
         new FunctionRoutes(applications::getFrontEndCatalogs, forwardingClients::getCurrentLoopClient).addTo(router);
         applications.addRoutes(router);
+        quarantines.addRoutes(router);
         new OperatorRoutes(node, certificateExpiry).addTo(router);
         console.addTo(router);
         node.bindHttpPort(pipeline -> HttpPipeline.installHandlers(pipeline, router));

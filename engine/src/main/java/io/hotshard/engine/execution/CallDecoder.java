@@ -2,6 +2,8 @@ package io.hotshard.engine.execution;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
+import io.hotshard.api.FunctionMonitor.Phase;
+import io.hotshard.api.FunctionRefusedException;
 import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.Limits;
 import io.hotshard.api.Outcome;
@@ -45,7 +47,11 @@ final class CallDecoder {
         if (!function.isReadOnly() && !hasRequestId(frame)) {
             return refuseCall(caller, ErrorCode.INVALID_REQUEST_ID, "the request ID is not a UUIDv7");
         }
-        catalog.getMonitor().beginExecution();
+        try {
+            catalog.getMonitor().beginExecution(function, Phase.ARGUMENTS);
+        } catch (FunctionRefusedException refusal) {
+            return refuseArguments(catalog, caller, frame, function, FunctionRunner.describeRefusal(refusal));
+        }
         try {
             argumentReader.wrap(frame.getArray(), frame.getArgumentOffset(), frame.getArgumentLength());
             Record arguments = function.getArgumentCodec().decode(argumentReader);
@@ -57,12 +63,17 @@ final class CallDecoder {
             return call;
         } catch (Throwable thrown) {
             CallError error = FunctionRunner.describeFailure(function, thrown, ErrorCode.INVALID_ARGUMENT);
-            return function.isReadOnly()
-                    ? refuseCall(caller, error.code(), error.message())
-                    : deferRefusal(catalog, caller, frame, error.code(), error.message());
+            return refuseArguments(catalog, caller, frame, function, error);
         } finally {
             runner.endExecution(catalog.getMonitor());
         }
+    }
+
+    private @Nullable ClientCall refuseArguments(
+            Catalog catalog, Caller caller, CallFrame frame, TransactionFunction<?, ?> function, CallError error) {
+        return function.isReadOnly()
+                ? refuseCall(caller, error.code(), error.message())
+                : deferRefusal(catalog, caller, frame, error.code(), error.message());
     }
 
     /** Returns an {@link InvalidCall}, or refuses a call without a request ID at once. */

@@ -285,7 +285,9 @@ public final class Executor {
             return;
         }
         if (status == Status.INTERRUPTED) {
-            refuseCall(call, "function " + call.function + " exceeded its time limit on a cold start");
+            refuseCall(
+                    call,
+                    "function " + call.function + " exceeded its time limit on a cold start, or is blocking a node");
             return;
         }
         if (status == Status.OK) {

@@ -2,6 +2,8 @@ package io.hotshard.engine.execution;
 
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.FunctionMonitor;
+import io.hotshard.api.FunctionMonitor.Phase;
+import io.hotshard.api.FunctionRefusedException;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Limits;
 import io.hotshard.api.Outcome;
@@ -55,7 +57,11 @@ final class FunctionRunner {
         FunctionMonitor monitor = call.catalog.getMonitor();
         int replyOffset = output.getLength();
         transaction.begin(call);
-        monitor.beginExecution();
+        try {
+            monitor.beginExecution(call.function, Phase.BODY);
+        } catch (FunctionRefusedException refusal) {
+            return refuseCall(call, refusal, output);
+        }
         try {
             Status status = encodeResult(call.function, call.arguments, transaction, output);
             monitor.checkLimits();
@@ -95,8 +101,21 @@ final class FunctionRunner {
         return new CallError(defaultCode, Outcome.NOT_APPLIED, message);
     }
 
+    static CallError describeRefusal(FunctionRefusedException refusal) {
+        return new CallError(refusal.getErrorCode(), Outcome.NOT_APPLIED, String.valueOf(refusal.getMessage()));
+    }
+
     static String describeThrowable(Throwable thrown) {
         return formatSafely(thrown, thrown::toString, MAX_MESSAGE_CHARS);
+    }
+
+    /** A scheduled call fails even if refusal is retryable, so that it is retried with backoff. */
+    private static Status refuseCall(FunctionCall call, FunctionRefusedException refusal, ByteWriter output) {
+        if (call instanceof ClientCall && refusal.getErrorCode().isRetryable()) {
+            return Status.INTERRUPTED;
+        }
+        output.writeBytes(describeRefusal(refusal).encodeReply());
+        return Status.FAILED;
     }
 
     private void reportFailure(FunctionCall call, Throwable thrown, ErrorCode code) {

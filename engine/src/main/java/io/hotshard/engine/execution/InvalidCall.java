@@ -26,7 +26,7 @@ record InvalidCall(long partitionHash, ErrorCode code, String message) {
      * attempts has an effect, so a delayed attempt must not execute under another version.
      */
     boolean isFinal() {
-        return code == ErrorCode.INVALID_ARGUMENT || code == ErrorCode.TOO_LARGE;
+        return code == ErrorCode.INVALID_ARGUMENT || code == ErrorCode.TOO_LARGE || code == ErrorCode.FUNCTION_FAILED;
     }
 
     CallError createError() {

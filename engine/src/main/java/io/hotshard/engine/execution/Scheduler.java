@@ -1,6 +1,7 @@
 package io.hotshard.engine.execution;
 
 import io.hotshard.api.Catalog;
+import io.hotshard.api.FunctionMonitor.Phase;
 import io.hotshard.api.ScheduledCall;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
@@ -113,7 +114,6 @@ final class Scheduler {
         dueRows.putAll(retries.readDueRows(effects.getRows(), firstUnreadKey, timeMs, callCount - dueRows.size()));
         List<DueCall> calls = new ArrayList<>();
         dueRows.forEach((key, row) -> {
-            catalog.getMonitor().beginExecution();
             try {
                 if (isServed.test(SystemTables.readHomeHash(row, 0)) && !startedKeys.contains(key)) {
                     calls.add(decodeCall(catalog, key, new ByteReader(row), pacer.chargeStart(nowNs)));
@@ -178,6 +178,7 @@ final class Scheduler {
             throw new MalformedDataException("the application has no function with functionId=" + functionId);
         }
         int argumentBytes = row.getRemainingBytes();
+        catalog.getMonitor().beginExecution(function, Phase.ARGUMENTS);
         Record arguments = function.getArgumentCodec().decode(row);
         return new DueCall(key, prepaid, catalog, function, arguments, argumentBytes);
     }

@@ -62,7 +62,11 @@ final class ClusterAssessment {
                 histories.listConflicts(),
                 listIsolations(),
                 describeOperations(),
-                hotPartitions);
+                hotPartitions,
+                reportsByNodeId.values().stream()
+                        .flatMap(report -> report.quarantines().stream())
+                        .distinct()
+                        .toList());
     }
 
     private NodeSummary summarizeNode(NodeRecord node) {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param isolations the partitions that have a shard of their own
  * @param operations the changes of placement that are in progress
  * @param hotPartitions the busiest partitions of the cluster, in descending order
+ * @param quarantines describes each function that is refused because it blocked a node
  */
 public record ClusterStatus(
         boolean healthy,
@@ -25,7 +26,8 @@ public record ClusterStatus(
         List<HistoryConflict> historyConflicts,
         List<IsolationSummary> isolations,
         List<String> operations,
-        List<HotPartition> hotPartitions) {
+        List<HotPartition> hotPartitions,
+        List<String> quarantines) {
     public boolean hasWarmingNode() {
         return nodes.stream().anyMatch(NodeSummary::warmingUp);
     }

@@ -11,6 +11,7 @@ import java.util.Optional;
  * @param partitionKinds the kinds that the application declares, such as event
  * @param shards the open replicas in the order of their IDs, so that a replica of the directory is last
  * @param closedShards the replicas that are loading, or waiting to reopen after a failure
+ * @param quarantines describes each function that the node refuses to run
  */
 public record NodeStatus(
         int nodeId,
@@ -20,7 +21,8 @@ public record NodeStatus(
         List<Integer> relayNodeIds,
         List<String> partitionKinds,
         List<ShardStatus> shards,
-        List<ClosedShard> closedShards) {
+        List<ClosedShard> closedShards,
+        List<String> quarantines) {
     /** A replica that is not open, and why. */
     public record ClosedShard(int shardId, String reason) {}
 

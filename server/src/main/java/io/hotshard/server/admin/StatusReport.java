@@ -25,6 +25,7 @@ public final class StatusReport {
                 lines.add("  " + formatShardName(shard.shardId()) + ": " + shard.problem());
             }
         }
+        status.quarantines().forEach(quarantine -> lines.add("  " + quarantine));
         status.operations().forEach(operation -> lines.add("  in progress: " + operation));
         lines.add("");
         lines.add(NODE_ROW.formatted("NODE", "ADDRESS", "STATE", "RESTART"));
@@ -64,6 +65,9 @@ public final class StatusReport {
         }
         if (!status.healthy()) {
             return "The cluster is NOT healthy.";
+        }
+        if (!status.quarantines().isEmpty()) {
+            return "All replicas are up to date, but a function is quarantined.";
         }
         return status.shards().stream().allMatch(shard -> shard.problem() == null)
                 ? "The cluster is healthy."

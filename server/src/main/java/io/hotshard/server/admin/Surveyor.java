@@ -59,7 +59,8 @@ final class Surveyor {
                             List.of()))
                     .toList();
             return new ClusterSurvey(
-                    new ClusterStatus(false, nodes, List.of(), null, List.of(), List.of(), List.of(), List.of()),
+                    new ClusterStatus(
+                            false, nodes, List.of(), null, List.of(), List.of(), List.of(), List.of(), List.of()),
                     Map.of());
         }
     }

@@ -20,6 +20,8 @@ import org.objectweb.asm.Opcodes;
  * over the server's, so that it can carry its own libraries, or a new version of the bundled application.
  */
 final class ApplicationClassLoader extends ClassLoader {
+    static final String NAME = "application";
+
     /** The server and the application exchange objects of these packages, so a copy in the jar is ignored. */
     private static final List<String> SHARED_PREFIXES =
             List.of("java.", "io.hotshard.api.", "org.jspecify.", "org.slf4j.", ExecutionGuard.class.getPackageName());
@@ -31,7 +33,7 @@ final class ApplicationClassLoader extends ClassLoader {
 
     /** Applies {@link ReferenceChecker} to the jar's classes that are reachable from rootClassName. */
     ApplicationClassLoader(Map<String, byte[]> entriesByName, String rootClassName) {
-        super(ApplicationClassLoader.class.getClassLoader());
+        super(NAME, ApplicationClassLoader.class.getClassLoader());
         this.entriesByName = entriesByName;
         Deque<String> pendingNames = new ArrayDeque<>(List.of(rootClassName));
         while (!pendingNames.isEmpty()) {

@@ -1,56 +1,60 @@
 package io.hotshard.server.application;
 
+import io.hotshard.api.Catalog;
 import io.hotshard.api.FunctionMonitor;
 import io.hotshard.api.TransactionFunction;
 import io.netty.util.concurrent.FastThreadLocal;
-import java.lang.management.ClassLoadingMXBean;
-import java.lang.management.ManagementFactory;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.WeakHashMap;
-import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
+import java.util.zip.CRC32C;
 
 /**
  * Stops application code that runs too long or allocates too much. Instrumented code calls {@link #countStep} in each
- * loop, lambda and recursive method, which costs one read of a flag. A watchdog thread sets that flag only while some
- * execution has lasted a whole tick, so ordinary calls are never counted or timed.
+ * loop, lambda, callback and recursive method, which costs one read of a flag. The {@link Watchdog} sets that flag only
+ * while some execution has lasted a whole tick, so ordinary calls are never counted or timed.
  */
 public final class ExecutionGuard implements FunctionMonitor {
-    static final ExecutionGuard INSTANCE = new ExecutionGuard();
-
-    private static final long TICK_NS = TimeUnit.MILLISECONDS.toNanos(10);
     /** Smaller arrays accumulate slowly enough for the watchdog. */
     private static final int MIN_CHARGED_ARRAY_LENGTH = 16_384;
 
     private static final int COLD_START_RETRY_COUNT = 3;
 
-    private static final List<ThreadBudget> BUDGETS = new CopyOnWriteArrayList<>();
     private static final FastThreadLocal<ThreadBudget> CURRENT_BUDGET = new FastThreadLocal<>() {
         @Override
         protected ThreadBudget initialValue() {
-            ThreadBudget budget = new ThreadBudget(Thread.currentThread());
-            BUDGETS.add(budget);
-            return budget;
+            return Watchdog.watchCurrentThread();
         }
     };
 
-    private static volatile boolean counting;
-
+    private final long releaseId;
     private final Map<TransactionFunction<?, ?>, Integer> timeoutCountsByFunction =
             Collections.synchronizedMap(new WeakHashMap<>());
 
-    static {
-        Thread.ofPlatform().name("function-watchdog").daemon().start(ExecutionGuard::runWatchdog);
+    /** entriesByName is the content of the jar. */
+    ExecutionGuard(long version, Map<String, byte[]> entriesByName) {
+        CRC32C checksum = new CRC32C();
+        new TreeMap<>(entriesByName).values().forEach(checksum::update);
+        this.releaseId = EntryPoint.createReleaseId(version, (int) checksum.getValue());
     }
 
-    private ExecutionGuard() {}
+    /** Describes the quarantines that this process applies to catalog. */
+    public static List<String> describeQuarantines(Catalog catalog) {
+        Quarantines quarantines = Watchdog.getQuarantines();
+        if (quarantines == null || !(catalog.getMonitor() instanceof ExecutionGuard guard)) {
+            return List.of();
+        }
+        return quarantines.listActiveQuarantines().stream()
+                .filter(quarantine -> quarantine.entryPoint().coversRelease(guard.releaseId))
+                .map(Quarantine::toString)
+                .toList();
+    }
 
     public static void countStep() {
-        if (counting) {
+        if (Watchdog.isAnyExecutionSlow()) {
             CURRENT_BUDGET.get().countStep();
         }
     }
@@ -70,7 +74,7 @@ public final class ExecutionGuard implements FunctionMonitor {
     static <T> T runInitialization(Supplier<T> initialization) {
         ThreadBudget budget = CURRENT_BUDGET.get();
         budget.setLimits(ThreadBudget.Limits.INITIALIZATION);
-        budget.beginExecution();
+        budget.beginExecution(0, null, Phase.BODY);
         try {
             return initialization.get();
         } finally {
@@ -80,8 +84,12 @@ public final class ExecutionGuard implements FunctionMonitor {
     }
 
     @Override
-    public void beginExecution() {
-        CURRENT_BUDGET.get().beginExecution();
+    public void beginExecution(TransactionFunction<?, ?> function, Phase phase) {
+        Quarantines quarantines = Watchdog.getQuarantines();
+        if (quarantines != null) {
+            quarantines.checkEntryPoint(releaseId, function.getName(), phase);
+        }
+        CURRENT_BUDGET.get().beginExecution(releaseId, function.getName(), phase);
     }
 
     @Override
@@ -99,21 +107,5 @@ public final class ExecutionGuard implements FunctionMonitor {
     @Override
     public boolean endExecution() {
         return CURRENT_BUDGET.get().endExecution();
-    }
-
-    private static void runWatchdog() {
-        ClassLoadingMXBean classLoading = ManagementFactory.getClassLoadingMXBean();
-        long lastClassCount = 0;
-        while (true) {
-            LockSupport.parkNanos(TICK_NS);
-            long classCount = classLoading.getTotalLoadedClassCount();
-            boolean anySlow = false;
-            BUDGETS.removeIf(ThreadBudget::hasThreadEnded);
-            for (ThreadBudget budget : BUDGETS) {
-                anySlow |= budget.inspectExecution(classCount != lastClassCount);
-            }
-            lastClassCount = classCount;
-            counting = anySlow;
-        }
     }
 }

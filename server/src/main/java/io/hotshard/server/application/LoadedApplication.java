@@ -75,7 +75,8 @@ public record LoadedApplication(Application application, Catalog catalog) {
                         .asSubclass(Application.class)
                         .getConstructor()
                         .newInstance();
-                return new LoadedApplication(application, new Catalog(application, version, ExecutionGuard.INSTANCE));
+                return new LoadedApplication(
+                        application, new Catalog(application, version, new ExecutionGuard(version, entriesByName)));
             } catch (ReflectiveOperationException | RuntimeException | Error e) {
                 Throwable cause = e.getCause() == null ? e : e.getCause();
                 throw new ConfigurationException("application " + className + " failed to load: " + cause, e);

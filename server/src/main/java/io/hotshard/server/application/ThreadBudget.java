@@ -1,6 +1,7 @@
 package io.hotshard.server.application;
 
 import com.sun.management.ThreadMXBean;
+import io.hotshard.api.FunctionMonitor.Phase;
 import java.lang.management.ManagementFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -44,6 +45,11 @@ final class ThreadBudget {
     private long stepCount;
 
     private long arrayBytes;
+    private long releaseId;
+    /** Null during the initialization of an application. */
+    private @Nullable String functionName;
+
+    private Phase phase = Phase.BODY;
 
     private volatile Limits limits = Limits.CALL;
     private volatile boolean tickObserved;
@@ -56,6 +62,8 @@ final class ThreadBudget {
     private long chargedCpuNs;
     private long initialStepCount;
     private long initialAllocatedBytes;
+    private long lastStepCount;
+    private @Nullable StallDetector stallDetector;
 
     ThreadBudget(Thread thread) {
         this(thread, () -> THREADS.getThreadAllocatedBytes(thread.threadId()));
@@ -70,9 +78,12 @@ final class ThreadBudget {
         limits = newLimits;
     }
 
-    void beginExecution() {
+    void beginExecution(long newReleaseId, @Nullable String newFunctionName, Phase newPhase) {
+        releaseId = newReleaseId;
+        functionName = newFunctionName;
+        phase = newPhase;
         arrayBytes = 0;
-        sequence.setOpaque((sequence.getPlain() + 1) | 1);
+        sequence.setRelease((sequence.getPlain() + 1) | 1);
     }
 
     /** Returns whether a tick fell into the execution. That bounds a series of slow executions to about one tick. */
@@ -118,8 +129,12 @@ final class ThreadBudget {
     }
 
     /** Charges one tick. Returns whether the thread's execution was already running at the last one. Watchdog only. */
-    boolean inspectExecution(boolean classesLoaded) {
-        long currentSequence = sequence.getOpaque();
+    boolean inspectExecution(boolean classesLoaded, @Nullable Quarantines quarantines) {
+        long currentSequence = sequence.getAcquire();
+        if (currentSequence != inspectedSequence && stallDetector != null) {
+            stallDetector.endExecution();
+            stallDetector = null;
+        }
         tickCount = currentSequence == inspectedSequence ? tickCount + 1 : 1;
         inspectedSequence = currentSequence;
         if (!isRunning(currentSequence)) {
@@ -130,6 +145,9 @@ final class ThreadBudget {
             return false;
         }
         long cpuNs = THREADS.getThreadCpuTime(thread.threadId());
+        if (quarantines != null) {
+            detectStall(cpuNs - lastCpuNs, classesLoaded, quarantines);
+        }
         long allocatedBytes = estimatedAllocatedBytes.getAsLong();
         if (tickCount == 2) {
             chargedCpuNs = 0;
@@ -152,6 +170,23 @@ final class ThreadBudget {
                     UNCONDITIONAL);
         }
         return true;
+    }
+
+    /** Returns the current execution's entry point if it is suspected of blocking the thread. Watchdog only. */
+    @Nullable
+    EntryPoint findSuspect() {
+        return stallDetector == null ? null : stallDetector.findSuspect();
+    }
+
+    /** A detector that read the entry point of a later execution is discarded at the next tick, before any charge. */
+    private void detectStall(long tickCpuNs, boolean classesLoaded, Quarantines quarantines) {
+        String name = functionName;
+        if (stallDetector != null) {
+            stallDetector.chargeTick(tickCpuNs, stepCount != lastStepCount, classesLoaded);
+        } else if (name != null) {
+            stallDetector = new StallDetector(thread, new EntryPoint(releaseId, name, phase), quarantines);
+        }
+        lastStepCount = stepCount;
     }
 
     private Violation createAllocationViolation(long executionSequence, long maxAllocatedBytes) {

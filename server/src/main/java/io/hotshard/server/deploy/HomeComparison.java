@@ -1,6 +1,7 @@
 package io.hotshard.server.deploy;
 
 import io.hotshard.api.Catalog;
+import io.hotshard.api.FunctionMonitor.Phase;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.server.application.LoadedApplication;
@@ -9,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Finds the writing functions to which two versions give different home partitions. A result is stored in its home
@@ -18,6 +21,7 @@ import java.util.OptionalLong;
 final class HomeComparison {
     private static final int SAMPLE_COUNT = 1000;
     private static final int MIN_ACCEPTED_SAMPLE_COUNT = 20;
+    private static final long TIMEOUT_MS = 3000;
 
     private enum Verdict {
         EQUAL,
@@ -36,9 +40,9 @@ final class HomeComparison {
             if (function.isReadOnly() || newCatalog.findFunction(function.getId()) == null) {
                 continue;
             }
-            Verdict verdict = compareHomes(function, oldCatalog, newCatalog);
+            Verdict verdict = compareHomesWithTimeout(function, oldCatalog, newCatalog);
             if (verdict == Verdict.TOO_FEW_SAMPLES) {
-                verdict = compareHomes(
+                verdict = compareHomesWithTimeout(
                         function, loadWithoutValidation(oldCode, function), loadWithoutValidation(newCode, function));
             }
             if (verdict == Verdict.DIFFERENT) {
@@ -48,6 +52,17 @@ final class HomeComparison {
             }
         }
         return problems;
+    }
+
+    /** The old version's constructor may block on a sample, which must not prevent the deploy of its fix. */
+    private static Verdict compareHomesWithTimeout(
+            TransactionFunction<?, ?> function, Catalog oldCatalog, Catalog newCatalog) {
+        // The empty handler keeps the watchdog from halting a node for an abandoned thread.
+        Thread.Builder thread =
+                Thread.ofPlatform().name("home-comparison").daemon().uncaughtExceptionHandler((_, _) -> {});
+        return CompletableFuture.supplyAsync(() -> compareHomes(function, oldCatalog, newCatalog), thread::start)
+                .completeOnTimeout(Verdict.TOO_FEW_SAMPLES, TIMEOUT_MS, TimeUnit.MILLISECONDS)
+                .join();
     }
 
     private static Verdict compareHomes(TransactionFunction<?, ?> function, Catalog oldCatalog, Catalog newCatalog) {
@@ -81,8 +96,8 @@ final class HomeComparison {
     /** Returns nothing if the application refuses arguments. */
     private static OptionalLong tryHashHome(Catalog catalog, int functionId, byte[] arguments) {
         TransactionFunction<?, ?> function = Objects.requireNonNull(catalog.findFunction(functionId));
-        catalog.getMonitor().beginExecution();
         try {
+            catalog.getMonitor().beginExecution(function, Phase.ARGUMENTS);
             return OptionalLong.of(hashHome(function, arguments));
         } catch (RuntimeException | Error _) {
             return OptionalLong.empty();

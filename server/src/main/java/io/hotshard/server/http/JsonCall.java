@@ -2,6 +2,7 @@ package io.hotshard.server.http;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
+import io.hotshard.api.FunctionMonitor.Phase;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.RequestId;
@@ -30,9 +31,10 @@ record JsonCall(ApiRequest request) {
 
     /** The arguments' constructor and home selector are application code, and run here on a shard's thread. */
     EncodedCall encodeCall(Catalog catalog) {
-        catalog.getMonitor().beginExecution();
+        TransactionFunction<?, ?> function = getFunction(catalog);
+        catalog.getMonitor().beginExecution(function, Phase.ARGUMENTS);
         try {
-            return encodeArguments(getFunction(catalog));
+            return encodeArguments(function);
         } finally {
             catalog.getMonitor().endExecution();
         }

@@ -13,6 +13,7 @@ import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.server.admin.NodeStatus;
 import io.hotshard.server.admin.NodeStatus.ClosedShard;
+import io.hotshard.server.application.ExecutionGuard;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.Setting;
 import io.netty.channel.ChannelPipeline;
@@ -230,7 +231,8 @@ public final class Node implements AutoCloseable {
                 peers.getRelay().getLeafNodeIds(),
                 partitionKinds,
                 shards,
-                closedShards);
+                closedShards,
+                ExecutionGuard.describeQuarantines(catalog));
     }
 
     /** Only a leader has followers. */

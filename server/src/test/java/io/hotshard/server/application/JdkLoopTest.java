@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.hotshard.api.Catalog;
+import io.hotshard.api.FunctionMonitor.Phase;
 import io.hotshard.api.Result;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.protocol.json.RecordJson;
@@ -85,7 +86,7 @@ final class JdkLoopTest {
     private static <A extends Record> Result<?> executeBody(Catalog catalog, TransactionFunction<A, ?> function) {
         A arguments = RecordJson.parseRecord(function.getArgumentType(), "{\"id\": 1}");
         try {
-            catalog.getMonitor().beginExecution();
+            catalog.getMonitor().beginExecution(function, Phase.BODY);
             return function.getBody().execute(null, arguments);
         } finally {
             catalog.getMonitor().endExecution();

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.api.FunctionMonitor;
+import io.hotshard.api.FunctionMonitor.Phase;
 import io.hotshard.api.Result;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.protocol.json.RecordJson;
@@ -87,7 +88,7 @@ final class LoadedApplicationTest {
     /** Runs prelude and then a function that does not use its context, as one execution. */
     private static Result<?> execute(Catalog catalog, String functionName, Runnable prelude) {
         FunctionMonitor monitor = catalog.getMonitor();
-        monitor.beginExecution();
+        monitor.beginExecution(catalog.findFunction(functionName), Phase.BODY);
         try {
             prelude.run();
             Result<?> result = executeBody(catalog.findFunction(functionName));

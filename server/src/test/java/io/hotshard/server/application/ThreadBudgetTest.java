@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import com.sun.management.ThreadMXBean;
+import io.hotshard.api.FunctionMonitor.Phase;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,8 +26,8 @@ final class ThreadBudgetTest {
     void ignoresWatchdogReadingsThatAreTooHigh() {
         startExecution();
         errorBytes = RACE_ERROR_BYTES;
-        budget.inspectExecution(false);
-        budget.inspectExecution(false);
+        budget.inspectExecution(false, null);
+        budget.inspectExecution(false, null);
 
         assertDoesNotThrow(budget::checkLimits);
     }
@@ -37,9 +38,9 @@ final class ThreadBudgetTest {
         errorBytes = initialErrorBytes;
         startExecution();
         errorBytes = 0;
-        budget.inspectExecution(false);
+        budget.inspectExecution(false, null);
         arrays.add(new byte[2 * LIMIT_BYTES]);
-        budget.inspectExecution(false);
+        budget.inspectExecution(false, null);
 
         assertThrows(ResourceLimitError.class, budget::checkLimits);
     }
@@ -47,8 +48,8 @@ final class ThreadBudgetTest {
     /** The limits count from the second tick. */
     private void startExecution() {
         budget.setLimits(new ThreadBudget.Limits(Integer.MAX_VALUE, Integer.MAX_VALUE, LIMIT_BYTES));
-        budget.beginExecution();
-        budget.inspectExecution(false);
-        budget.inspectExecution(false);
+        budget.beginExecution(0, "allocate", Phase.BODY);
+        budget.inspectExecution(false, null);
+        budget.inspectExecution(false, null);
     }
 }
