@@ -58,11 +58,10 @@ final class BacklogTest {
     }
 
     private List<Supplier<CallOutcome<Purchase>>> queuePurchases() {
-        scenario.cluster
-                .getShards()
-                .get(HOT_SHARD_ID)
-                .findLeader()
-                .deliverInput(replica -> replica.stallExecutor(STALL_MS));
+        ReplicaHost leader = scenario.cluster.getShards().get(HOT_SHARD_ID).findLeader();
+        leader.deliverInput(replica -> replica.stallExecutor(STALL_MS));
+        // A stall lasts until the next poll, which an idle leader makes up to 10 ms later.
+        scenario.cluster.getEvents().schedule(STALL_MS * 1_000_000L, leader::requestPoll);
         return IntStream.range(0, BUYER_COUNT)
                 .mapToObj(index -> submitPurchase((index % 2 == 0 ? localFanIds : remoteFanIds)[index / 2]))
                 .toList();

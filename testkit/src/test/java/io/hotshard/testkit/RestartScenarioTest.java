@@ -96,8 +96,13 @@ final class RestartScenarioTest {
         assertFalse(scenario.isServing(OWNER));
         ownerElection.dropFrames();
 
-        assertDoneWithin(MAX_START_DIFFERENCE_MS, () -> scenario.getLeader(OWNER));
-        assertDoneWithin(MAX_LOAN_DELAY_MS, () -> calls.forEach(DirectCall::awaitResult));
+        // Scenario.waitUntil doubles its interval, and would report 64 ms as 127 ms.
+        for (int elapsedMs = 0; !scenario.isServing(OWNER); elapsedMs++) {
+            assertTrue(elapsedMs < MAX_START_DIFFERENCE_MS, "no leader after elapsedMs=" + elapsedMs);
+            scenario.cluster.runFor(1);
+        }
+        scenario.cluster.runFor(MAX_LOAN_DELAY_MS);
+        assertDoneWithin(0, () -> calls.forEach(DirectCall::awaitResult));
     }
 
     @Test
