@@ -112,14 +112,6 @@ public final class ShardReplica implements AutoCloseable {
         SegmentedLog.format(files, RaftReplica.createFoundingHardState(voterNodeIds));
     }
 
-    /**
-     * Marks an empty directory as that of a replica that is about to be added. It then counts in no quorum until it is
-     * verified, so it cannot help stale replicas of a configuration in which this node was a voter.
-     */
-    public static void formatLearner(FileSystem files) throws IOException {
-        SegmentedLog.format(files, RaftReplica.createLearnerHardState());
-    }
-
     /** Loads the replica from its files. Blocks, submits no disk task, and can run on any thread. */
     public static ShardReplica open(
             int nodeId,

@@ -1,11 +1,12 @@
 package io.hotshard.replication;
 
 import io.hotshard.protocol.Frames;
-import io.hotshard.replication.Message.Header;
 import io.hotshard.replication.Message.VoteRequest;
 import io.hotshard.replication.Message.VoteResponse;
 import java.util.Arrays;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +21,7 @@ final class Candidate implements Role {
     private final @Nullable VoteResponse[] preVotes;
 
     private final @Nullable VoteResponse[] votes;
+    private final SortedSet<Integer> outdatedNodeIds = new TreeSet<>();
 
     private boolean preVoteOpen;
     private boolean yieldedToPreferredCandidate;
@@ -77,6 +79,11 @@ final class Candidate implements Role {
                 || response.candidateIncarnation() != context.incarnation) {
             return;
         }
+        if (evaluateTrust(senderNodeId, response) == Trust.EXCLUDED) {
+            outdatedNodeIds.add(senderNodeId);
+        } else {
+            outdatedNodeIds.remove(senderNodeId);
+        }
         if (!response.preVote()) {
             votes[memberNodeIds.indexOf(senderNodeId)] = response;
         } else if (preVoteOpen) {
@@ -98,30 +105,47 @@ final class Candidate implements Role {
         }
     }
 
+    /** Returns the voters that are willing, but whose directory or process is not the registered one. */
+    List<Integer> listOutdatedNodeIds() {
+        return List.copyOf(outdatedNodeIds);
+    }
+
     boolean hasWon() {
         return votes[context.membership.getOwnRank()] != null && isQuorum(votes);
     }
 
-    @Nullable
-    Header findVoterHeader(int nodeId) {
+    /** Returns Identity.UNKNOWN unless nodeId has voted for this candidate. */
+    Identity getVoterIdentity(int nodeId) {
         VoteResponse vote = votes[memberNodeIds.indexOf(nodeId)];
-        return vote == null ? null : vote.header();
+        return vote == null ? Identity.UNKNOWN : vote.header().identity();
+    }
+
+    boolean hasForcedVote(int nodeId) {
+        VoteResponse vote = votes[memberNodeIds.indexOf(nodeId)];
+        return vote != null && vote.forced();
     }
 
     private boolean isQuorum(@Nullable VoteResponse[] responses) {
         Quorum quorum = context.membership.getQuorum();
         for (int rank = 0; rank < responses.length; rank++) {
             VoteResponse response = responses[rank];
-            quorum.addValue(
-                    memberNodeIds.get(rank),
-                    response == null ? 0 : 1,
-                    response == null ? Trust.UNVERIFIED : response.header().trust());
+            int nodeId = memberNodeIds.get(rank);
+            quorum.addValue(nodeId, 1, response == null ? Trust.EXCLUDED : evaluateTrust(nodeId, response));
         }
         return quorum.takeResult() == 1;
     }
 
+    private Trust evaluateTrust(int nodeId, VoteResponse response) {
+        return response.forced()
+                ? Trust.VERIFIED
+                : context.membership
+                        .getConfiguration()
+                        .evaluateTrust(nodeId, response.header().identity());
+    }
+
     private VoteResponse createOwnVote(boolean preVote) {
-        return new VoteResponse(context.createHeader(), context.incarnation, preVote, true, false);
+        boolean forced = context.isForcedFor(RaftLog.getLastPosition(context.log));
+        return new VoteResponse(context.createHeader(), context.incarnation, preVote, true, false, forced);
     }
 
     private void requestVotes(boolean preVote) {

@@ -3,15 +3,17 @@ package io.hotshard.replication;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.api.codec.UnsupportedFormatException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * The voters of a shard. A configuration takes effect on a replica as soon as its entry is in that replica's log.
+ * The voters of a shard and their identities. A configuration takes effect on a replica as soon as its entry is in that
+ * replica's log.
  *
- * @param index the index of its entry; 0 for the founding voters until the first leader logs them
+ * @param index the index of the entry that set the voters; 0 for the founding voters until the first leader logs them
  * @param version that of the change that leads to voterNodeIds
  * @param previousVersion that of the change before, which was complete when this one began
  * @param voterNodeIds the preferred leader first
@@ -22,15 +24,17 @@ record Configuration(
         long version,
         long previousVersion,
         List<Integer> voterNodeIds,
-        List<Integer> outgoingVoterNodeIds) {
+        List<Integer> outgoingVoterNodeIds,
+        Registry registry) {
     static final int MAX_VOTER_COUNT = 7;
     /** What a replica has until a leader sends it the first entry or a checkpoint. */
-    static final Configuration NONE = new Configuration(0, -1, -1, List.of(), List.of());
+    static final Configuration NONE = new Configuration(0, -1, -1, List.of(), List.of(), Registry.EMPTY);
 
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
+    private static final int VERSION_WITHOUT_REGISTRY = 1;
 
     static Configuration createFounding(List<Integer> voterNodeIds) {
-        return new Configuration(0, 0, 0, copyValidVoters(voterNodeIds), List.of());
+        return new Configuration(0, 0, 0, copyValidVoters(voterNodeIds), List.of(), Registry.EMPTY);
     }
 
     static List<Integer> copyValidVoters(List<Integer> voterNodeIds) {
@@ -48,11 +52,38 @@ record Configuration(
     }
 
     Configuration createJoint(long entryIndex, long newVersion, List<Integer> newVoterNodeIds) {
-        return new Configuration(entryIndex, newVersion, version, newVoterNodeIds, voterNodeIds);
+        return new Configuration(entryIndex, newVersion, version, newVoterNodeIds, voterNodeIds, registry);
     }
 
     Configuration createFinal(long entryIndex) {
-        return new Configuration(entryIndex, version, previousVersion, voterNodeIds, List.of());
+        return new Configuration(
+                entryIndex, version, previousVersion, voterNodeIds, List.of(), registry.retainNodes(voterNodeIds));
+    }
+
+    /** The first registry also logs the founding voters, so that an empty replica learns them like any others. */
+    Configuration withRegistry(Registry newRegistry) {
+        return new Configuration(
+                index == 0 ? newRegistry.index() : index,
+                version,
+                previousVersion,
+                voterNodeIds,
+                outgoingVoterNodeIds,
+                newRegistry);
+    }
+
+    long getEntryIndex() {
+        return Math.max(index, registry.index());
+    }
+
+    Trust evaluateTrust(int nodeId, Identity identity) {
+        Registration registration = registry.findRegistration(nodeId);
+        if (registration != null) {
+            return registration.evaluateTrust(identity);
+        }
+        // The first election after the founding or the upgrade needs all voters, and its winner registers them.
+        boolean founding = index == 0 && identity.directoryId() == Identity.FOUNDER_DIRECTORY_ID;
+        boolean upgrading = registry.index() == 0 && identity.directoryId() == Identity.UPGRADED_DIRECTORY_ID;
+        return founding || upgrading ? Trust.UNVERIFIED : Trust.EXCLUDED;
     }
 
     boolean isJoint() {
@@ -76,17 +107,22 @@ record Configuration(
             writer.writeVarLong(nodeIds.size());
             nodeIds.forEach(writer::writeVarLong);
         }
+        registry.writeTo(writer);
         return writer.toByteArray();
     }
 
     static Configuration decodeBytes(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
         int format = reader.readByte();
-        if (format != FORMAT_VERSION) {
-            throw new MalformedDataException("configuration has format=" + format + "; expected " + FORMAT_VERSION);
-        }
+        UnsupportedFormatException.checkVersion(
+                "the voter configuration", format, VERSION_WITHOUT_REGISTRY, FORMAT_VERSION);
         return new Configuration(
-                reader.readLong(), reader.readLong(), reader.readLong(), readNodeIds(reader), readNodeIds(reader));
+                reader.readLong(),
+                reader.readLong(),
+                reader.readLong(),
+                readNodeIds(reader),
+                readNodeIds(reader),
+                format == FORMAT_VERSION ? Registry.readFrom(reader) : Registry.EMPTY);
     }
 
     private static List<Integer> readNodeIds(ByteReader reader) {

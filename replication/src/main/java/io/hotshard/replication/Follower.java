@@ -5,7 +5,6 @@ import io.hotshard.replication.Message.Append;
 import io.hotshard.replication.Message.AppendResponse;
 import io.hotshard.replication.Message.CheckpointChunk;
 import io.hotshard.replication.Message.Header;
-import io.hotshard.replication.Message.IncarnationEntry;
 import io.hotshard.replication.Message.TransferProgress;
 import io.hotshard.storage.log.Log;
 import io.hotshard.storage.log.LogEntry;
@@ -18,7 +17,7 @@ final class Follower implements Role {
     private final Log log;
 
     private int leaderNodeId = Frames.NO_NODE;
-    private long leaderIncarnation = ReplicaContext.NO_INCARNATION;
+    private long leaderIncarnation = Identity.NO_INCARNATION;
     private long lastLeaderFrameNs;
     private long leaderLiveUntilNs;
     private long electionDeadlineNs;
@@ -26,7 +25,7 @@ final class Follower implements Role {
     private long lastSequence;
     private long matchedIndex;
     private long acknowledgedIndex;
-    private Trust reportedTrust;
+    private long reportedDirectoryId;
     private boolean responseDue;
     private @Nullable LogPosition rejectionHint;
     private @Nullable CheckpointReceiver checkpointReceiver;
@@ -34,7 +33,7 @@ final class Follower implements Role {
     Follower(ReplicaContext context) {
         this.context = context;
         log = context.log;
-        reportedTrust = context.getTrust();
+        reportedDirectoryId = context.getIdentity().directoryId();
         resetElectionTimer();
     }
 
@@ -120,7 +119,7 @@ final class Follower implements Role {
     }
 
     private void acceptLeader(int senderNodeId, Header header, long sequence) {
-        if (leaderIncarnation == ReplicaContext.NO_INCARNATION) {
+        if (leaderIncarnation == Identity.NO_INCARNATION) {
             leaderIncarnation = header.incarnation();
             context.saveHardState();
             context.alignLogWithCheckpoint();
@@ -163,15 +162,7 @@ final class Follower implements Role {
         }
         matchedIndex = Math.max(
                 matchedIndex, append.previous().index() + append.entries().size());
-        long commitIndex = Math.min(append.commitIndex(), matchedIndex);
-        context.applier.advanceCommitIndex(commitIndex);
-
-        IncarnationEntry incarnationEntry = append.incarnationEntry();
-        // Operators replace the next disk once this replica is verified, so its own must hold the entries by then.
-        if (incarnationEntry.incarnation() == context.incarnation
-                && incarnationEntry.index() <= Math.min(commitIndex, log.getDurableIndex())) {
-            context.markVerified();
-        }
+        context.applier.advanceCommitIndex(Math.min(append.commitIndex(), matchedIndex));
         if (checkpointReceiver != null
                 && matchedIndex >= checkpointReceiver.getPosition().index()) {
             closeCheckpointReceiver();
@@ -209,10 +200,12 @@ final class Follower implements Role {
     public long poll() {
         long durableIndex = Math.min(matchedIndex, log.getDurableIndex());
         if (leaderNodeId != Frames.NO_NODE
-                && (responseDue || durableIndex > acknowledgedIndex || reportedTrust != context.getTrust())) {
+                && (responseDue
+                        || durableIndex > acknowledgedIndex
+                        || reportedDirectoryId != context.getIdentity().directoryId())) {
             context.sendMessage(leaderNodeId, createResponse(durableIndex));
             acknowledgedIndex = durableIndex;
-            reportedTrust = context.getTrust();
+            reportedDirectoryId = context.getIdentity().directoryId();
             responseDue = false;
             rejectionHint = null;
         }

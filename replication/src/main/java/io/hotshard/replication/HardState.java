@@ -2,44 +2,64 @@ package io.hotshard.replication;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
-import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.api.codec.UnsupportedFormatException;
 
 /**
  * What a replica stores besides its entries.
  *
  * @param votedIncarnation the candidate that got this replica's vote in term. A node ID would not do, because a
  *     rolled-back candidate can stand in the same term again with another log.
- * @param trust the trust with which the next incarnation starts, so never VERIFIED
+ * @param directoryId assigned by the {@link Registration} of the last process that was verified on this directory
+ * @param verifiedPoint what that process knew to be committed, which ties the directory to one history
  * @param foundingConfiguration applies only while the log and the checkpoint hold no configuration
  */
-record HardState(long term, long votedIncarnation, Trust trust, Configuration foundingConfiguration) {
-    static final HardState MISSING = createInitial(Trust.REJOINING, Configuration.NONE);
+record HardState(
+        long term,
+        long votedIncarnation,
+        long directoryId,
+        CommitPoint verifiedPoint,
+        Configuration foundingConfiguration) {
+    static final HardState MISSING = createInitial(Identity.NO_DIRECTORY_ID, Configuration.NONE);
 
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
+    /** Has one byte for the state of the directory instead of directoryId and verifiedPoint. */
+    private static final int VERSION_WITHOUT_DIRECTORY_ID = 2;
 
-    static HardState createInitial(Trust trust, Configuration foundingConfiguration) {
-        return new HardState(0, ReplicaContext.NO_INCARNATION, trust, foundingConfiguration);
+    private enum VersionTwoState {
+        LEARNER,
+        REJOINING,
+        INTACT
+    }
+
+    static HardState createInitial(long directoryId, Configuration foundingConfiguration) {
+        return new HardState(0, Identity.NO_INCARNATION, directoryId, CommitPoint.ORIGIN, foundingConfiguration);
     }
 
     static HardState decodeBytes(byte[] bytes) {
         ByteReader reader = new ByteReader(bytes);
         int version = reader.readByte();
-        if (version != FORMAT_VERSION) {
-            throw new MalformedDataException("hard state has version=" + version + "; expected " + FORMAT_VERSION);
-        }
+        UnsupportedFormatException.checkVersion(
+                "the hard state", version, VERSION_WITHOUT_DIRECTORY_ID, FORMAT_VERSION);
         return new HardState(
                 reader.readLong(),
                 reader.readLong(),
-                reader.readEnum(Trust.values()),
+                version == FORMAT_VERSION ? reader.readLong() : readVersionTwoDirectoryId(reader),
+                version == FORMAT_VERSION ? CommitPoint.readFrom(reader) : CommitPoint.ORIGIN,
                 Configuration.decodeBytes(reader.readBytes(reader.getRemainingBytes())));
     }
 
-    HardState withVote(long newTerm, long candidateIncarnation) {
-        return new HardState(newTerm, candidateIncarnation, trust, foundingConfiguration);
+    private static long readVersionTwoDirectoryId(ByteReader reader) {
+        return reader.readEnum(VersionTwoState.values()) == VersionTwoState.INTACT
+                ? Identity.UPGRADED_DIRECTORY_ID
+                : Identity.NO_DIRECTORY_ID;
     }
 
-    HardState withTrust(Trust newTrust) {
-        return new HardState(term, votedIncarnation, newTrust, foundingConfiguration);
+    HardState withVote(long newTerm, long candidateIncarnation) {
+        return new HardState(newTerm, candidateIncarnation, directoryId, verifiedPoint, foundingConfiguration);
+    }
+
+    HardState withDirectoryId(long newDirectoryId, CommitPoint newVerifiedPoint) {
+        return new HardState(term, votedIncarnation, newDirectoryId, newVerifiedPoint, foundingConfiguration);
     }
 
     byte[] encodeBytes() {
@@ -47,7 +67,8 @@ record HardState(long term, long votedIncarnation, Trust trust, Configuration fo
         writer.writeByte(FORMAT_VERSION);
         writer.writeLong(term);
         writer.writeLong(votedIncarnation);
-        writer.writeByte(trust.ordinal());
+        writer.writeLong(directoryId);
+        verifiedPoint.writeTo(writer);
         writer.writeBytes(foundingConfiguration.encodeBytes());
         return writer.toByteArray();
     }

@@ -15,7 +15,6 @@ final class Leader implements Role {
     private final ReplicaContext context;
     private final Log log;
     private final Applier applier;
-    /** The first entry of this term, which is also this replica's incarnation entry. */
     private final long termStartIndex;
 
     private final Replicators replicators;
@@ -23,6 +22,7 @@ final class Leader implements Role {
     private final ReadConfirmer readConfirmer;
     private final QuorumClock quorumClock;
     private final LeadershipTransfer transfer;
+    private final Registrar registrar;
     private final MembershipChange membershipChange;
 
     private long countedDurableIndex;
@@ -36,17 +36,15 @@ final class Leader implements Role {
         replicators = new Replicators(context);
         replicators.updateLinks(
                 List.of(),
-                nodeId -> new Replicator(context, nodeId, termStartIndex, candidate.findVoterHeader(nodeId)));
+                nodeId -> new Replicator(context, nodeId, termStartIndex, candidate.getVoterIdentity(nodeId)));
         entrySender = new EntrySender(context, replicators);
         readConfirmer = new ReadConfirmer(context, replicators);
         quorumClock = new QuorumClock(context, replicators);
         transfer = new LeadershipTransfer(context, replicators);
         membershipChange = new MembershipChange(context, replicators, transfer, this::appendConfiguration);
-        Configuration configuration = context.membership.getConfiguration();
-        if (configuration.index() == 0) {
-            // Every log starts with the founding voters, so that an empty replica learns them like any others.
-            appendConfiguration(configuration.createFinal(termStartIndex));
-        } else {
+        registrar = new Registrar(context, replicators, this::appendConfiguration);
+        registrar.registerReplicas(candidate::hasForcedVote);
+        if (log.getLastIndex() < termStartIndex) {
             appendEntry(RaftLog.NO_OP, NO_PAYLOAD);
         }
     }
@@ -65,6 +63,10 @@ final class Leader implements Role {
 
     LeadershipTransfer getTransfer() {
         return transfer;
+    }
+
+    Registrar getRegistrar() {
+        return registrar;
     }
 
     MembershipChange getMembershipChange() {
@@ -105,9 +107,6 @@ final class Leader implements Role {
             return;
         }
         replicator.handleResponse(response);
-        if (replicator.needsIncarnationEntry()) {
-            replicator.setIncarnationEntry(appendEntry(RaftLog.NO_OP, NO_PAYLOAD));
-        }
         advanceCommitIndex();
         readConfirmer.updateConfirmedRound();
     }
@@ -118,9 +117,6 @@ final class Leader implements Role {
         // An entry of an earlier term can still be overwritten, so it commits only with an entry of this term.
         if (quorumIndex >= termStartIndex) {
             applier.advanceCommitIndex(quorumIndex);
-            if (!context.isVerified()) {
-                context.markVerified();
-            }
         }
     }
 

@@ -33,7 +33,7 @@ final class Membership {
 
     /** Call this after appending a configuration entry, and after truncating or resetting the log. */
     void reloadConfiguration() {
-        configuration = findConfigurationAt(Long.MAX_VALUE);
+        configuration = readConfigurationAt(Long.MAX_VALUE);
         memberNodeIds = configuration.listMemberNodeIds();
         quorum = new Quorum(configuration);
         ownRank = getRank(nodeId);
@@ -41,6 +41,10 @@ final class Membership {
 
     /** Returns the configuration in effect at index, which must not precede the checkpoint. */
     Configuration findConfigurationAt(long index) {
+        return configuration.getEntryIndex() <= index ? configuration : readConfigurationAt(index);
+    }
+
+    private Configuration readConfigurationAt(long index) {
         for (LogEntry entry : log.getPinnedEntries().reversed()) {
             if (entry.index() <= index
                     && entry.index() > checkpoints.getCheckpointPosition().index()) {

@@ -10,7 +10,11 @@ sealed interface Message {
     Header header();
 
     /** The sender's state when it created the message. */
-    record Header(long term, long incarnation, Trust trust) {}
+    record Header(long term, Identity identity, CommitPoint commitPoint) {
+        long incarnation() {
+            return identity.incarnation();
+        }
+    }
 
     /** Asks for a vote in the sender's term or, as a pre-vote, whether it would get one in the next term. */
     record VoteRequest(Header header, boolean preVote, LogPosition lastPosition) implements Message {}
@@ -20,9 +24,15 @@ sealed interface Message {
      *
      * @param preferredCandidate whether the voter has just started, could win too, and precedes the candidate in the
      *     voter list
+     * @param forced whether an operator has ordered that the vote counts as that of a verified replica
      */
     record VoteResponse(
-            Header header, long candidateIncarnation, boolean preVote, boolean granted, boolean preferredCandidate)
+            Header header,
+            long candidateIncarnation,
+            boolean preVote,
+            boolean granted,
+            boolean preferredCandidate,
+            boolean forced)
             implements Message {}
 
     /**
@@ -30,19 +40,8 @@ sealed interface Message {
      *
      * @param sequence increases with each frame that the leader creates, and doubles as the read round
      */
-    record Append(
-            Header header,
-            long sequence,
-            LogPosition previous,
-            long commitIndex,
-            IncarnationEntry incarnationEntry,
-            List<LogEntry> entries)
+    record Append(Header header, long sequence, LogPosition previous, long commitIndex, List<LogEntry> entries)
             implements Message {}
-
-    /** Names an entry that the leader appended after it learned of incarnation, which its commit therefore verifies. */
-    record IncarnationEntry(long incarnation, long index) {
-        static final IncarnationEntry NONE = new IncarnationEntry(ReplicaContext.NO_INCARNATION, 0);
-    }
 
     /** One chunk of the checkpoint at position. An empty chunk is the last. */
     record CheckpointChunk(
@@ -80,6 +79,14 @@ sealed interface Message {
 
     /** Tells a candidate that the committed, final configuration at configurationIndex excludes it. */
     record RemovalNotice(Header header, long configurationIndex, long version) implements Message {}
+
+    /** Tells an incarnation why the sender ignores its messages. */
+    record Refusal(Header header, long refusedIncarnation, Reason reason) implements Message {
+        enum Reason {
+            SUPERSEDED,
+            CONFLICTING_HISTORY
+        }
+    }
 
     /** Tells a deposed leader of the sender's term. */
     record TermNotice(Header header) implements Message {}

@@ -9,7 +9,7 @@ import io.hotshard.replication.Message.Append;
 import io.hotshard.replication.Message.AppendResponse;
 import io.hotshard.replication.Message.CheckpointChunk;
 import io.hotshard.replication.Message.Header;
-import io.hotshard.replication.Message.IncarnationEntry;
+import io.hotshard.replication.Message.Refusal;
 import io.hotshard.replication.Message.RemovalNotice;
 import io.hotshard.replication.Message.TermNotice;
 import io.hotshard.replication.Message.TimeoutNow;
@@ -22,17 +22,16 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Encodes a message as {@code frameHeader term:8 incarnation:8 trust:1 kind:1} and then its record's fields in
+ * Encodes a message as {@code frameHeader term:8 identity:17 commitPoint:24 kind:1} and then its record's fields in
  * order. Fields have fixed widths, so that a frame with a payload is allocated once, at its exact size.
  */
 final class MessageCodec {
     static final int ENTRY_HEADER_BYTES = Long.BYTES + 1 + Integer.BYTES;
 
-    private static final int HEADER_BYTES = Frames.HEADER_BYTES + 2 * Long.BYTES + 2;
+    private static final int HEADER_BYTES = Frames.HEADER_BYTES + 3 * Long.BYTES + CommitPoint.ENCODED_BYTES + 2;
     private static final int PAYLOAD_PREFIX_BYTES = HEADER_BYTES + Integer.BYTES;
-    private static final int SMALL_FRAME_BYTES = 128;
+    private static final int SMALL_FRAME_BYTES = 160;
     private static final Kind[] KINDS = Kind.values();
-    private static final Trust[] TRUST_LEVELS = Trust.values();
 
     private enum Kind {
         VOTE_REQUEST,
@@ -42,7 +41,8 @@ final class MessageCodec {
         APPEND_RESPONSE,
         TIMEOUT_NOW,
         TERM_NOTICE,
-        REMOVAL_NOTICE
+        REMOVAL_NOTICE,
+        REFUSAL
     }
 
     private MessageCodec() {}
@@ -50,9 +50,7 @@ final class MessageCodec {
     static byte[] encodeFrame(int shardId, Message message) {
         ByteWriter writer = new ByteWriter(computeCapacity(message));
         Frames.writeHeader(writer, FrameType.REPLICATION, shardId);
-        writer.writeLong(message.header().term());
-        writer.writeLong(message.header().incarnation());
-        writer.writeByte(message.header().trust().ordinal());
+        writeHeader(writer, message.header());
         switch (message) {
             case VoteRequest request -> writeVoteRequest(writer, request);
             case VoteResponse response -> writeVoteResponse(writer, response);
@@ -62,13 +60,14 @@ final class MessageCodec {
             case TimeoutNow _ -> writer.writeByte(Kind.TIMEOUT_NOW.ordinal());
             case TermNotice _ -> writer.writeByte(Kind.TERM_NOTICE.ordinal());
             case RemovalNotice notice -> writeRemovalNotice(writer, notice);
+            case Refusal refusal -> writeRefusal(writer, refusal);
         }
         return writer.getLength() == writer.getArray().length ? writer.getArray() : writer.toByteArray();
     }
 
     static Message decodeFrame(byte[] frame) {
         ByteReader reader = Frames.readBody(frame);
-        Header header = new Header(readCounter(reader), reader.readLong(), reader.readEnum(TRUST_LEVELS));
+        Header header = readHeader(reader);
         Message message = switch (reader.readEnum(KINDS)) {
             case VOTE_REQUEST -> new VoteRequest(header, reader.readBoolean(), readPosition(reader));
             case VOTE_RESPONSE -> readVoteResponse(reader, header);
@@ -78,6 +77,7 @@ final class MessageCodec {
             case TIMEOUT_NOW -> new TimeoutNow(header);
             case TERM_NOTICE -> new TermNotice(header);
             case REMOVAL_NOTICE -> new RemovalNotice(header, readCounter(reader), readCounter(reader));
+            case REFUSAL -> new Refusal(header, reader.readLong(), reader.readEnum(Refusal.Reason.values()));
         };
         if (reader.hasRemaining()) {
             throw new MalformedDataException(reader.getRemainingBytes() + " bytes follow a replication message");
@@ -87,7 +87,7 @@ final class MessageCodec {
 
     private static int computeCapacity(Message message) {
         if (message instanceof Append append) {
-            int byteCount = PAYLOAD_PREFIX_BYTES + 6 * Long.BYTES;
+            int byteCount = PAYLOAD_PREFIX_BYTES + 4 * Long.BYTES;
             for (LogEntry entry : append.entries()) {
                 byteCount += ENTRY_HEADER_BYTES + entry.payload().length;
             }
@@ -96,6 +96,20 @@ final class MessageCodec {
         return message instanceof CheckpointChunk chunk
                 ? PAYLOAD_PREFIX_BYTES + 5 * Long.BYTES + chunk.chunk().length
                 : SMALL_FRAME_BYTES;
+    }
+
+    private static void writeHeader(ByteWriter writer, Header header) {
+        writer.writeLong(header.term());
+        writer.writeLong(header.incarnation());
+        writer.writeLong(header.identity().directoryId());
+        writer.writeBoolean(header.identity().verified());
+        header.commitPoint().writeTo(writer);
+    }
+
+    private static Header readHeader(ByteReader reader) {
+        long term = readCounter(reader);
+        Identity identity = new Identity(reader.readLong(), reader.readLong(), reader.readBoolean());
+        return new Header(term, identity, CommitPoint.readFrom(reader));
     }
 
     private static void writeVoteRequest(ByteWriter writer, VoteRequest request) {
@@ -110,11 +124,17 @@ final class MessageCodec {
         writer.writeBoolean(response.preVote());
         writer.writeBoolean(response.granted());
         writer.writeBoolean(response.preferredCandidate());
+        writer.writeBoolean(response.forced());
     }
 
     private static VoteResponse readVoteResponse(ByteReader reader, Header header) {
         return new VoteResponse(
-                header, reader.readLong(), reader.readBoolean(), reader.readBoolean(), reader.readBoolean());
+                header,
+                reader.readLong(),
+                reader.readBoolean(),
+                reader.readBoolean(),
+                reader.readBoolean(),
+                reader.readBoolean());
     }
 
     private static void writeAppend(ByteWriter writer, Append append) {
@@ -122,8 +142,6 @@ final class MessageCodec {
         writer.writeLong(append.sequence());
         writePosition(writer, append.previous());
         writer.writeLong(append.commitIndex());
-        writer.writeLong(append.incarnationEntry().incarnation());
-        writer.writeLong(append.incarnationEntry().index());
         writer.writeInt(append.entries().size());
         for (LogEntry entry : append.entries()) {
             writer.writeLong(entry.term());
@@ -136,7 +154,6 @@ final class MessageCodec {
         long sequence = readCounter(reader);
         LogPosition previous = readPosition(reader);
         long commitIndex = readCounter(reader);
-        IncarnationEntry incarnationEntry = new IncarnationEntry(reader.readLong(), readCounter(reader));
         int entryCount = reader.readInt();
         if (entryCount < 0 || previous.term() > header.term()) {
             throw new MalformedDataException(
@@ -157,12 +174,12 @@ final class MessageCodec {
             }
             minTerm = term;
         }
-        return new Append(header, sequence, previous, commitIndex, incarnationEntry, entries);
+        return new Append(header, sequence, previous, commitIndex, entries);
     }
 
     private static void checkConfiguration(LogEntry entry) {
         Configuration configuration = Configuration.decodeBytes(entry.payload());
-        if (configuration.index() != entry.index()
+        if (configuration.getEntryIndex() != entry.index()
                 || configuration.voterNodeIds().isEmpty()) {
             throw new MalformedDataException("entry at index=" + entry.index() + " holds " + configuration);
         }
@@ -172,6 +189,12 @@ final class MessageCodec {
         writer.writeByte(Kind.REMOVAL_NOTICE.ordinal());
         writer.writeLong(notice.configurationIndex());
         writer.writeLong(notice.version());
+    }
+
+    private static void writeRefusal(ByteWriter writer, Refusal refusal) {
+        writer.writeByte(Kind.REFUSAL.ordinal());
+        writer.writeLong(refusal.refusedIncarnation());
+        writer.writeByte(refusal.reason().ordinal());
     }
 
     private static void writeChunk(ByteWriter writer, CheckpointChunk chunk) {

@@ -6,8 +6,8 @@ import java.util.stream.Stream;
 
 /**
  * The quorum rule of elections, commits and read rounds: a majority of the voters that are all verified, or else all
- * voters, provided that fewer than a majority are rejoining. A joint configuration needs that of each half. Add one
- * value per member, then take a result, which also resets the instance.
+ * voters, provided that none is excluded. A joint configuration needs that of each half. Add one value per member,
+ * then take a result, which also resets the instance.
  */
 final class Quorum {
     /** The result if the members form no quorum at any value. */
@@ -45,7 +45,6 @@ final class Quorum {
         private final int[] nodeIds;
         private final long[] verifiedValues;
         private int verifiedCount;
-        private int rejoiningCount;
         private int addedCount;
         private long minValue = Long.MAX_VALUE;
 
@@ -65,11 +64,9 @@ final class Quorum {
 
         void addValue(long value, Trust trust) {
             addedCount++;
-            minValue = Math.min(minValue, trust == Trust.LEARNER ? NO_VALUE : value);
+            minValue = Math.min(minValue, trust == Trust.EXCLUDED ? NO_VALUE : value);
             if (trust == Trust.VERIFIED) {
                 verifiedValues[verifiedCount++] = value;
-            } else if (trust == Trust.REJOINING) {
-                rejoiningCount++;
             }
         }
 
@@ -79,13 +76,12 @@ final class Quorum {
                         "addedCount=" + addedCount + " differs from voterCount=" + nodeIds.length);
             }
             int majoritySize = getMajoritySize(nodeIds.length);
-            long result = rejoiningCount < majoritySize ? minValue : NO_VALUE;
+            long result = minValue;
             if (verifiedCount >= majoritySize) {
                 Arrays.sort(verifiedValues, 0, verifiedCount);
                 result = verifiedValues[verifiedCount - majoritySize];
             }
             verifiedCount = 0;
-            rejoiningCount = 0;
             addedCount = 0;
             minValue = Long.MAX_VALUE;
             return result;

@@ -10,7 +10,7 @@ import java.util.List;
 /** Raft's entry types, and its queries over a {@link Log}. */
 final class RaftLog {
     static final int BATCH = 0;
-    /** Starts a term or verifies an incarnation. The state machine does not see it. */
+    /** Starts a term in which no registration is due. The state machine does not see it. */
     static final int NO_OP = 1;
     /** Holds a {@link Configuration}. The state machine does not see it. */
     static final int CONFIGURATION = LogEntry.PINNED_TYPE;

@@ -20,8 +20,8 @@ import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
 /**
- * Raft for replicas whose directories can be lost or rolled back while they are stopped. A replica starts unverified,
- * and counts toward a majority only once an entry appended after its start has committed (see {@link Quorum}).
+ * Raft for replicas whose directories can be lost, rolled back or copied, and whose replaced processes can return. A
+ * replica counts toward a majority only while the log registers its process (see {@link Registrar} and {@link Quorum}).
  * journal/replication.md gives the safety argument.
  *
  * <p>This class dispatches messages and makes all role transitions:
@@ -39,6 +39,7 @@ public final class RaftReplica implements Replica {
     private final Log log;
     private final Applier applier;
     private final Voter voter;
+    private final PeerValidator peerValidator;
 
     private Role role;
     private boolean started;
@@ -66,6 +67,7 @@ public final class RaftReplica implements Replica {
                 options, log, checkpoints, checkpointEndPosition, stateMachine, network, clock, random);
         applier = context.applier;
         voter = new Voter(context);
+        peerValidator = new PeerValidator(context);
         Follower follower = new Follower(context);
         if (context.membership.getOwnRank() == 0) {
             follower.expireElectionTimer();
@@ -75,13 +77,8 @@ public final class RaftReplica implements Replica {
 
     /** Returns the hard state that marks an empty log as that of one of the founding voters of a new shard. */
     public static byte[] createFoundingHardState(List<Integer> voterNodeIds) {
-        return HardState.createInitial(Trust.UNVERIFIED, Configuration.createFounding(voterNodeIds))
+        return HardState.createInitial(Identity.FOUNDER_DIRECTORY_ID, Configuration.createFounding(voterNodeIds))
                 .encodeBytes();
-    }
-
-    /** Returns the hard state that marks an empty log as that of a learner, which is in no quorum until verified. */
-    public static byte[] createLearnerHardState() {
-        return HardState.createInitial(Trust.LEARNER, Configuration.NONE).encodeBytes();
     }
 
     @Override
@@ -92,6 +89,9 @@ public final class RaftReplica implements Replica {
         }
         Message message = MessageCodec.decodeFrame(frame);
         prepareForInput();
+        if (!peerValidator.validateMessage(senderNodeId, message)) {
+            return;
+        }
         if (message instanceof RemovalNotice notice) {
             if (role instanceof Candidate) {
                 context.membership.handleRemovalNotice(notice);
@@ -164,12 +164,14 @@ public final class RaftReplica implements Replica {
         prepareForInput();
         makeDueTransition();
         if (role instanceof Leader leader) {
+            leader.getRegistrar().poll();
             leader.getMembershipChange().poll();
         }
         if (log.getDurableIndex() < log.getLastIndex()) {
             log.flush();
         }
         long deadlineNs = role.poll();
+        context.applyRegistration();
         if (applier.applySlice()) {
             deadlineNs = context.getNowNs();
         }
@@ -368,7 +370,7 @@ public final class RaftReplica implements Replica {
     @Override
     public void forceVerification() {
         prepareForInput();
-        if (!context.isVerified()) {
+        if (!context.isVerified() || !role.hasLiveLeader()) {
             transitionToFollower(Terms.getNextRecoveryTerm(context.getTerm()));
             context.forceVerification();
         }
@@ -398,6 +400,8 @@ public final class RaftReplica implements Replica {
                 role instanceof Leader leader ? leader.getFollowerStatuses() : List.of(),
                 context.membership.getStatus(
                         getCommitIndex(),
-                        role instanceof Leader leader ? leader.getReplicators().listLearnerNodeIds() : List.of()));
+                        role instanceof Leader leader ? leader.getReplicators().listLearnerNodeIds() : List.of()),
+                role instanceof Candidate candidate ? candidate.listOutdatedNodeIds() : List.of(),
+                peerValidator.listConflictingNodeIds());
     }
 }

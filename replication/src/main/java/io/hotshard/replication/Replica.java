@@ -3,7 +3,10 @@ package io.hotshard.replication;
 import io.hotshard.storage.log.LogPosition;
 import java.util.List;
 
-/** One replica of a shard's log. It performs no I/O and no method blocks. Shard thread only. */
+/**
+ * One replica of a shard's log. It performs no I/O and no method blocks. Shard thread only. {@link #receiveFrame} and
+ * {@link #poll} can throw {@link ReplicaSupersededException}.
+ */
 public interface Replica {
     long UNKNOWN_TIME = Long.MIN_VALUE;
 

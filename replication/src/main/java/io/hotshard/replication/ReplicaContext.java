@@ -13,7 +13,6 @@ import java.util.random.RandomGenerator;
 
 /** The state and services that outlive a role. */
 final class ReplicaContext {
-    static final long NO_INCARNATION = 0;
 
     final ReplicaOptions options;
     final Log log;
@@ -33,7 +32,10 @@ final class ReplicaContext {
     private HardState hardState;
     private HardState savedHardState;
     private int pendingVoteCount;
-    private Trust trust;
+    private Identity identity;
+    /** Lasts from the order of an operator until this replica is verified under the recovered leader. */
+    private boolean forced;
+
     private boolean electable = true;
     private boolean lastResort;
     private boolean outOfMemory;
@@ -58,17 +60,16 @@ final class ReplicaContext {
         electionTimeoutNs = TimeUnit.MILLISECONDS.toNanos(options.electionTimeoutMs());
         heartbeatIntervalNs = electionTimeoutNs / 5;
         this.clock = new ProtocolClock(clock, electionTimeoutNs / 10);
-        incarnation = random.nextLong() | 1;
+        incarnation = drawId();
         applier =
                 new Applier(log, stateMachine, clock, checkpoints.getCheckpointPosition(), checkpointEndPosition.get());
 
         byte[] bytes = log.getHardState();
         savedHardState = bytes == null ? HardState.MISSING : HardState.decodeBytes(bytes);
         boolean damaged = options.storeDamaged() || log.wasDamaged() || hasLogGap();
-        hardState = damaged && savedHardState.trust() == Trust.UNVERIFIED
-                ? savedHardState.withTrust(Trust.REJOINING)
-                : savedHardState;
-        trust = hardState.trust();
+        hardState =
+                damaged ? savedHardState.withDirectoryId(Identity.NO_DIRECTORY_ID, CommitPoint.ORIGIN) : savedHardState;
+        identity = new Identity(incarnation, hardState.directoryId(), false);
         membership = new Membership(options.nodeId(), log, checkpoints, hardState.foundingConfiguration());
         // The checkpoint and the log can be newer than the hard state.
         advanceTerm(Math.max(
@@ -108,7 +109,7 @@ final class ReplicaContext {
     /** Adopts term if it is higher. It needs saving only before a vote or an entry of that term. */
     void advanceTerm(long term) {
         if (term > hardState.term()) {
-            hardState = hardState.withVote(term, NO_INCARNATION);
+            hardState = hardState.withVote(term, Identity.NO_INCARNATION);
         }
     }
 
@@ -121,7 +122,8 @@ final class ReplicaContext {
     }
 
     boolean canVoteFor(long candidateIncarnation) {
-        return hardState.votedIncarnation() == NO_INCARNATION || hardState.votedIncarnation() == candidateIncarnation;
+        return hardState.votedIncarnation() == Identity.NO_INCARNATION
+                || hardState.votedIncarnation() == candidateIncarnation;
     }
 
     void saveVote(long candidateIncarnation, Runnable onDurable) {
@@ -138,46 +140,68 @@ final class ReplicaContext {
         return pendingVoteCount > 0;
     }
 
+    Identity getIdentity() {
+        return identity;
+    }
+
+    /** Returns how far this replica counts under its own latest configuration. */
     Trust getTrust() {
-        return trust;
+        return membership.getConfiguration().evaluateTrust(options.nodeId(), identity);
     }
 
     /** Returns whether this replica knows that it may lack entries that it acknowledged. */
     boolean isRejoining() {
-        return !trust.isAtLeast(Trust.UNVERIFIED);
+        return identity.directoryId() == Identity.NO_DIRECTORY_ID && !forced;
     }
 
     boolean isVerified() {
-        return trust == Trust.VERIFIED;
+        return identity.verified();
     }
 
     /**
-     * For a rejoining replica this takes effect once it is durable. A leader could otherwise promote a learner that a
-     * power loss turns back into one, which would leave a voter that counts in no quorum.
+     * Verifies this replica once its registration is committed. Its log holds that entry durably before it stores the
+     * directory ID, and it presents the ID only once that is durable too.
+     *
+     * @throws ReplicaSupersededException if this replica's log registers a successor
      */
-    void markVerified() {
-        if (!isRejoining()) {
-            trust = Trust.VERIFIED;
-        } else if (hardState.trust() != Trust.UNVERIFIED) {
-            hardState = hardState.withTrust(Trust.UNVERIFIED);
+    void applyRegistration() {
+        if (membership.getConfiguration().registry().isSuperseded(options.nodeId(), identity)) {
+            throw new ReplicaSupersededException(options.shardId(), options.nodeId());
+        }
+        if (forced && identity.verified()) {
+            forced = isForcedFor(RaftLog.getLastPosition(log));
+        }
+        long index = Math.min(applier.getCommitIndex(), log.getDurableIndex());
+        if (index <= hardState.verifiedPoint().index()) {
+            return;
+        }
+        Registration registration =
+                membership.findConfigurationAt(index).registry().findRegistration(options.nodeId());
+        if (registration != null
+                && registration.incarnation() == incarnation
+                && registration.directoryId() != hardState.directoryId()) {
+            hardState = hardState.withDirectoryId(registration.directoryId(), createCommitPoint(index));
             savedHardState = hardState;
-            log.saveHardState(hardState.encodeBytes(), () -> trust = Trust.VERIFIED);
+            log.saveHardState(
+                    hardState.encodeBytes(),
+                    () -> identity = new Identity(incarnation, registration.directoryId(), true));
         }
     }
 
     void forceVerification() {
         alignLogWithCheckpoint();
         membership.clearRemovalNotice();
-        trust = Trust.VERIFIED;
-        hardState = hardState.withTrust(Trust.UNVERIFIED);
+        forced = true;
+        hardState = hardState.withDirectoryId(hardState.directoryId(), CommitPoint.ORIGIN);
         saveHardState();
     }
 
-    /** Returns the latest position that this replica knows to be committed. */
-    LogPosition getCommittedPosition() {
-        long index = Math.clamp(applier.getCommitIndex(), log.getStartPosition().index(), log.getLastIndex());
-        LogPosition endPosition = applier.getCheckpointEndPosition();
-        return index > endPosition.index() ? RaftLog.getPosition(log, index) : endPosition;
+    /**
+     * Returns whether this replica's vote counts without proof for a candidate whose log ends at lastPosition. A log
+     * that was written after the operator's order has registrations that decide instead.
+     */
+    boolean isForcedFor(LogPosition lastPosition) {
+        return forced && Terms.getRecoveryEpoch(lastPosition.term()) < Terms.getRecoveryEpoch(getTerm());
     }
 
     void setElectable(boolean electable) {
@@ -233,6 +257,11 @@ final class ReplicaContext {
         return minNs + random.nextLong(minNs);
     }
 
+    /** Returns a random odd number, which therefore equals none of the constants of {@link Identity}. */
+    long drawId() {
+        return random.nextLong() | 1;
+    }
+
     long getLastSequence() {
         return lastSequence;
     }
@@ -242,7 +271,17 @@ final class ReplicaContext {
     }
 
     Header createHeader() {
-        return new Header(hardState.term(), incarnation, trust);
+        long commitIndex = applier.getCommitIndex();
+        CommitPoint storedPoint = hardState.verifiedPoint();
+        return new Header(
+                hardState.term(),
+                identity,
+                commitIndex > storedPoint.index() ? createCommitPoint(commitIndex) : storedPoint);
+    }
+
+    private CommitPoint createCommitPoint(long index) {
+        return new CommitPoint(
+                membership.findConfigurationAt(index).registry().timelines().getLast(), index);
     }
 
     byte[] encodeFrame(Message message) {

@@ -6,8 +6,11 @@ import java.util.List;
  * A replica's view of its shard.
  *
  * @param leaderNodeId -1 if unknown
- * @param verified whether the replica holds its own committed incarnation entry
+ * @param verified whether the replica holds the committed entry that registers its process
  * @param followers the other voters and the learners; empty unless the replica leads
+ * @param outdatedNodeIds the voters whose votes do not count, because the log registers a later directory or process;
+ *     empty unless the replica is a candidate
+ * @param conflictingNodeIds the nodes that have recently shown another committed history than this replica's
  */
 public record ReplicaStatus(
         Role role,
@@ -18,9 +21,11 @@ public record ReplicaStatus(
         long commitIndex,
         long appliedIndex,
         List<FollowerStatus> followers,
-        MembershipStatus membership) {
+        MembershipStatus membership,
+        List<Integer> outdatedNodeIds,
+        List<Integer> conflictingNodeIds) {
     public enum Role {
-        /** Started with an empty or damaged directory, or as a learner; does not stand until it is verified. */
+        /** Started with an empty or damaged directory; neither votes nor stands until it is verified. */
         REJOINING,
         FOLLOWER,
         CANDIDATE,

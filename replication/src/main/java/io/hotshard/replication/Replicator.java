@@ -2,8 +2,6 @@ package io.hotshard.replication;
 
 import io.hotshard.replication.Message.Append;
 import io.hotshard.replication.Message.AppendResponse;
-import io.hotshard.replication.Message.Header;
-import io.hotshard.replication.Message.IncarnationEntry;
 import io.hotshard.replication.ReplicaStatus.FollowerStatus;
 import io.hotshard.storage.log.Log;
 import io.hotshard.storage.log.LogEntry;
@@ -19,7 +17,7 @@ final class Replicator {
     /** A follower that lags by at most this many entries can take over without a noticeable wait. */
     private static final int MAX_CAUGHT_UP_LAG_ENTRIES = 256;
 
-    /** An encoded append. All verified followers that need firstIndex next can share it. */
+    /** An encoded append. All followers that need firstIndex next can share it. */
     record AppendFrame(long firstIndex, long lastIndex, long sequence, byte[] bytes) {}
 
     private final ReplicaContext context;
@@ -28,16 +26,16 @@ final class Replicator {
     private final SendWindow window = new SendWindow();
     private final FollowerClock clock;
     private final CatchUpThrottle throttle;
-    private final long creationSequence;
 
     // What one incarnation of the follower has reported.
-    private long incarnation = ReplicaContext.NO_INCARNATION;
-    private Trust trust = Trust.UNVERIFIED;
+    private Identity identity;
     private boolean electable;
     private boolean outOfMemory;
     private long durableIndex;
     private long answeredSequence;
-    private IncarnationEntry incarnationEntry = IncarnationEntry.NONE;
+
+    /** The last frame that was created before this link, or before it learned of that incarnation. */
+    private long adoptionSequence;
 
     private long nextIndex;
     private boolean probing;
@@ -56,28 +54,24 @@ final class Replicator {
     private long lastHeartbeatNs;
     private long lastResponseNs;
 
-    /** voteHeader comes from the follower's vote, if any, which preceded the entry at termStartIndex. */
-    Replicator(ReplicaContext context, int nodeId, long termStartIndex, @Nullable Header voteHeader) {
+    /** voterIdentity comes from the follower's vote, and is Identity.UNKNOWN without one. */
+    Replicator(ReplicaContext context, int nodeId, long termStartIndex, Identity voterIdentity) {
         this.context = context;
         this.nodeId = nodeId;
         clock = new FollowerClock(context.electionTimeoutNs);
         log = context.log;
         throttle = new CatchUpThrottle(context);
-        creationSequence = context.getLastSequence();
+        adoptionSequence = context.getLastSequence();
         nextIndex = termStartIndex;
         lastSendNs = context.getNowNs();
         lastResponseNs = context.getNowNs();
-        if (voteHeader != null) {
-            incarnation = voteHeader.incarnation();
-            trust = voteHeader.trust();
-            connected = true;
-            incarnationEntry = isVerified() ? IncarnationEntry.NONE : new IncarnationEntry(incarnation, termStartIndex);
-        }
+        identity = voterIdentity;
+        connected = voterIdentity.incarnation() != Identity.NO_INCARNATION;
     }
 
     /** Returns a link to a node whose log is unknown. */
     static Replicator createProbing(ReplicaContext context, int nodeId) {
-        Replicator replicator = new Replicator(context, nodeId, context.log.getLastIndex() + 1, null);
+        Replicator replicator = new Replicator(context, nodeId, context.log.getLastIndex() + 1, Identity.UNKNOWN);
         replicator.startProbing(context.log.getLastIndex());
         return replicator;
     }
@@ -86,12 +80,16 @@ final class Replicator {
         return nodeId;
     }
 
+    Identity getIdentity() {
+        return identity;
+    }
+
     boolean isVerified() {
-        return trust == Trust.VERIFIED;
+        return identity.verified() && getTrust() == Trust.VERIFIED;
     }
 
     Trust getTrust() {
-        return trust;
+        return context.membership.getConfiguration().evaluateTrust(nodeId, identity);
     }
 
     boolean isLearner() {
@@ -192,32 +190,19 @@ final class Replicator {
         return needsCache ? sentIndex : index;
     }
 
-    boolean needsIncarnationEntry() {
-        return incarnation != ReplicaContext.NO_INCARNATION
-                && !isVerified()
-                && incarnationEntry == IncarnationEntry.NONE;
-    }
-
-    void setIncarnationEntry(long index) {
-        incarnationEntry = new IncarnationEntry(incarnation, index);
-    }
-
     void handleResponse(AppendResponse response) {
-        // It answers an earlier link, to a replica that may have been deleted since, and must not promote a new one.
-        if (response.sequence() <= creationSequence) {
-            return;
-        }
-        if (response.header().incarnation() != incarnation) {
-            adoptIncarnation(response.header());
+        Identity sender = response.header().identity();
+        if (sender.incarnation() != identity.incarnation()) {
+            // A delayed response of a process that has stopped must neither supersede nor promote its successor.
+            if (response.sequence() <= adoptionSequence) {
+                return;
+            }
+            adoptIncarnation(sender);
+        } else if (sender.verified()) {
+            identity = sender;
         }
         connected = true;
         lastResponseNs = context.getNowNs();
-        if (response.header().trust().isAtLeast(trust)) {
-            trust = response.header().trust();
-        }
-        if (isVerified()) {
-            incarnationEntry = IncarnationEntry.NONE;
-        }
         if (response.sequence() >= answeredSequence) {
             answeredSequence = response.sequence();
             clock.handleResponse(response.sequence(), response.wallTimeMs(), context.clock.readMonotonicNs());
@@ -232,17 +217,13 @@ final class Replicator {
         }
     }
 
-    /**
-     * A restarted follower may have lost what it acknowledged. Incarnations are unordered, so a delayed response can
-     * bring back an old one. That is safe, and the follower's next response corrects it.
-     */
-    private void adoptIncarnation(Header header) {
-        incarnation = header.incarnation();
-        trust = header.trust();
+    /** A restarted follower may have lost what it acknowledged. */
+    private void adoptIncarnation(Identity newIdentity) {
+        identity = newIdentity;
+        adoptionSequence = context.getLastSequence();
         durableIndex = 0;
         answeredSequence = 0;
         rewindSequence = 0;
-        incarnationEntry = IncarnationEntry.NONE;
         closeCheckpointSender();
     }
 
@@ -305,7 +286,7 @@ final class Replicator {
             startProbing(nextIndex - 1);
             return null;
         }
-        if (sharedFrame != null && sharedFrame.firstIndex() == nextIndex && isVerified()) {
+        if (sharedFrame != null && sharedFrame.firstIndex() == nextIndex) {
             return sendFrame(sharedFrame);
         }
         List<LogEntry> entries = RaftLog.collectCachedEntries(log, nextIndex);
@@ -340,13 +321,7 @@ final class Replicator {
 
     private Append createAppend(LogPosition previous, List<LogEntry> entries) {
         sentCommitIndex = context.applier.getCommitIndex();
-        return new Append(
-                context.createHeader(),
-                context.allocateSequence(),
-                previous,
-                sentCommitIndex,
-                incarnationEntry,
-                entries);
+        return new Append(context.createHeader(), context.allocateSequence(), previous, sentCommitIndex, entries);
     }
 
     private AppendFrame sendFrame(AppendFrame frame) {
@@ -371,8 +346,10 @@ final class Replicator {
     /** Sends a heartbeat if one is due, and returns the time of the next. */
     private long pollHeartbeat() {
         // Until a follower learns that it is verified, the shard cannot survive the leader, so that is sent at once.
-        long entryIndex = incarnationEntry.index();
-        boolean verificationDue = sentCommitIndex < entryIndex && entryIndex <= context.applier.getCommitIndex();
+        long entryIndex = context.membership.getConfiguration().registry().index();
+        boolean verificationDue = connected
+                && !identity.verified()
+                && sentCommitIndex < Math.min(entryIndex, context.applier.getCommitIndex());
         if (heartbeatDue || verificationDue || context.getNowNs() >= getHeartbeatDeadlineNs()) {
             if (context.getNowNs() - lastResponseNs > CheckpointSender.TIMEOUT_FACTOR * context.electionTimeoutNs) {
                 closeCheckpointSender();

@@ -67,6 +67,14 @@ final class Replicators {
         return Quorum.getMajoritySize(configuration.voterNodeIds().size()) - (ownVoteCounts ? 1 : 0);
     }
 
+    /** Returns whether the replicas that last responded, reachable or not, include a verified majority. */
+    boolean hasVerifiedMajority() {
+        return computeQuorumValue(
+                        context.getTrust() == Trust.VERIFIED ? 1 : 0,
+                        replicator -> replicator.getTrust() == Trust.VERIFIED ? 1 : 0)
+                == 1;
+    }
+
     /** Returns the greatest value that a quorum has reached, or Quorum.NO_VALUE. */
     long computeQuorumValue(long ownValue, ToLongFunction<Replicator> followerValue) {
         Quorum quorum = context.membership.getQuorum();

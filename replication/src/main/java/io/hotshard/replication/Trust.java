@@ -1,17 +1,11 @@
 package io.hotshard.replication;
 
-/** How far a replica's votes and acknowledgements count (see {@link Quorum}). It only rises within an incarnation. */
+/** How far a replica's votes and acknowledgements count under one {@link Registry}. See {@link Quorum}. */
 enum Trust {
-    /** Formatted as a learner and never verified since. It may have been a voter before, and counts in no quorum. */
-    LEARNER,
-    /** Found its directory empty or damaged, and has not been verified since. */
-    REJOINING,
-    /** Has a directory that looks intact, but may be an old copy. */
+    /** Counts in no quorum: its directory is empty, damaged or outdated, or its process is superseded. */
+    EXCLUDED,
+    /** Counts only in the quorum of all voters: it started on the registered directory, or on a copy of it. */
     UNVERIFIED,
-    /** Holds a committed entry that was appended after it started. */
-    VERIFIED;
-
-    boolean isAtLeast(Trust other) {
-        return compareTo(other) >= 0;
-    }
+    /** Counts in every quorum: it is the registered process, and its registration is committed. */
+    VERIFIED
 }

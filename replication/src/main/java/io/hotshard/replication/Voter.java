@@ -29,9 +29,7 @@ final class Voter {
     /** Answers a request whose term is at most the current one. */
     void handleRequest(int senderNodeId, VoteRequest request, Role role) {
         int logComparison = compareLog(request);
-        if (request.header().term() < context.getTerm()
-                || context.getTrust() == Trust.LEARNER
-                || role.hasLiveLeader()) {
+        if (request.header().term() < context.getTerm() || context.isRejoining() || role.hasLiveLeader()) {
             context.sendMessage(senderNodeId, createResponse(request, false, false));
         } else if (logComparison < 0) {
             context.sendMessage(senderNodeId, createResponse(request, false, false));
@@ -48,11 +46,8 @@ final class Voter {
         }
     }
 
-    /** A rejoining replica never stands, so it would block every election if it insisted on an uncommitted suffix. */
     private int compareLog(VoteRequest request) {
-        return RaftLog.RECENCY.compare(
-                request.lastPosition(),
-                context.isRejoining() ? context.getCommittedPosition() : RaftLog.getLastPosition(context.log));
+        return RaftLog.RECENCY.compare(request.lastPosition(), RaftLog.getLastPosition(context.log));
     }
 
     private void answerPreVote(int senderNodeId, VoteRequest request, Role role, boolean outranksSender) {
@@ -71,7 +66,7 @@ final class Voter {
     private void answerVote(int senderNodeId, VoteRequest request, Role role) {
         long candidateIncarnation = request.header().incarnation();
         if (role instanceof Follower follower && context.canVoteFor(candidateIncarnation)) {
-            // Created now, because its trust must describe the log that was compared.
+            // Created now, because its identity must describe the log that was compared.
             VoteResponse response = createResponse(request, true, false);
             follower.resetElectionTimer();
             context.saveVote(candidateIncarnation, () -> {
@@ -83,6 +78,11 @@ final class Voter {
 
     private VoteResponse createResponse(VoteRequest request, boolean granted, boolean preferredCandidate) {
         return new VoteResponse(
-                context.createHeader(), request.header().incarnation(), request.preVote(), granted, preferredCandidate);
+                context.createHeader(),
+                request.header().incarnation(),
+                request.preVote(),
+                granted,
+                preferredCandidate,
+                context.isForcedFor(request.lastPosition()));
     }
 }

@@ -8,7 +8,7 @@ import io.hotshard.replication.Message.Append;
 import io.hotshard.replication.Message.AppendResponse;
 import io.hotshard.replication.Message.CheckpointChunk;
 import io.hotshard.replication.Message.Header;
-import io.hotshard.replication.Message.IncarnationEntry;
+import io.hotshard.replication.Message.Refusal;
 import io.hotshard.replication.Message.RemovalNotice;
 import io.hotshard.replication.Message.TermNotice;
 import io.hotshard.replication.Message.TimeoutNow;
@@ -26,22 +26,27 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Tries every truncation and every change of one byte. Each input is malformed, or survives a round trip. */
 final class CodecFuzzTest {
-    private static final Configuration CONFIGURATION = new Configuration(6, 2, 1, List.of(0, 1, 3), List.of(0, 1, 2));
+    private static final CommitPoint COMMIT_POINT = new CommitPoint(new Timeline(7, 1), 3);
+    private static final Registry REGISTRY =
+            Registry.EMPTY.withRegistration(1, new Registration(0, 1, 3, 5)).withTimeline(COMMIT_POINT.timeline());
+    private static final Configuration CONFIGURATION =
+            new Configuration(6, 2, 1, List.of(0, 1, 3), List.of(0, 1, 2), REGISTRY);
 
     static List<Message> createMessages() {
-        Header header = new Header(9, 1, Trust.VERIFIED);
+        Header header = new Header(9, new Identity(1, 3, true), COMMIT_POINT);
         LogPosition position = new LogPosition(8, 4);
         List<LogEntry> entries = List.of(
                 new LogEntry(8, 5, RaftLog.BATCH, new byte[3]),
                 new LogEntry(9, 6, RaftLog.CONFIGURATION, CONFIGURATION.encodeBytes()));
         return List.of(
                 new VoteRequest(header, true, position),
-                new VoteResponse(header, 2, true, true, false),
-                new Append(header, 1, position, 3, new IncarnationEntry(2, 3), entries),
+                new VoteResponse(header, 2, true, true, false, true),
+                new Append(header, 1, position, 3, entries),
                 new CheckpointChunk(header, 1, 2, position, 3, new byte[3]),
                 new AppendResponse(header, 2, 1, 4, 3, position, new TransferProgress(1, 2, 1), 1_000, true, false),
                 new TimeoutNow(header),
                 new RemovalNotice(header, 6, 2),
+                new Refusal(header, 2, Refusal.Reason.SUPERSEDED),
                 new TermNotice(header));
     }
 
@@ -56,7 +61,7 @@ final class CodecFuzzTest {
     @Test
     void decodesHardState() {
         fuzzCodec(
-                new HardState(9, 1, Trust.UNVERIFIED, CONFIGURATION).encodeBytes(),
+                new HardState(9, 1, 3, COMMIT_POINT, CONFIGURATION).encodeBytes(),
                 input -> HardState.decodeBytes(input).encodeBytes());
     }
 

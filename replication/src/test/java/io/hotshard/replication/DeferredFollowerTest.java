@@ -21,6 +21,10 @@ class DeferredFollowerTest {
 
     @Test
     void mergesFramesForOneFollowerOnly() {
+        // With equal disks, jitter can make the followers exchange their positions.
+        cluster.getNode(1).diskStepNs /= 2;
+        cluster.commitBatches(1);
+        appends.clear();
         assertEquals(0, appendOneBatchPerMs(), "late commits");
         List<Long> frameCounts =
                 List.of(countAppends(1), countAppends(2)).stream().sorted().toList();

@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.storage.log.LogPosition;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
@@ -19,6 +20,10 @@ final class InvariantChecker {
 
     long getCommitIndex() {
         return committedTermsByIndex.lastKey();
+    }
+
+    LogPosition getCommitPosition() {
+        return new LogPosition(committedTermsByIndex.lastEntry().getValue(), getCommitIndex());
     }
 
     boolean isStale(long term, long appliedIndex) {

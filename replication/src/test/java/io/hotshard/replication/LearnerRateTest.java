@@ -52,7 +52,10 @@ final class LearnerRateTest {
         leader.requestChange(1, TARGET);
         cluster.runForMs(2_000);
         int chunkBytes = leader.durableCheckpoint.encodeChunk(0).length;
-        assertEquals(2 * 200, chunks.size() * chunkBytes, 1.5 * chunkBytes);
+        // The learner's registration follows the checkpoint, and the log's growth counts twice.
+        long logBytes =
+                leader.log.getBytesAfter(leader.durableCheckpoint.position().index());
+        assertEquals(2 * 200 + 2.0 * logBytes, chunks.size() * chunkBytes, 1.5 * chunkBytes);
         cluster.changeMembership(1, TARGET);
     }
 

@@ -32,18 +32,15 @@ final class MembershipTest {
                 100, () -> !leader.getMembership().outgoingVoterNodeIds().isEmpty());
     }
 
-    private static boolean carriesConfiguration(Packet packet) {
+    private static boolean carriesJointEntry(Packet packet) {
         return packet.decodeMessage() instanceof Message.Append append
                 && append.entries().stream()
-                        .anyMatch(entry -> entry.type() == RaftLog.CONFIGURATION && entry.index() > 1);
+                        .anyMatch(entry -> entry.type() == RaftLog.CONFIGURATION
+                                && Configuration.decodeBytes(entry.payload()).isJoint());
     }
 
-    @ParameterizedTest(name = "formatted={0}")
-    @ValueSource(booleans = {false, true})
-    void replacesFailedVoterWithEmptyReplica(boolean formatted) {
-        if (!formatted) {
-            learner.restartFrom(TestNode.Backup.EMPTY);
-        }
+    @Test
+    void replacesFailedVoterWithEmptyReplica() {
         otherFollower.losePower();
         cluster.commitBatches(10);
         cluster.changeMembership(1, List.of(0, 1, 3));
@@ -58,7 +55,6 @@ final class MembershipTest {
 
     @Test
     void sendsNothingWithoutConfiguration() {
-        secondLearner.restartFrom(TestNode.Backup.EMPTY);
         List<Packet> packets = cluster.capturePackets(false, packet -> packet.senderNodeId() >= 3);
         cluster.runForMs(2_000);
         assertEquals(List.of(), packets);
@@ -87,7 +83,7 @@ final class MembershipTest {
         cluster.changeMembership(1, List.of(2, 1, 0));
         cluster.waitUntilConverged();
         assertEquals(2, follower.replica.getPreferredLeaderNodeId());
-        leader.crashProcess();
+        leader.losePower();
         assertSame(otherFollower, cluster.waitForLeader());
     }
 
@@ -180,7 +176,7 @@ final class MembershipTest {
 
     @Test
     void completesChangeAfterLeaderFailsWithJointEntryOnOneFollower() {
-        cluster.dropFilter = packet -> packet.receiverNodeId() != 1 && carriesConfiguration(packet);
+        cluster.dropFilter = packet -> packet.receiverNodeId() != 1 && carriesJointEntry(packet);
         waitUntilJoint(List.of(1, 3, 4));
         cluster.runForMs(2);
         leader.crashProcess();
@@ -237,7 +233,7 @@ final class MembershipTest {
         cluster.runForMs(2_000);
         assertEquals(List.of(), packets);
 
-        otherFollower.restartAsLearner();
+        otherFollower.restartFrom(TestNode.Backup.EMPTY);
         cluster.changeMembership(2, FOUNDERS);
         cluster.waitUntilConverged();
         assertEquals(leader.getMembership(), otherFollower.getMembership());
@@ -250,7 +246,7 @@ final class MembershipTest {
         cluster.commitBatches(1);
         cluster.changeMembership(1, List.of(0, 1));
         cluster.healNetwork();
-        otherFollower.restartAsLearner();
+        otherFollower.restartFrom(TestNode.Backup.EMPTY);
         otherFollower.setLogStalled(true);
         leader.requestChange(2, FOUNDERS);
         cluster.runForMs(10);
@@ -264,7 +260,7 @@ final class MembershipTest {
         cluster.waitUntil(100, learner::isVerified);
         learner.losePower();
         learner.startProcess();
-        assertFalse(learner.isFormattedAsLearner());
+        assertFalse(learner.isRejoining());
     }
 
     @Test

@@ -144,7 +144,7 @@ final class RandomizedFaultTest {
 
     private void deleteIfRemoved(TestNode node) {
         if (voterListsByVersion.stream().skip(committedVersion).noneMatch(nodeIds -> nodeIds.contains(node.nodeId))) {
-            node.restartAsLearner();
+            node.restartFrom(TestNode.Backup.EMPTY);
             damagedNodes.remove(node);
         }
     }
@@ -274,11 +274,11 @@ final class RandomizedFaultTest {
 
     private void checkLiveness() {
         // A voter that was restored to its time as a learner counts in no quorum, until an operator empties it.
-        if (damagedNodes.stream().anyMatch(TestNode::isFormattedAsLearner)
+        if (damagedNodes.stream().anyMatch(TestNode::isRejoining)
                 && !cluster.runUntil(5_000, cluster::isConverged)) {
             assertNull(cluster.findLeader(), "a leader must verify such a voter without an operator");
             damagedNodes.stream()
-                    .filter(TestNode::isFormattedAsLearner)
+                    .filter(TestNode::isRejoining)
                     .forEach(node -> node.restartFrom(TestNode.Backup.EMPTY));
         }
         cluster.changeMembership(voterListsByVersion.size() - 1, voterListsByVersion.getLast());

@@ -12,7 +12,6 @@ import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.replication.Message.Append;
 import io.hotshard.replication.Message.AppendResponse;
 import io.hotshard.replication.Message.Header;
-import io.hotshard.replication.Message.IncarnationEntry;
 import io.hotshard.replication.TestCluster.Packet;
 import io.hotshard.storage.log.LogEntry;
 import io.hotshard.storage.log.LogPosition;
@@ -131,6 +130,9 @@ final class ReplicationTest {
 
     @Test
     void boundsFramesInFlightToStalledFollower() {
+        // The follower that acknowledges first is sent each entry in a frame of its own.
+        follower.diskStepNs /= 2;
+        cluster.commitBatches(1);
         follower.setLogStalled(true);
         long startIndex = follower.log.getLastIndex();
         cluster.commitBatches(2 * SendWindow.MAX_FRAME_COUNT);
@@ -235,7 +237,7 @@ final class ReplicationTest {
 
     @Test
     void ignoresRequestsAndResponsesOfUnknownNode() {
-        Header header = new Header(9, 1, Trust.VERIFIED);
+        Header header = new Header(9, new Identity(1, 3, true), CommitPoint.ORIGIN);
         LogPosition position = new LogPosition(9, 1_000);
         List<Message> messages = List.of(
                 new Message.VoteRequest(header, false, position),
@@ -253,10 +255,10 @@ final class ReplicationTest {
 
     @Test
     void rejectsMalformedFrameWithoutChange() {
-        Header header = new Header(9, 1, Trust.VERIFIED);
+        Header header = new Header(9, new Identity(1, 3, true), CommitPoint.ORIGIN);
         LogPosition previous = RaftLog.getLastPosition(follower.log);
         List<LogEntry> entries = List.of(new LogEntry(9, previous.index() + 1, RaftLog.BATCH, new byte[3]));
-        byte[] frame = MessageCodec.encodeFrame(7, new Append(header, 1, previous, 0, IncarnationEntry.NONE, entries));
+        byte[] frame = MessageCodec.encodeFrame(7, new Append(header, 1, previous, 0, entries));
         ReplicaStatus expectedStatus = follower.replica.getStatus();
         for (int length = 0; length <= frame.length + 1; length++) {
             byte[] malformedFrame = Arrays.copyOf(frame, length);

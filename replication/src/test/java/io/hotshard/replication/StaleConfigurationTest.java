@@ -70,7 +70,7 @@ final class StaleConfigurationTest {
     void electsNoLeaderWithVoteOfReplicaThatIsBeingAddedAgain() {
         moveShardWithout(third);
         foundAgain(first);
-        second.restartAsLearner();
+        second.restartFrom(TestNode.Backup.EMPTY);
         resumeNode(third);
         cluster.assertNoLeaderForMs(3_000);
     }
@@ -88,7 +88,7 @@ final class StaleConfigurationTest {
         TestNode.Backup backup = second.createBackup();
         moveShardWithout(first);
         second.restartFrom(backup);
-        third.restartAsLearner();
+        third.restartFrom(TestNode.Backup.EMPTY);
         assertDeposedLeaderCommitsNothing();
     }
 

@@ -5,7 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.fail;
 
-import io.hotshard.replication.ReplicaStatus.FollowerStatus;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -14,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The replicas of one shard on a simulated network and clock. The founding voters' node IDs equal their ranks. */
 final class TestCluster {
@@ -36,6 +36,9 @@ final class TestCluster {
 
     final SplittableRandom random;
     final List<TestNode> nodes = new ArrayList<>();
+    /** The machines that {@link #replaceMachine} took out of nodes. They can still run. */
+    final List<TestNode> formerNodes = new ArrayList<>();
+
     final InvariantChecker checker = new InvariantChecker();
 
     /** Sees every packet that is sent, and drops those that it accepts. */
@@ -51,6 +54,7 @@ final class TestCluster {
             new PriorityQueue<>(Comparator.comparingLong(Event::timeNs).thenComparingLong(Event::order));
     private long nowNs;
     private long eventCount;
+    private boolean loadRunning;
 
     TestCluster(long seed, int voterCount) {
         random = new SplittableRandom(seed);
@@ -61,12 +65,25 @@ final class TestCluster {
         }
     }
 
-    /** Starts a node with the next ID, whose directory is formatted as a learner's. */
+    /** Starts a node with the next ID, whose directory is empty. */
     TestNode addLearner() {
         TestNode node = new TestNode(nodes.size(), this);
         nodes.add(node);
-        node.restartAsLearner();
+        node.startProcess();
         return node;
+    }
+
+    /** Starts a second machine with the ID of node from backup. node moves to network 1, and keeps its process. */
+    TestNode replaceMachine(TestNode node, TestNode.Backup backup) {
+        TestNode successor = new TestNode(node.nodeId, this);
+        node.networkId = 1;
+        formerNodes.add(nodes.set(node.nodeId, successor));
+        successor.restartFrom(backup);
+        return successor;
+    }
+
+    List<TestNode> listAllMachines() {
+        return Stream.concat(nodes.stream(), formerNodes.stream()).toList();
     }
 
     /** Returns a cluster in which node 0 serves and all replicas are verified. */
@@ -79,10 +96,8 @@ final class TestCluster {
         cluster.maxRetainedLogBytes = maxRetainedLogBytes;
         cluster.nodes.forEach(TestNode::startProcess);
         cluster.waitUntilConverged();
-        TestNode leader = cluster.getNode(0);
-        assertSame(leader, cluster.findLeader());
-        cluster.waitUntil(
-                1, () -> leader.replica.getStatus().followers().stream().allMatch(FollowerStatus::verified));
+        assertSame(cluster.getNode(0), cluster.findLeader());
+        cluster.runForMs(1 + EntrySender.DEFERRAL_NS / MILLISECOND_NS);
         return cluster;
     }
 
@@ -111,21 +126,29 @@ final class TestCluster {
         events.add(new Event(nowNs + delayNs, eventCount++, action));
     }
 
-    void sendFrame(int senderNodeId, int receiverNodeId, byte[] frame) {
-        Packet packet = new Packet(senderNodeId, receiverNodeId, frame);
+    void sendFrame(TestNode sender, int receiverNodeId, byte[] frame) {
+        int networkId = sender.networkId;
+        Packet packet = new Packet(sender.nodeId, receiverNodeId, frame);
         if (dropFilter.test(packet) || random.nextDouble() < lossProbability) {
             return;
         }
         do {
             // Delays are log-uniform up to 2 s, so that frames are reordered both slightly and across restarts.
             long extraNs = random.nextDouble() < delayProbability ? random.nextLong(1L << random.nextInt(18, 32)) : 0;
-            scheduleEvent(NETWORK_DELAY_NS + extraNs, () -> deliverPacket(packet));
+            scheduleEvent(NETWORK_DELAY_NS + extraNs, () -> deliverOnNetwork(packet, networkId));
         } while (random.nextDouble() < duplicationProbability);
     }
 
     void deliverPacket(Packet packet) {
-        TestNode receiver = getNode(packet.receiverNodeId());
-        receiver.runInput(() -> receiver.replica.receiveFrame(packet.senderNodeId(), packet.frame()));
+        deliverOnNetwork(packet, 0);
+    }
+
+    private void deliverOnNetwork(Packet packet, int networkId) {
+        for (TestNode receiver : listAllMachines()) {
+            if (receiver.nodeId == packet.receiverNodeId() && receiver.networkId == networkId) {
+                receiver.runInput(() -> receiver.replica.receiveFrame(packet.senderNodeId(), packet.frame()));
+            }
+        }
     }
 
     void reportDisconnect(TestNode observer, TestNode peer) {
@@ -150,6 +173,33 @@ final class TestCluster {
         List<Packet> packets = new ArrayList<>();
         dropFilter = dropFilter.or(packet -> matcher.test(packet) && packets.add(packet) && dropping);
         return packets;
+    }
+
+    /** Makes every serving machine append and read, and every machine write checkpoints, at random intervals. */
+    void startLoad() {
+        loadRunning = true;
+        generateLoad();
+    }
+
+    void stopLoad() {
+        loadRunning = false;
+    }
+
+    private void generateLoad() {
+        for (TestNode node : listAllMachines()) {
+            if (node.isServing() && !node.replica.isTransferringLeadership() && random.nextBoolean()) {
+                node.appendBatch(random.nextInt(300));
+            }
+            if (node.isServing() && random.nextInt(3) == 0) {
+                node.requestRead();
+            }
+            if (random.nextInt(10) == 0) {
+                node.runInput(() -> node.store.advanceCheckpoint());
+            }
+        }
+        if (loadRunning) {
+            scheduleEvent(random.nextLong(1L << random.nextInt(18, 27)), this::generateLoad);
+        }
     }
 
     void runForMs(long durationMs) {
@@ -201,7 +251,7 @@ final class TestCluster {
         return lastIndex;
     }
 
-    /** Returns whether all running members are verified, and have fsynced and applied the leader's whole log. */
+    /** Returns whether all running members are confirmed, and have fsynced and applied the leader's whole log. */
     boolean isConverged() {
         TestNode leader = findLeader();
         return leader != null
@@ -210,7 +260,15 @@ final class TestCluster {
                         .allMatch(node -> node.replica.getAppliedPosition().equals(leader.replica.getAppliedPosition())
                                 && node.replica.getCommitIndex() == leader.log.getLastIndex()
                                 && node.log.getDurableIndex() == leader.log.getLastIndex()
-                                && node.isVerified());
+                                && node.isVerified()
+                                && isConfirmedBy(leader, node));
+    }
+
+    private static boolean isConfirmedBy(TestNode leader, TestNode node) {
+        Registration registration = Configuration.decodeBytes(leader.replica.createCheckpointMetadata())
+                .registry()
+                .findRegistration(node.nodeId);
+        return registration != null && registration.isConfirmed();
     }
 
     void waitUntilConverged() {
@@ -243,9 +301,10 @@ final class TestCluster {
         assertFalse(runUntil(durationMs, () -> findLeader() != null), this::describeNodes);
     }
 
-    private String describeNodes() {
-        return nodes.stream()
-                .map(node -> "\n" + (node.isRunning() ? node.replica.getStatus() : "stopped"))
+    String describeNodes() {
+        return listAllMachines().stream()
+                .map(node ->
+                        "\nnodeId=" + node.nodeId + ": " + (node.isRunning() ? node.replica.getStatus() : "stopped"))
                 .toList()
                 .toString();
     }

@@ -37,6 +37,11 @@ final class TestNode implements Clock {
 
     TestStore.Checkpoint durableCheckpoint = TestStore.Checkpoint.NONE;
     boolean storeDamaged;
+    /** A frame reaches the machines of its receiver's node ID that are on the sender's network. */
+    int networkId;
+    /** Whether the last process stopped because it was superseded. */
+    boolean superseded;
+
     long diskStepNs = DEFAULT_DISK_STEP_NS;
     long wallClockOffsetMs;
     long checkedCommitIndex;
@@ -100,11 +105,6 @@ final class TestNode implements Clock {
         return getRole() == ReplicaStatus.Role.REJOINING;
     }
 
-    boolean isFormattedAsLearner() {
-        byte[] bytes = log.getHardState();
-        return bytes != null && HardState.decodeBytes(bytes).trust() == Trust.LEARNER;
-    }
-
     MembershipStatus getMembership() {
         return replica.getStatus().membership();
     }
@@ -122,12 +122,6 @@ final class TestNode implements Clock {
         return accepted;
     }
 
-    void restartAsLearner() {
-        losePower();
-        formatDirectory(RaftReplica.createLearnerHardState());
-        startProcess();
-    }
-
     void startProcess() {
         disk = new ManualDisk(files);
         try {
@@ -142,11 +136,12 @@ final class TestNode implements Clock {
                 store,
                 store::getCheckpointEndPosition,
                 store,
-                (receiverNodeId, frame) -> cluster.sendFrame(nodeId, receiverNodeId, frame),
+                (receiverNodeId, frame) -> cluster.sendFrame(this, receiverNodeId, frame),
                 this,
                 cluster.random.split());
         assertFalse(Arrays.stream(Disk.Queue.values()).anyMatch(disk::hasPendingSteps), "task from the constructor");
         storeDamaged = false;
+        superseded = false;
         checkedCommitIndex = 0;
         checkedAppliedIndex = 0;
         pollTimeNs = Long.MAX_VALUE;
@@ -228,8 +223,14 @@ final class TestNode implements Clock {
             inputsDuringPause.add(input);
             return;
         }
-        input.run();
-        schedulePoll(Math.max(replica.poll(), cluster.getNowNs() + 10_000));
+        try {
+            input.run();
+            schedulePoll(Math.max(replica.poll(), cluster.getNowNs() + 10_000));
+        } catch (ReplicaSupersededException _) {
+            superseded = true;
+            losePower();
+            return;
+        }
         cluster.checker.checkNode(this);
         for (Disk.Queue queue : Disk.Queue.values()) {
             scheduleDiskStep(queue);

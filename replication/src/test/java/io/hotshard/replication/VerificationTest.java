@@ -238,9 +238,11 @@ final class VerificationTest {
         follower.restartFrom(backup);
         cluster.waitUntil(500, () -> !requests.isEmpty());
         long incarnation = requests.getFirst().decodeMessage().header().incarnation();
-        VoteResponse preVote = new VoteResponse(new Header(1, 5, Trust.VERIFIED), incarnation, true, true, false);
-        cluster.deliverPacket(new Packet(0, 1, MessageCodec.encodeFrame(7, preVote)));
-        cluster.deliverPacket(new Packet(2, 1, MessageCodec.encodeFrame(7, preVote)));
+        for (Packet vote : oldVotes) {
+            Header header = new Header(1, vote.decodeMessage().header().identity(), CommitPoint.ORIGIN);
+            VoteResponse preVote = new VoteResponse(header, incarnation, true, true, false, false);
+            cluster.deliverPacket(new Packet(vote.senderNodeId(), 1, MessageCodec.encodeFrame(7, preVote)));
+        }
         cluster.runForMs(5);
         assertEquals(2, follower.replica.getTerm());
 

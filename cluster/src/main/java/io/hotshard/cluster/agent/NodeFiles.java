@@ -3,6 +3,7 @@ package io.hotshard.cluster.agent;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.StateDelta;
 import io.hotshard.storage.disk.FileSystem;
@@ -28,11 +29,6 @@ final class NodeFiles {
         String getFileName() {
             return (tombstone ? "tombstone-" : "replica-") + shardId + "-" + version;
         }
-    }
-
-    @FunctionalInterface
-    interface Formatter {
-        void formatFiles(FileSystem files) throws IOException;
     }
 
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeFiles.class);
@@ -64,6 +60,8 @@ final class NodeFiles {
                 throw new MalformedDataException("the checksum does not match");
             }
             return foundingState.applyDelta(StateDelta.decodeBytes(delta));
+        } catch (UnsupportedFormatException e) {
+            throw e;
         } catch (MalformedDataException e) {
             LOGGER.warn("Ignoring the damaged file {} in {}: {}", STATE_FILE_NAME, files, e.getMessage());
             return null;
@@ -100,12 +98,6 @@ final class NodeFiles {
             }
         }
         return markers;
-    }
-
-    /** Replaces the files of a replica with those that formatter writes. */
-    void formatReplica(int shardId, Formatter formatter) throws IOException {
-        deleteReplicaFiles(shardId);
-        formatter.formatFiles(host.getReplicaFiles(shardId));
     }
 
     void replaceMarker(@Nullable Marker previous, Marker marker) throws IOException {

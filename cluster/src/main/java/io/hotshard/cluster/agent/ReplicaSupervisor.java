@@ -103,16 +103,13 @@ final class ReplicaSupervisor {
                 succeeded -> finishStep(marker, succeeded));
     }
 
-    /**
-     * Blocks. Only a former member is formatted as a learner. A node without a marker may be a voter that lost its
-     * disk, which must count in quorums as a damaged replica does, so its directory stays empty.
-     */
+    /** Blocks. Except for a founder, a replica starts empty, and so counts in no quorum until it has caught up. */
     private void prepareFiles(ShardRecord shard, boolean wasDeleted) throws IOException {
         if (wasDeleted) {
-            files.formatReplica(shard.shardId(), ShardReplica::formatLearner);
+            files.deleteReplicaFiles(shard.shardId());
         } else if (shard.replicas().founderIncarnations().contains(incarnation)) {
-            files.formatReplica(
-                    shard.shardId(), replicaFiles -> ShardReplica.format(replicaFiles, shard.getVoterNodeIds()));
+            files.deleteReplicaFiles(shard.shardId());
+            ShardReplica.format(host.getReplicaFiles(shard.shardId()), shard.getVoterNodeIds());
         }
     }
 

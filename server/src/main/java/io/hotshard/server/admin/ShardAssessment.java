@@ -59,12 +59,22 @@ final class ShardAssessment {
             // Its founding was abandoned, and it never held anything.
             return new ShardSummary(shardId, true, null, 0, 0, 0, replicas, voterSets, List.of(), null);
         }
+        Optional<String> conflict = describeConflict();
         if (leader == null) {
             List<Integer> neededNodeIds = isMajority(selectNodeIds(ReplicaSummary::verified))
                     ? List.of()
                     : selectNodeIds(replica -> !replica.hasOpenState() && isVoter(replica.nodeId()));
             return new ShardSummary(
-                    shardId, false, null, 0, 0, 0, replicas, voterSets, neededNodeIds, describeOutage(neededNodeIds));
+                    shardId,
+                    false,
+                    null,
+                    0,
+                    0,
+                    0,
+                    replicas,
+                    voterSets,
+                    neededNodeIds,
+                    conflict.orElseGet(() -> describeOutage(neededNodeIds)));
         }
         String degradation = replicas.stream()
                 .filter(replica -> !replica.verified() || !replica.caughtUp())
@@ -77,7 +87,7 @@ final class ShardAssessment {
                 .collect(Collectors.joining("; "));
         return new ShardSummary(
                 shardId,
-                degradation.isEmpty(),
+                degradation.isEmpty() && conflict.isEmpty(),
                 leader.nodeId(),
                 leader.replica().term(),
                 leader.rowCount(),
@@ -85,7 +95,7 @@ final class ShardAssessment {
                 replicas,
                 voterSets,
                 List.of(),
-                problem.isEmpty() ? null : problem);
+                conflict.orElse(problem.isEmpty() ? null : problem));
     }
 
     private static String describeFailingCalls(FailingCalls calls) {
@@ -94,16 +104,32 @@ final class ShardAssessment {
                 : "failed scheduled calls that await a retry: " + calls.callCount() + " (" + calls.lastError() + ")";
     }
 
+    /** Also reads the reports of nodes that the directory no longer lists for this shard. */
+    private Optional<String> describeConflict() {
+        String conflicts = reportsByNodeId.keySet().stream()
+                .sorted()
+                .flatMap(nodeId -> findReplicaReport(nodeId).stream())
+                .filter(status -> !status.replica().conflictingNodeIds().isEmpty())
+                .map(status -> "node " + status.nodeId() + " differs from nodes "
+                        + status.replica().conflictingNodeIds())
+                .collect(Collectors.joining(", "));
+        return conflicts.isEmpty()
+                ? Optional.empty()
+                : Optional.of("has two committed histories: " + conflicts + "; stop the nodes whose history you give"
+                        + " up, move their data directories away, and start them empty");
+    }
+
     private String describeOutage(List<Integer> neededNodeIds) {
         if (!neededNodeIds.isEmpty()) {
             return "unavailable until it has " + (neededNodeIds.size() == 1 ? "node " : "nodes ")
                     + neededNodeIds.stream().map(String::valueOf).collect(Collectors.joining(" and "))
                     + " back: it needs a majority of verified replicas, or else all replicas";
         }
-        List<Integer> rejoiningNodeIds = selectNodeIds(replica -> replica.state() == ReplicaState.REJOINING);
-        if (isMajority(rejoiningNodeIds)) {
-            return "unavailable: the replicas on nodes " + rejoiningNodeIds + " lost their data, and are a majority;"
-                    + " restore their directories, or see 'hotshard recover'";
+        List<Integer> rejoiningNodeIds =
+                selectNodeIds(replica -> replica.state() == ReplicaState.REJOINING && isVoter(replica.nodeId()));
+        if (!rejoiningNodeIds.isEmpty() && !isMajority(selectNodeIds(ReplicaSummary::verified))) {
+            return "unavailable: the replicas on nodes " + rejoiningNodeIds + " are empty, damaged or outdated, and the"
+                    + " others are no verified majority; bring back their latest directories, or see 'hotshard recover'";
         }
         return "electing a leader; if this lasts, check that its nodes can reach each other";
     }
@@ -139,6 +165,9 @@ final class ShardAssessment {
             ReplicaState state = reportsByNodeId.containsKey(nodeId) ? ReplicaState.CLOSED : ReplicaState.UNREACHABLE;
             return new ReplicaSummary(nodeId, state, false, false, lagEntries, 0);
         }
+        if (leader == null && isOutdated(nodeId)) {
+            return new ReplicaSummary(nodeId, ReplicaState.REJOINING, false, false, 0, replica.commitIndex());
+        }
         boolean caughtUp = (leader != null && leader.nodeId() == nodeId)
                 || leaderView
                         .filter(view -> view.reachable() && view.caughtUp())
@@ -147,6 +176,14 @@ final class ShardAssessment {
                 replica.verified() && leaderView.map(FollowerStatus::verified).orElse(true);
         ReplicaState state = ReplicaState.valueOf(replica.role().name());
         return new ReplicaSummary(nodeId, state, verified, caughtUp, lagEntries, replica.commitIndex());
+    }
+
+    /** A replica cannot tell that its directory is an old copy, but a candidate with a later log can. */
+    private boolean isOutdated(int nodeId) {
+        return voterSets.stream()
+                .flatMap(List::stream)
+                .flatMap(voterNodeId -> findReplicaReport(voterNodeId).stream())
+                .anyMatch(status -> status.replica().outdatedNodeIds().contains(nodeId));
     }
 
     private Optional<ShardStatus> findReplicaReport(int nodeId) {

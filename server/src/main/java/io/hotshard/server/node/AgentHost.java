@@ -181,7 +181,13 @@ final class AgentHost implements NodeHost {
             }
             return opened;
         };
-        ReplicaHost replica = new ReplicaHost(shardId, name, placement, data.getShardFiles(shardId), opener);
+        ReplicaHost replica = new ReplicaHost(
+                shardId,
+                name,
+                placement,
+                data.getShardFiles(shardId),
+                opener,
+                peers.getProcess().getFatalError());
         router.addReplica(replica);
         replica.startHosting();
     }

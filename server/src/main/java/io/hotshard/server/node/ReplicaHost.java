@@ -7,6 +7,7 @@ import io.hotshard.api.Outcome;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.client.net.SystemClock;
 import io.hotshard.cluster.ShardReplica;
+import io.hotshard.replication.ReplicaSupersededException;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;
 import java.io.IOException;
@@ -44,6 +45,7 @@ final class ReplicaHost {
     private final Inbox inbox;
     private final FileSystem files;
     private final Opener opener;
+    private final CompletableFuture<String> fatalError;
     private final Backoff reopenBackoff = new Backoff(100, 5_000);
     private final CompletableFuture<@Nullable Void> stopFuture = new CompletableFuture<>();
     private @Nullable OpenReplica open;
@@ -55,7 +57,13 @@ final class ReplicaHost {
     private long pollDeadlineNs = POLL_NEVER;
     private boolean stopping;
 
-    ReplicaHost(int shardId, String threadPrefix, ReplicaPlacement placement, FileSystem files, Opener opener) {
+    ReplicaHost(
+            int shardId,
+            String threadPrefix,
+            ReplicaPlacement placement,
+            FileSystem files,
+            Opener opener,
+            CompletableFuture<String> fatalError) {
         this.shardId = shardId;
         this.threadPrefix = threadPrefix + "-shard-" + shardId;
         this.placement = placement;
@@ -63,6 +71,7 @@ final class ReplicaHost {
         this.inbox = new Inbox(mailbox);
         this.files = files;
         this.opener = opener;
+        this.fatalError = fatalError;
     }
 
     int getShardId() {
@@ -226,6 +235,12 @@ final class ReplicaHost {
         if (cause instanceof OutOfMemoryError error) {
             // The engine contains a function's own failures, so the heap is exhausted. This ends the process.
             throw error;
+        }
+        if (cause instanceof ReplicaSupersededException && open != null) {
+            stopping = true;
+            beginClose(open, "superseded by another process");
+            fatalError.complete(cause.getMessage());
+            return;
         }
         LOGGER.error("shardId={} failed, and will be reopened from {}", shardId, files, cause);
         if (open != null) {

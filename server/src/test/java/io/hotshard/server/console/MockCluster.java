@@ -107,6 +107,7 @@ final class MockCluster implements AutoCloseable {
                 {"shardId": %d, "nodeId": %d, "serving": %b, "rowCount": 1000000, "engine": %s,
                  "history": {"conflictingShardIds": [], "uncheckedShardIds": []},
                  "replica": {"role": "%s", "term": 1, "verified": true, "followers": [%s],
+                  "outdatedNodeIds": [], "conflictingNodeIds": [],
                   "membership": {"voterNodeIds": %s, "outgoingVoterNodeIds": []}}}""".formatted(
                         shardId,
                         nodeId,

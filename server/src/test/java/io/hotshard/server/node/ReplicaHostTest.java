@@ -2,6 +2,7 @@ package io.hotshard.server.node;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.client.net.SystemClock;
@@ -9,6 +10,7 @@ import io.hotshard.cluster.Placement;
 import io.hotshard.cluster.ShardEnvironment;
 import io.hotshard.cluster.ShardOptions;
 import io.hotshard.cluster.ShardReplica;
+import io.hotshard.replication.ReplicaSupersededException;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.LocalFileSystem;
 import io.hotshard.ticketing.TicketingApplication;
@@ -32,6 +34,7 @@ final class ReplicaHostTest {
     private final NodeLoop loop = NodeLoop.startLoop("test-loop");
     private final AtomicInteger openCount = new AtomicInteger();
     private final AtomicInteger remainingOpenFailures = new AtomicInteger();
+    private final CompletableFuture<String> fatalError = new CompletableFuture<>();
     private volatile Disk disk;
     private ReplicaHost host;
 
@@ -39,7 +42,7 @@ final class ReplicaHostTest {
     void startHost(@TempDir Path directory) throws Exception {
         LocalFileSystem files = new LocalFileSystem(directory);
         ShardReplica.format(files, List.of(0));
-        host = new ReplicaHost(0, "test", new ReplicaPlacement(loop, loop), files, this::openReplica);
+        host = new ReplicaHost(0, "test", new ReplicaPlacement(loop, loop), files, this::openReplica, fatalError);
         host.startHosting();
         waitUntilServing(1);
     }
@@ -80,6 +83,16 @@ final class ReplicaHostTest {
                         .join());
         waitUntilServing(2);
         assertEquals(2, openCount.get());
+    }
+
+    @Test
+    void stopsTheProcessWhenTheReplicaIsSuperseded() {
+        CompletableFuture<?> action = host.submitAction(_ -> {
+            throw new ReplicaSupersededException(0, 0);
+        });
+        assertEquals(new ReplicaSupersededException(0, 0).getMessage(), fatalError.join());
+        CompletionException error = assertThrows(CompletionException.class, action::join);
+        assertTrue(error.getMessage().contains("superseded"), error.getMessage());
     }
 
     @Test
