@@ -3,12 +3,15 @@ package io.hotshard.replication;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -30,7 +33,6 @@ final class RandomizedFaultTest {
 
     private TestCluster cluster;
     private SplittableRandom random;
-    private boolean loadRunning = true;
     private long committedVersion;
 
     static LongStream generateSeeds() {
@@ -65,7 +67,7 @@ final class RandomizedFaultTest {
             backupsByNodeId.add(new ArrayList<>(List.of(node.createBackup())));
             startIfStopped(node);
         }
-        generateLoad();
+        cluster.startLoad();
         if (changingVoters) {
             controlMembership();
         }
@@ -87,23 +89,6 @@ final class RandomizedFaultTest {
 
     private TestNode drawNode() {
         return cluster.getNode(random.nextInt(cluster.nodes.size()));
-    }
-
-    private void generateLoad() {
-        for (TestNode node : cluster.nodes) {
-            if (node.isServing() && !node.replica.isTransferringLeadership() && random.nextBoolean()) {
-                node.appendBatch(random.nextInt(300));
-            }
-            if (node.isServing() && random.nextInt(3) == 0) {
-                node.requestRead();
-            }
-            if (random.nextInt(10) == 0) {
-                node.runInput(() -> node.store.advanceCheckpoint());
-            }
-        }
-        if (loadRunning) {
-            cluster.scheduleEvent(random.nextLong(1L << random.nextInt(18, 27)), this::generateLoad);
-        }
     }
 
     /** Repeats the latest request, and sometimes a stale one, on every node that serves. */
@@ -151,7 +136,11 @@ final class RandomizedFaultTest {
 
     /** Returns whether every majority of voterNodeIds has a member that is not among nodes. */
     private static boolean hasIntactQuorumMember(List<Integer> voterNodeIds, List<TestNode> nodes) {
-        return nodes.stream().filter(node -> voterNodeIds.contains(node.nodeId)).count() <= voterNodeIds.size() / 2;
+        return countVoters(voterNodeIds, nodes) <= voterNodeIds.size() / 2;
+    }
+
+    private static long countVoters(List<Integer> voterNodeIds, List<TestNode> nodes) {
+        return nodes.stream().filter(node -> voterNodeIds.contains(node.nodeId)).count();
     }
 
     private void injectFault(TestNode node) {
@@ -192,6 +181,7 @@ final class RandomizedFaultTest {
     }
 
     private static void startIfStopped(TestNode node) {
+        assertFalse(node.superseded, "the only process of nodeId=" + node.nodeId + " was superseded");
         if (!node.isRunning()) {
             node.startProcess();
         }
@@ -255,31 +245,63 @@ final class RandomizedFaultTest {
         }
         // Outlasts every pause and every delayed frame.
         cluster.runForMs(2_500);
-        loadRunning = false;
+        cluster.stopLoad();
         cluster.runForMs(100);
     }
 
     /** Acts as an operator would. Forcing only intact replicas loses nothing, so all checks still apply. */
     private void forceIntactReplicasIfLeaderless() {
         damagedNodes.removeIf(TestNode::isVerified);
-        List<TestNode> runningNodes =
-                cluster.nodes.stream().filter(TestNode::isRunning).toList();
-        if (cluster.findLeader() == null
-                && damagedNodes.stream().anyMatch(node -> node.isRunning() && node.isRejoining())) {
-            runningNodes.stream()
-                    .filter(node -> !damagedNodes.contains(node) && !node.isRejoining())
+        if (cluster.findLeader() == null && damagedNodes.stream().anyMatch(TestNode::isRunning)) {
+            cluster.nodes.stream()
+                    .filter(node -> node.isRunning() && !damagedNodes.contains(node) && !node.isRejoining())
                     .forEach(node -> node.runInput(node.replica::forceVerification));
         }
     }
 
+    /** Half of an even voter set can be damaged. The operator then lets only a replica with all commits lead. */
+    private void forceDamagedReplicasIfNeededForMajority() {
+        if (cluster.runUntil(3_000, () -> cluster.findLeader() != null)) {
+            return;
+        }
+        assertTrue(
+                cluster.nodes.stream()
+                        .map(TestNode::getMembership)
+                        .flatMap(membership -> Stream.of(membership.voterNodeIds(), membership.outgoingVoterNodeIds()))
+                        .anyMatch(nodeIds ->
+                                !nodeIds.isEmpty() && 2 * countVoters(nodeIds, damagedNodes) == nodeIds.size()),
+                "a forced majority of intact voters must elect a leader");
+        for (TestNode node : cluster.nodes) {
+            node.runInput(node.replica::forceVerification);
+            node.replica.setElectable(RaftLog.containsPosition(node.log, cluster.checker.getCommitPosition()));
+        }
+        cluster.waitUntilConverged();
+        cluster.nodes.stream()
+                .filter(node -> !cluster.findLeader().isMember(node))
+                .forEach(node -> node.restartFrom(TestNode.Backup.EMPTY));
+        cluster.nodes.forEach(node -> node.replica.setElectable(true));
+    }
+
+    /** Returns whether each half of the configuration in the most recent intact log has a verified majority. */
+    private boolean hasVerifiedMajority() {
+        MembershipStatus membership = cluster.nodes.stream()
+                .filter(node -> !damagedNodes.contains(node))
+                .max(Comparator.comparing(node -> RaftLog.getLastPosition(node.log), RaftLog.RECENCY))
+                .orElseThrow()
+                .getMembership();
+        List<TestNode> verifiedNodes =
+                cluster.nodes.stream().filter(TestNode::isVerified).toList();
+        return Stream.of(membership.voterNodeIds(), membership.outgoingVoterNodeIds())
+                .allMatch(nodeIds -> nodeIds.isEmpty() || 2 * countVoters(nodeIds, verifiedNodes) > nodeIds.size());
+    }
+
     private void checkLiveness() {
-        // A voter that was restored to its time as a learner counts in no quorum, until an operator empties it.
-        if (damagedNodes.stream().anyMatch(TestNode::isRejoining)
-                && !cluster.runUntil(5_000, cluster::isConverged)) {
-            assertNull(cluster.findLeader(), "a leader must verify such a voter without an operator");
-            damagedNodes.stream()
-                    .filter(TestNode::isRejoining)
-                    .forEach(node -> node.restartFrom(TestNode.Backup.EMPTY));
+        // A damaged voter may count in no quorum, so the others need an operator unless they are a verified majority.
+        if (!damagedNodes.isEmpty() && !cluster.runUntil(5_000, cluster::isConverged)) {
+            assertNull(cluster.findLeader(), "a leader must verify a damaged voter without an operator");
+            assertFalse(hasVerifiedMajority(), "a verified majority must elect a leader without an operator");
+            forceIntactReplicasIfLeaderless();
+            forceDamagedReplicasIfNeededForMajority();
         }
         cluster.changeMembership(voterListsByVersion.size() - 1, voterListsByVersion.getLast());
         cluster.waitUntilConverged();

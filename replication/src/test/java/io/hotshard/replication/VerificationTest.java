@@ -3,13 +3,13 @@ package io.hotshard.replication;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertSame;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.replication.Message.Header;
 import io.hotshard.replication.Message.VoteRequest;
 import io.hotshard.replication.Message.VoteResponse;
 import io.hotshard.replication.TestCluster.Packet;
+import io.hotshard.storage.log.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -32,6 +32,11 @@ final class VerificationTest {
         follower.restartFrom(backup);
         cluster.waitUntil(500, () -> !leader.isServing());
         return index;
+    }
+
+    private void forceBothFollowers() {
+        otherFollower.runInput(otherFollower.replica::forceVerification);
+        follower.runInput(follower.replica::forceVerification);
     }
 
     @ParameterizedTest(name = "emptied={0}")
@@ -64,8 +69,7 @@ final class VerificationTest {
         long lostIndex = loseSecondCopyOfBatch(emptied);
         leader.losePower();
         cluster.checker.forgetCommitsAfter(lostIndex - 1);
-        otherFollower.runInput(otherFollower.replica::forceVerification);
-        follower.runInput(follower.replica::forceVerification);
+        forceBothFollowers();
         cluster.commitBatches(1);
         assertEquals(1, cluster.findLeader().log.getTerm(lostIndex - 1));
         cluster.healNetwork();
@@ -74,7 +78,7 @@ final class VerificationTest {
     }
 
     @Test
-    void stopsReplicaWhoseCheckpointHoldsEntriesThatRecoveryLost() {
+    void refusesReplicaWhoseCheckpointHoldsEntriesThatRecoveryLost() {
         long lostIndex = loseSecondCopyOfBatch(false);
         leader.writeCheckpoint();
         leader.losePower();
@@ -84,8 +88,11 @@ final class VerificationTest {
         cluster.healNetwork();
         cluster.checker.forgetCommitsAfter(lostIndex - 1);
         leader.startProcess();
-        IllegalStateException error = assertThrows(IllegalStateException.class, () -> cluster.runForMs(500));
-        assertTrue(error.getMessage().contains("empty its directory"), error.getMessage());
+        cluster.runForMs(500);
+        assertEquals(List.of(0), cluster.findLeader().replica.getStatus().conflictingNodeIds());
+        assertFalse(leader.replica.getStatus().conflictingNodeIds().isEmpty());
+        assertEquals(new LogPosition(1, lostIndex), RaftLog.getLastPosition(leader.log));
+        assertFalse(leader.isVerified());
 
         cluster.checker.forgetCommitsAfter(lostIndex - 1);
         long term = cluster.findLeader().replica.getTerm();
@@ -106,7 +113,8 @@ final class VerificationTest {
         otherFollower.startProcess();
         cluster.waitUntilConverged();
         assertSame(leader, cluster.findLeader());
-        assertEquals(index + 1, leader.replica.getCommitIndex());
+        assertEquals(1, leader.log.getTerm(index));
+        assertEquals(2, leader.log.getTerm(index + 1));
     }
 
     @Test
@@ -133,22 +141,23 @@ final class VerificationTest {
     }
 
     @Test
-    void resumesAfterFullRestartWithOneEmptiedReplica() {
+    void needsForcedVerificationAfterFullRestartWithOneEmptiedReplica() {
         cluster.isolateNode(otherFollower);
         long index = cluster.commitBatches(1);
         cluster.nodes.forEach(TestNode::losePower);
         cluster.healNetwork();
         leader.restartFrom(TestNode.Backup.EMPTY);
         otherFollower.startProcess();
-        cluster.assertNoLeaderForMs(3_000);
         follower.startProcess();
+        cluster.assertNoLeaderForMs(3_000);
+        forceBothFollowers();
         cluster.waitUntilConverged();
         assertSame(follower, cluster.findLeader());
         assertEquals(1, leader.log.getTerm(index));
     }
 
     @Test
-    void resumesAfterFullRestartAlthoughDamagedReplicaHasTheLongestLog() {
+    void needsForcedVerificationAfterFullRestartWithOneDamagedReplica() {
         cluster.isolateNode(leader);
         leader.appendBatch(10);
         cluster.runForMs(5);
@@ -157,6 +166,8 @@ final class VerificationTest {
         leader.storeDamaged = true;
         cluster.nodes.forEach(TestNode::startProcess);
         assertEquals(ReplicaStatus.Role.REJOINING, leader.getRole());
+        cluster.assertNoLeaderForMs(3_000);
+        forceBothFollowers();
         cluster.waitUntilConverged();
     }
 
@@ -195,9 +206,10 @@ final class VerificationTest {
         cluster.waitUntilConverged();
         cluster.healNetwork();
         follower.restartFrom(backup);
-        cluster.waitUntil(100, () -> follower.log.getLastIndex() > 1);
+        long restoredIndex = follower.log.getLastIndex();
+        cluster.waitUntil(100, () -> follower.log.getLastIndex() > restoredIndex);
         assertEquals(
-                leader.log.getLastIndex() - 1,
+                leader.log.getLastIndex() - restoredIndex,
                 leader.replica.getStatus().followers().getFirst().lagEntries());
         oldResponses.forEach(cluster::deliverPacket);
         cluster.waitUntilConverged();

@@ -80,11 +80,32 @@ final class SimulatedShard {
         if (findLeader() == null
                 && !hasVerifiedMajority()
                 && hosts.stream().anyMatch(host -> !host.getNode().isRunning())) {
-            for (ReplicaHost host : hosts) {
-                ShardStatus status = host.findStatus();
-                if (status != null && status.replica().role() != Role.REJOINING) {
-                    host.deliverInput(ShardReplica::forceVerification);
-                }
+            forceReplicas(_ -> true);
+        }
+    }
+
+    /**
+     * Does what an operator must do if the damaged replica counts in no quorum and others restarted. The others are
+     * intact, so nothing is lost.
+     */
+    void recoverIfDamagedReplicaIsExcluded() {
+        if (damagedHost != null && findLeader() == null && !hasVerifiedMajority() && isExcluded(damagedHost)) {
+            forceReplicas(host -> host != damagedHost);
+        }
+    }
+
+    private boolean isExcluded(ReplicaHost host) {
+        int nodeId = host.getNode().getNodeId();
+        return collectStatuses().stream()
+                .anyMatch(status -> status.replica().outdatedNodeIds().contains(nodeId)
+                        || (status.nodeId() == nodeId && status.replica().role() == Role.REJOINING));
+    }
+
+    private void forceReplicas(Predicate<ReplicaHost> filter) {
+        for (ReplicaHost host : hosts) {
+            ShardStatus status = host.findStatus();
+            if (status != null && status.replica().role() != Role.REJOINING && filter.test(host)) {
+                host.deliverInput(ShardReplica::forceVerification);
             }
         }
     }

@@ -80,7 +80,7 @@ public final class Simulation {
     }
 
     private Summary runPhases() {
-        // After a lost disk, any restart blocks a shard until all its replicas run.
+        // After a lost disk, a restart can block a shard until the liveness phase.
         boolean damagesDisks = random.nextInt(5) < 2;
         startTraffic();
         if (operator != null) {
@@ -160,6 +160,7 @@ public final class Simulation {
         trafficEnabled = false;
         // By then every delayed frame has arrived, and every replica is open.
         runWithChecks(SETTLE_TIME_MS);
+        cluster.getShards().forEach(SimulatedShard::recoverIfDamagedReplicaIsExcluded);
         if (operator != null) {
             operator.waitUntilSettled();
         }
