@@ -92,7 +92,7 @@ final class Leader {
         this.rows = effects.getRows();
         this.histories = new Histories(shardId, term, context.random().nextInt(), pipeline, metadata);
         this.links = new ShardLinks(shardId, term, directory, context.network(), pipeline, histories);
-        this.ownership = new Ownership(shardId, moveTable, context.foundingDirectory(), directory.get());
+        this.ownership = new Ownership(shardId, term, moveTable, context.foundingDirectory(), directory.get());
         this.loans = new Loans(ownership, links, effects, metadata, () -> limits.getGrowthRefusal() == null);
         this.moves = new Moves(new MoveContext(
                 moveTable,
@@ -155,6 +155,12 @@ final class Leader {
             return;
         }
         LinkFrame decoded = LinkFrame.decodeFrame(frame);
+        if (!decoded.messages().isEmpty() && decoded.messages().getFirst() instanceof MoveMessage.ClaimReport report) {
+            // Claims hold in any history, and must reach a shard that has lost some.
+            executor.flushWrites();
+            moves.handleClaimReport(decoded.header().senderShardId(), report);
+            return;
+        }
         long nowNs = clock.getMonotonicNs();
         loans.setTime(nowNs);
         ShardLink link = links.receiveHeader(
@@ -249,7 +255,7 @@ final class Leader {
     }
 
     private long getNextMoveStepNs() {
-        return pipeline.isOpenBatchFull() ? Long.MAX_VALUE : moves.getNextStepNs();
+        return pipeline.isOpenBatchFull() || !metadata.canAllocateIds() ? Long.MAX_VALUE : moves.getNextStepNs();
     }
 
     private long getNextPacedWorkNs() {

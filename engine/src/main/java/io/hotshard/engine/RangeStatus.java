@@ -11,9 +11,15 @@ import org.jspecify.annotations.Nullable;
  * @param outgoing the range being given away, with its destination
  * @param incoming the range being received, with its source
  * @param cleaning whether rows of ranges that the shard does not own are still being deleted
+ * @param recovering whether the shard serves nothing, because it has yet to determine its ranges after a recovery
+ * @param awaitedShardIds the shards for whose answer the recovery waits
+ * @param conflictingShardIds the shards that know of a move that this one has lost; only a recovery clears them
  */
 public record RangeStatus(
         List<ShardRange> owned,
         @Nullable ShardRange outgoing,
         @Nullable ShardRange incoming,
-        boolean cleaning) {}
+        boolean cleaning,
+        boolean recovering,
+        List<Integer> awaitedShardIds,
+        List<Integer> conflictingShardIds) {}

@@ -18,6 +18,7 @@ import io.hotshard.engine.history.HistoryPosition;
 import io.hotshard.engine.link.LinkHeader;
 import io.hotshard.engine.link.LinkMessage;
 import io.hotshard.engine.loan.LoanMessage;
+import io.hotshard.engine.move.Claim;
 import io.hotshard.engine.move.MoveMessage;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
@@ -51,7 +52,8 @@ final class DecoderFuzzTest {
                 new LoanMessage.Recall(1, 2, 3),
                 new LoanMessage.Redirect(1, 2, RANGE),
                 new MoveMessage.Begin(1, RANGE),
-                new MoveMessage.Chunk(1, 2, createBatch()),
+                new MoveMessage.Chunk(1, 2, createBatch(), RANGE),
+                new MoveMessage.ClaimReport(1, true, false, List.of(new Claim(RANGE, 2)), 3, 4, 5, 6, 7, 8),
                 new MoveMessage.Progress(1, 2),
                 new MoveMessage.Activate(1, 2, 3, 4),
                 new MoveMessage.Activated(1),

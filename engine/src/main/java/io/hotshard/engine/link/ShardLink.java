@@ -114,6 +114,12 @@ public final class ShardLink {
         }
     }
 
+    void broadcastMessage(LinkMessage message) {
+        ByteWriter frame = encodeHeader(false);
+        message.encode(frame);
+        links.getReplicaNodeIds(shardId).forEach(nodeId -> links.getNetwork().sendFrame(nodeId, frame.toByteArray()));
+    }
+
     void probeReplicas() {
         links.getReplicaNodeIds(shardId).forEach(this::probeNode);
     }

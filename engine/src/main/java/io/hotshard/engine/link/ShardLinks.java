@@ -118,6 +118,15 @@ public final class ShardLinks {
         }
     }
 
+    /** Once the open batch has committed, sends every replica of shardId a frame of message alone, conflict or not. */
+    public void broadcastAfterCommit(int shardId, LinkMessage message) {
+        pipeline.runAfterCommit(() -> {
+            if (canExchangeFrames()) {
+                getLink(shardId).broadcastMessage(message);
+            }
+        });
+    }
+
     /** Flushes if that is due, and returns when it next is. */
     public long flushLinks(long nowNs) {
         if (unflushedLinks.isEmpty() || !canExchangeFrames()) {

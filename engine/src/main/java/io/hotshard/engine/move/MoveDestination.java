@@ -11,6 +11,7 @@ import io.hotshard.engine.move.MoveMessage.Progress;
 import io.hotshard.engine.move.MoveMessage.Query;
 import io.hotshard.engine.move.MoveTable.Incoming;
 import io.hotshard.engine.move.MoveTable.LastMove;
+import io.hotshard.engine.move.MoveTable.Unscanned;
 import io.hotshard.protocol.ShardRange;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,17 @@ final class MoveDestination {
         return incoming == null ? null : incoming.range();
     }
 
+    /** Returns the move that is being received from sourceShardId, or NO_MOVE. */
+    long getMoveId(int sourceShardId) {
+        return incoming != null && incoming.range().shardId() == sourceShardId
+                ? incoming.moveId()
+                : MoveMessage.NO_MOVE;
+    }
+
+    boolean isReceiving(long moveId) {
+        return incoming != null && incoming.moveId() == moveId;
+    }
+
     void querySource(long nowNs) {
         if (incoming != null && nowNs >= nextQueryNs) {
             nextQueryNs = nowNs + QUERY_INTERVAL_NS;
@@ -49,12 +61,11 @@ final class MoveDestination {
     }
 
     void handleBegin(ShardLink link, Begin begin) {
-        LastMove lastMove = context.table().readRecord(LastMove.class, link.getShardId());
         if (incoming == null
                 && cleaner.isIdle()
-                && (lastMove == null || lastMove.moveId() < begin.moveId())
+                && !isFenced(link.getShardId(), begin.moveId())
                 && !overlapsOwnedRange(begin.range())) {
-            context.table().writeRecord(LastMove.class, link.getShardId(), new LastMove(begin.moveId()));
+            fenceMoves(link.getShardId(), begin.moveId());
             context.ownership().getResultEpochs().startEpoch(begin.range());
             setIncoming(new Incoming(begin.moveId(), begin.range().withShardId(link.getShardId()), 0));
         }
@@ -69,6 +80,7 @@ final class MoveDestination {
             BatchFormat.applyBatch(
                     chunk.effects(), context.ownership().getResultEpochs().createImportSink(context.effects()));
             setIncoming(new Incoming(move.moveId(), move.range(), move.nextSequence() + 1));
+            setUnscannedRange(chunk.unscannedRange());
         }
         reportProgress(link, chunk.moveId());
     }
@@ -77,8 +89,9 @@ final class MoveDestination {
         Incoming move = findIncoming(link, activate.moveId());
         if (move != null) {
             context.metadata().raiseTo(activate.timeMs(), activate.expiryFloorMs(), activate.lastId());
-            context.ownership().assignRange(move.range().withShardId(links.getLocalShardId()));
-            setIncoming(null);
+            context.ownership().addPartner(link.getShardId());
+            context.ownership().storeClaim(new Claim(move.range().withShardId(links.getLocalShardId()), move.moveId()));
+            endMove();
         }
         links.sendAfterCommit(link, new Activated(activate.moveId()));
     }
@@ -87,8 +100,40 @@ final class MoveDestination {
         Incoming move = findIncoming(link, moveId);
         if (move != null) {
             cleaner.addRange(move.range());
-            setIncoming(null);
+            endMove();
         }
+    }
+
+    /** Makes this shard ignore every Begin of sourceShardId through lastMoveId. */
+    void fenceMoves(int sourceShardId, long lastMoveId) {
+        if (!isFenced(sourceShardId, lastMoveId)) {
+            context.table().writeRecord(LastMove.class, sourceShardId, new LastMove(lastMoveId));
+        }
+    }
+
+    /** Ends a move whose later chunks may have been lost. Only the partitions that had arrived whole keep their rows. */
+    void endInterruptedMove() {
+        if (incoming != null) {
+            Unscanned unscanned = context.table().readRecord(Unscanned.class);
+            if (unscanned != null) {
+                cleaner.addRange(unscanned.range());
+            }
+            endMove();
+        }
+    }
+
+    private boolean isFenced(int sourceShardId, long moveId) {
+        LastMove lastMove = context.table().readRecord(LastMove.class, sourceShardId);
+        return lastMove != null && lastMove.moveId() >= moveId;
+    }
+
+    private void endMove() {
+        setIncoming(null);
+        setUnscannedRange(null);
+    }
+
+    private void setUnscannedRange(@Nullable ShardRange range) {
+        context.table().writeRecord(Unscanned.class, range == null ? null : new Unscanned(range));
     }
 
     /** The delayed Begin of an abandoned move can name a range that has since arrived by another route. */
@@ -104,11 +149,7 @@ final class MoveDestination {
     }
 
     private @Nullable Incoming findIncoming(ShardLink link, long moveId) {
-        return incoming != null
-                        && incoming.moveId() == moveId
-                        && incoming.range().shardId() == link.getShardId()
-                ? incoming
-                : null;
+        return getMoveId(link.getShardId()) == moveId ? incoming : null;
     }
 
     private void setIncoming(@Nullable Incoming move) {

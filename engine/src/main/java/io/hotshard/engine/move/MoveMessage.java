@@ -8,14 +8,25 @@ import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.engine.link.LinkMessage;
 import io.hotshard.protocol.ShardRange;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The messages of a range move. Each is sent only after the state that it reflects has committed. */
 public sealed interface MoveMessage extends LinkMessage {
+    long NO_MOVE = 0;
+
     /** Source to destination: prepare to receive range. */
     record Begin(long moveId, ShardRange range) implements MoveMessage {}
 
-    /** Source to destination: the next effects, in the format of a batch. Sequences start at 0. */
-    record Chunk(long moveId, long sequence, byte[] effects) implements MoveMessage {}
+    /**
+     * Source to destination: the next effects, in the format of a batch. Sequences start at 0.
+     *
+     * @param unscannedRange the hashes whose partitions can still lack rows after this chunk
+     */
+    record Chunk(
+            long moveId,
+            long sequence,
+            byte[] effects,
+            @Nullable ShardRange unscannedRange) implements MoveMessage {}
 
     /** Destination to source: the chunks below nextSequence are committed. */
     record Progress(long moveId, long nextSequence) implements MoveMessage {}
@@ -32,9 +43,36 @@ public sealed interface MoveMessage extends LinkMessage {
     /** Source to destination: this move will never be activated. */
     record Abort(long moveId) implements MoveMessage {}
 
+    /**
+     * Any shard to another: the sender's claims. The receiver of a request merges them, and replies with its own.
+     *
+     * @param roundId chosen by the request's sender
+     * @param handoffMoveId the move whose activation the sender still repeats, or NO_MOVE
+     * @param incomingMoveId the move from the receiver that the sender would activate, or NO_MOVE
+     */
+    record ClaimReport(
+            long roundId,
+            boolean isReply,
+            boolean isRecovering,
+            List<Claim> claims,
+            long handoffMoveId,
+            long incomingMoveId,
+            long directoryVersion,
+            long timeMs,
+            long expiryFloorMs,
+            long lastId)
+            implements MoveMessage {}
+
     /** A message's type is FIRST_MOVE_TYPE plus its index. */
     List<Class<? extends Record>> TYPES = List.of(
-            Begin.class, Chunk.class, Progress.class, Activate.class, Activated.class, Query.class, Abort.class);
+            Begin.class,
+            Chunk.class,
+            Progress.class,
+            Activate.class,
+            Activated.class,
+            Query.class,
+            Abort.class,
+            ClaimReport.class);
 
     @Override
     default void encode(ByteWriter writer) {

@@ -60,9 +60,20 @@ final class MoveSource {
         return copy != null ? copy.range : handoff != null ? handoff.range() : null;
     }
 
+    long getHandoffMoveId() {
+        return handoff == null ? MoveMessage.NO_MOVE : handoff.moveId();
+    }
+
+    /** Returns whether moveId is neither in progress nor known to have been handed off. */
+    boolean isAborted(long moveId) {
+        return (copy == null || copy.moveId != moveId)
+                && getHandoffMoveId() != moveId
+                && !ownership.hasHandedOff(moveId);
+    }
+
     boolean startMove(ShardRange range, long nowNs) {
         if (getRange() == null && range.shardId() != links.getLocalShardId() && ownership.ownsRange(range)) {
-            copy = new RangeCopy(metadata.allocateLoggedId(), range, context, nowNs);
+            copy = new RangeCopy(ownership.allocateGeneration(metadata), range, context, nowNs);
             freezeAttemptCount = 0;
             deadlineNs = 0;
         }
@@ -108,7 +119,7 @@ final class MoveSource {
     }
 
     void handleQuery(ShardLink link, long moveId) {
-        if ((copy == null || copy.moveId != moveId) && (handoff == null || handoff.moveId() != moveId)) {
+        if (isAborted(moveId)) {
             links.sendAfterCommit(link, new Abort(moveId));
         }
     }
@@ -119,6 +130,12 @@ final class MoveSource {
             copy.close();
             copy = null;
             setFrozenRange(null);
+        }
+    }
+
+    void stopCopyTo(int shardId) {
+        if (copy != null && copy.range.shardId() == shardId) {
+            stopCopy();
         }
     }
 
@@ -141,7 +158,7 @@ final class MoveSource {
 
     private void handOff(RangeCopy current) {
         stopCopy();
-        ownership.assignRange(current.range);
+        ownership.storeClaim(new Claim(current.range, current.moveId));
         handoff = new Handoff(current.moveId, current.range);
         table.writeRecord(Handoff.class, handoff);
         cleaner.addRange(current.range);

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated state of range ownership and moves, as records in the MOVES system table. */
 public final class MoveTable {
-    /** The ranges that this shard owns, and for those that it has given away, the shard that took them. */
+    /** What system schema 1 has in place of {@link Claims}. It is only read. */
     record Ranges(List<ShardRange> ranges) {}
 
     /** A range that has been given away, until its new owner confirms that it serves it. */
@@ -20,6 +20,9 @@ public final class MoveTable {
 
     /** A range that is being received; range.shardId is its source. */
     record Incoming(long moveId, ShardRange range, long nextSequence) {}
+
+    /** The part of the {@link Incoming} range whose partitions can still lack rows. */
+    record Unscanned(ShardRange range) {}
 
     /** The last move that one source began here. It fences the delayed messages of earlier ones. */
     record LastMove(long moveId) {}
@@ -30,9 +33,31 @@ public final class MoveTable {
     /** The result epoch of each range, in place of its shard ID. See {@link ResultEpochs}. */
     record Epochs(List<ShardRange> ranges, int lastEpoch) {}
 
+    /** The ranges that this shard owns, and for those that it has given away, the shard that took them. */
+    record Claims(List<Claim> claims) {}
+
+    /** The shards to or from which a range has ever moved. */
+    record Partners(List<Integer> shardIds) {}
+
+    /** The shards that know of a move that this one has lost. */
+    record Conflicts(List<Integer> shardIds) {}
+
+    /** The last recovery epoch in which {@link RangeRecovery} finished. */
+    record Recovered(long recoveryEpoch) {}
+
     /** A record type's index is its row's first key. */
-    private static final List<Class<?>> RECORD_TYPES =
-            List.of(Ranges.class, Handoff.class, Incoming.class, LastMove.class, Garbage.class, Epochs.class);
+    private static final List<Class<?>> RECORD_TYPES = List.of(
+            Ranges.class,
+            Handoff.class,
+            Incoming.class,
+            LastMove.class,
+            Garbage.class,
+            Epochs.class,
+            Claims.class,
+            Partners.class,
+            Conflicts.class,
+            Recovered.class,
+            Unscanned.class);
 
     private final EffectWriter effects;
 

@@ -3,6 +3,7 @@ package io.hotshard.engine.move;
 import io.hotshard.engine.RangeStatus;
 import io.hotshard.engine.link.ShardLink;
 import io.hotshard.protocol.ShardRange;
+import java.util.List;
 
 /** Moves hash ranges between shards, with their rows, request results and scheduled calls, while they are served. */
 public final class Moves {
@@ -13,35 +14,60 @@ public final class Moves {
     private final RangeCleaner cleaner;
     private final MoveSource source;
     private final MoveDestination destination;
+    private final ClaimExchange exchange;
+    private final ConflictDetector conflicts;
+    private final RangeRecovery recovery;
     private long nextStepNs;
 
     public Moves(MoveContext context) {
         ownership = context.ownership();
-        cleaner = new RangeCleaner(context.table(), context.effects());
+        cleaner = new RangeCleaner(context);
         source = new MoveSource(context, cleaner);
         destination = new MoveDestination(context, cleaner);
+        exchange = new ClaimExchange(context, source, destination);
+        conflicts = new ConflictDetector(context, exchange, source, destination);
+        recovery = new RangeRecovery(context, exchange, destination, cleaner);
     }
 
     /** Starts moving range to range.shardId. Returns whether that move is now in progress. */
     public boolean startMove(ShardRange range, long nowNs) {
-        return source.startMove(range, nowNs);
+        return canStartMove() && source.startMove(range, nowNs);
     }
 
     public void handleMessage(ShardLink link, MoveMessage message, long nowNs) {
         switch (message) {
+            case MoveMessage.ClaimReport report -> handleClaimReport(link.getShardId(), report);
+            case MoveMessage.Progress progress -> source.handleProgress(progress, nowNs);
+            case MoveMessage.Activated activated -> source.handleActivated(activated.moveId(), nowNs);
+            case MoveMessage.Query query -> source.handleQuery(link, query.moveId());
+            case MoveMessage.Begin _ when !canStartMove() -> {}
+            case MoveMessage.Chunk _, MoveMessage.Activate _, MoveMessage.Abort _ when ownership.isRecovering() -> {}
             case MoveMessage.Begin begin -> destination.handleBegin(link, begin);
             case MoveMessage.Chunk chunk -> destination.handleChunk(link, chunk);
             case MoveMessage.Activate activate -> destination.handleActivate(link, activate);
             case MoveMessage.Abort abort -> destination.handleAbort(link, abort.moveId());
-            case MoveMessage.Progress progress -> source.handleProgress(progress, nowNs);
-            case MoveMessage.Activated activated -> source.handleActivated(activated.moveId(), nowNs);
-            case MoveMessage.Query query -> source.handleQuery(link, query.moveId());
         }
     }
 
+    public void handleClaimReport(int senderShardId, MoveMessage.ClaimReport report) {
+        if (report.isRecovering()) {
+            // The sender may have lost chunks that it acknowledged.
+            source.stopCopyTo(senderShardId);
+        }
+        if (ownership.isRecovering()) {
+            recovery.handleReport(senderShardId, report);
+        } else {
+            conflicts.handleReport(senderShardId, report);
+        }
+        exchange.handleReport(senderShardId, report);
+    }
+
     public long getNextStepNs() {
-        return source.getRange() == null && destination.getRange() == null && cleaner.isIdle()
-                ? Long.MAX_VALUE
+        return source.getRange() == null
+                        && destination.getRange() == null
+                        && cleaner.isIdle()
+                        && !ownership.isRecovering()
+                ? Math.min(conflicts.getNextCheckNs(), exchange.getNextSendNs())
                 : nextStepNs;
     }
 
@@ -49,6 +75,12 @@ public final class Moves {
         nextStepNs = nowNs + STEP_INTERVAL_NS;
         source.continueMove(nowNs);
         destination.querySource(nowNs);
+        if (ownership.isRecovering()) {
+            recovery.continueRecovery();
+        } else {
+            conflicts.requestDueReports(nowNs);
+        }
+        exchange.sendRequests(nowNs);
         if (!cleaner.isIdle()) {
             cleaner.deleteNextRows();
         }
@@ -60,7 +92,18 @@ public final class Moves {
     }
 
     public RangeStatus getStatus() {
+        boolean recovering = ownership.isRecovering();
         return new RangeStatus(
-                ownership.getOwnedRanges(), source.getRange(), destination.getRange(), !cleaner.isIdle());
+                recovering ? List.of() : ownership.getOwnedRanges(),
+                source.getRange(),
+                destination.getRange(),
+                !cleaner.isIdle(),
+                recovering,
+                recovering ? exchange.getAwaitedShardIds() : List.of(),
+                conflicts.getConflictingShardIds());
+    }
+
+    private boolean canStartMove() {
+        return !ownership.isRecovering() && !conflicts.hasConflict();
     }
 }

@@ -1,11 +1,21 @@
 package io.hotshard.engine.move;
 
+import io.hotshard.engine.batch.ShardMetadata;
+import io.hotshard.engine.move.MoveTable.Claims;
+import io.hotshard.engine.move.MoveTable.Handoff;
+import io.hotshard.engine.move.MoveTable.Partners;
 import io.hotshard.engine.move.MoveTable.Ranges;
+import io.hotshard.engine.move.MoveTable.Recovered;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.ShardRange;
+import io.hotshard.replication.Terms;
 import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +26,13 @@ public final class Ownership {
     private final int shardId;
     private final MoveTable table;
     private final ResultEpochs resultEpochs;
+    private final ClaimMap claims = new ClaimMap();
+    private final SortedSet<Integer> partnerShardIds = new TreeSet<>();
+    private final long recoveryEpoch;
+    private boolean recovering;
+    private Directory directory;
+
+    /** The shards of the claims. */
     private RangeMap localRanges;
     /** The directory's ranges, corrected by the redirects received since. */
     private RangeMap routes;
@@ -23,19 +40,22 @@ public final class Ownership {
     private @Nullable ShardRange frozenRange;
     private int epoch;
 
-    /** Until its first move, a shard owns what it was given when the cluster was created. */
-    public Ownership(int shardId, MoveTable table, Directory foundingDirectory, Directory directory) {
+    public Ownership(int shardId, long term, MoveTable table, Directory foundingDirectory, Directory directory) {
         this.shardId = shardId;
         this.table = table;
         this.resultEpochs = new ResultEpochs(table);
+        this.directory = directory;
         this.routes = directory.getRangeMap();
-        Ranges stored = table.readRecord(Ranges.class);
-        localRanges = stored != null ? new RangeMap(stored.ranges()) : RangeMap.UNASSIGNED;
-        if (stored == null) {
-            for (ShardRange range : foundingDirectory.getRangeMap().getRangesOfShard(shardId)) {
-                localRanges = localRanges.withRange(range);
-            }
+        this.recoveryEpoch = Terms.getRecoveryEpoch(term);
+        Recovered recovered = table.readRecord(Recovered.class);
+        recovering = recoveryEpoch != (recovered == null ? 0 : recovered.recoveryEpoch());
+        readClaims(foundingDirectory).forEach(claims::putClaim);
+        localRanges = claims.createRangeMap();
+        Partners partners = table.readRecord(Partners.class);
+        if (partners != null) {
+            partnerShardIds.addAll(partners.shardIds());
         }
+        frozenRange = recovering ? RangeMap.UNASSIGNED.findRange(0) : null;
     }
 
     public ResultEpochs getResultEpochs() {
@@ -72,15 +92,20 @@ public final class Ownership {
 
     /**
      * Returns where to send someone who asked for a partition that is not served: to the shard that took it from this
-     * one, to this one again while it is frozen, or to NO_SHARD if this shard never owned it.
+     * one, to this one again while it is frozen or recovering, or to NO_SHARD if this shard never owned it.
      */
     public ShardRange findRedirect(long partitionHash) {
+        if (recovering) {
+            // A wider range would overwrite the sender's routes to other shards.
+            return new ShardRange(partitionHash, partitionHash, shardId);
+        }
         return frozenRange != null && frozenRange.containsHash(partitionHash)
                 ? frozenRange.withShardId(shardId)
                 : localRanges.findRange(partitionHash);
     }
 
-    public void updateRoutes(Directory directory) {
+    public void updateRoutes(Directory newDirectory) {
+        directory = newDirectory;
         routes = directory.getRangeMap();
     }
 
@@ -104,11 +129,118 @@ public final class Ownership {
         epoch++;
     }
 
-    /** Logs that range now belongs to range.shardId, which is this shard or its successor. */
-    void assignRange(ShardRange range) {
-        localRanges = localRanges.withRange(range);
-        routes = routes.withRange(range);
-        table.writeRecord(Ranges.class, new Ranges(localRanges.getRanges()));
+    Directory getDirectory() {
+        return directory;
+    }
+
+    /** Returns the shards to which the directory assigns the ranges that this shard owns. */
+    List<Integer> findPublishedOwnerShardIds() {
+        List<ShardRange> ownedRanges = getOwnedRanges();
+        return directory.getRangeMap().getRanges().stream()
+                .filter(range -> range.overlapsAny(ownedRanges))
+                .map(ShardRange::shardId)
+                .toList();
+    }
+
+    /** Returns the shards that took a range from this one, and that the directory does not have. */
+    List<Integer> findUnknownSuccessorShardIds() {
+        return getUnownedRanges().stream()
+                .map(ShardRange::shardId)
+                .filter(successorShardId -> successorShardId != Frames.NO_SHARD && !isKnownShard(successorShardId))
+                .toList();
+    }
+
+    /** A shard whose founding was abandoned has no replicas. */
+    boolean isKnownShard(int otherShardId) {
+        return otherShardId == shardId
+                || (otherShardId < directory.getShardCount()
+                        && !directory.getReplicaNodeIds(otherShardId).isEmpty());
+    }
+
+    List<ShardRange> getUnownedRanges() {
+        return localRanges.getRanges().stream()
+                .filter(range -> range.shardId() != shardId)
+                .toList();
+    }
+
+    /** Returns whether the claims may lack moves, because {@link RangeRecovery} has yet to finish in this epoch. */
+    boolean isRecovering() {
+        return recovering;
+    }
+
+    void finishRecovery() {
+        recovering = false;
+        table.writeRecord(Recovered.class, new Recovered(recoveryEpoch));
+        setFrozenRange(null);
+    }
+
+    List<Claim> getClaims() {
+        return claims.getClaims();
+    }
+
+    boolean hasHandedOff(long moveId) {
+        return getClaims().stream().anyMatch(claim -> claim.generation() == moveId && claim.getShardId() != shardId);
+    }
+
+    /** Returns an ID that exceeds the generation of every claim. */
+    long allocateGeneration(ShardMetadata metadata) {
+        metadata.raiseLastId(Claim.MIGRATED_GENERATION);
+        getClaims().forEach(claim -> metadata.raiseLastId(claim.generation()));
+        return metadata.allocateLoggedId();
+    }
+
+    /** Passes visitor each part of a local claim that one of remoteClaims supersedes, and the same part of that one. */
+    void visitSupersededClaims(List<Claim> remoteClaims, BiConsumer<Claim, Claim> visitor) {
+        for (Claim remote : remoteClaims) {
+            for (Claim local : claims.getClaims(remote.range())) {
+                if (remote.supersedesClaim(local)) {
+                    visitor.accept(local, remote.intersectWith(local.range()));
+                }
+            }
+        }
+    }
+
+    /** Logs that claim.range now belongs to its shard, which is this one or a successor. */
+    void storeClaim(Claim claim) {
+        claims.putClaim(claim);
+        localRanges = claims.createRangeMap();
+        routes = routes.withRange(claim.range());
+        table.writeRecord(Claims.class, new Claims(getClaims()));
+        addPartner(claim.getShardId());
         epoch++;
+    }
+
+    List<Integer> getPartnerShardIds() {
+        return List.copyOf(partnerShardIds);
+    }
+
+    void addPartner(int otherShardId) {
+        if (otherShardId != shardId && partnerShardIds.add(otherShardId)) {
+            table.writeRecord(Partners.class, new Partners(getPartnerShardIds()));
+        }
+    }
+
+    /** Until its first move, a shard owns what it was given when the cluster was created. */
+    private Stream<Claim> readClaims(Directory foundingDirectory) {
+        Claims stored = table.readRecord(Claims.class);
+        if (stored != null) {
+            return stored.claims().stream();
+        }
+        Ranges ranges = table.readRecord(Ranges.class);
+        return ranges != null
+                ? migrateRanges(ranges)
+                : foundingDirectory.getRangeMap().getRangesOfShard(shardId).stream()
+                        .map(range -> new Claim(range, Claim.FOUNDING_GENERATION));
+    }
+
+    /** The order of these moves is unknown, so a recovering shard's claims rank below those of an intact one. */
+    private Stream<Claim> migrateRanges(Ranges stored) {
+        long ownedGeneration = recovering ? Claim.FOUNDING_GENERATION : Claim.MIGRATED_GENERATION;
+        return Stream.concat(
+                stored.ranges().stream()
+                        .map(range ->
+                                new Claim(range, range.shardId() == shardId ? ownedGeneration : Claim.NO_GENERATION)),
+                Stream.ofNullable(table.readRecord(Handoff.class))
+                        .map(handoff -> new Claim(handoff.range(), handoff.moveId())));
     }
 }

@@ -123,7 +123,7 @@ final class RangeCopy {
 
     private void sendChunk() {
         if (!stream.isEmpty()) {
-            Chunk chunk = new Chunk(moveId, nextSequence++, stream.takeBatch());
+            Chunk chunk = new Chunk(moveId, nextSequence++, stream.takeBatch(), rowScan.getUnscannedRange());
             unacknowledgedChunks.add(chunk);
             unacknowledgedBytes += chunk.effects().length;
             links.sendAfterCommit(link, chunk);

@@ -30,6 +30,14 @@ final class RangeScan {
         return nextKey == null;
     }
 
+    /** Returns the hashes whose rows have not all been visited, or null. */
+    @Nullable
+    ShardRange getUnscannedRange() {
+        return nextKey == null || scansScheduledCalls
+                ? null
+                : new ShardRange(nextKey.partitionHash(), range.lastHash(), range.shardId());
+    }
+
     /** Passes the next rows to visitor, whose result is ignored. */
     void visitNextRows(RowStore.RowVisitor visitor) {
         RowKey startKey = nextKey;

@@ -159,6 +159,11 @@ public final class AdminClient {
         waitUntil(this::getClusterStatus, status -> !status.hasWarmingNode(), WARM_UP_POLL_INTERVAL, timeout);
     }
 
+    /** Returns the first survey that meets condition. */
+    public ClusterSurvey waitForSurvey(Predicate<ClusterSurvey> condition, Duration timeout) throws IOException {
+        return waitUntil(this::surveyCluster, condition, POLL_INTERVAL, timeout);
+    }
+
     /** Returns the first status that meets condition. After timeout, the IOException describes the last status. */
     public ClusterStatus waitForStatus(Predicate<ClusterStatus> condition, Duration timeout) throws IOException {
         return waitUntil(this::getClusterStatus, condition, POLL_INTERVAL, timeout);

@@ -1,12 +1,14 @@
 package io.hotshard.server.admin;
 
 import io.hotshard.cluster.ShardStatus;
+import io.hotshard.engine.RangeStatus;
 import io.hotshard.server.admin.ClusterStatus.HistoryConflict;
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Judges whether each shard has the history on which the others depend, by the reports of their leaders. */
 final class HistoryAssessment {
@@ -34,6 +36,13 @@ final class HistoryAssessment {
             return shard.withProblem("missing history that is required by " + formatShardIds(dependentShardIds)
                     + ", so they exchange no loans; see 'hotshard recover --shard " + shard.shardId() + "'");
         }
+        RangeStatus ranges = leader.ranges();
+        if (ranges != null && ranges.recovering()) {
+            return shard.withProblem("recovering: it serves once it has compared its ranges with all shards"
+                    + (ranges.awaitedShardIds().isEmpty()
+                            ? ""
+                            : ", and waits for " + formatShardIds(ranges.awaitedShardIds())));
+        }
         // A shard without a leader is reported as that, and not again by each of its peers.
         List<Integer> uncheckedShardIds = leader.history().uncheckedShardIds().stream()
                 .filter(leadersByShardId::containsKey)
@@ -50,7 +59,11 @@ final class HistoryAssessment {
     }
 
     private static List<Integer> listDependentShardIds(ShardStatus leader) {
-        return leader.history().conflictingShardIds();
+        return Stream.concat(
+                        leader.history().conflictingShardIds().stream(),
+                        Stream.ofNullable(leader.ranges()).flatMap(ranges -> ranges.conflictingShardIds().stream()))
+                .distinct()
+                .toList();
     }
 
     private static String formatShardIds(List<Integer> shardIds) {

@@ -6,10 +6,13 @@ import io.hotshard.server.admin.ClusterStatus;
 import io.hotshard.server.admin.ClusterStatus.ReplicaState;
 import io.hotshard.server.admin.ClusterStatus.ReplicaSummary;
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;
+import io.hotshard.server.admin.ClusterSurvey;
+import io.hotshard.server.admin.NodeStatus;
 import io.hotshard.server.config.ConfigurationException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -32,8 +35,8 @@ final class RecoverCommand extends ClusterCommand {
         AdminClient admin = new AdminClient(readClusterFile());
         ClusterStatus status = admin.getClusterStatus();
         List<ShardSummary> shards = Stream.concat(
-                        Stream.of(getRecoverableShard(status)),
-                        Stream.ofNullable(status.directory()).filter(RecoverCommand::needsAndAllowsRecovery))
+                        Stream.ofNullable(status.directory()).filter(RecoverCommand::needsAndAllowsRecovery),
+                        Stream.of(getRecoverableShard(status)))
                 .distinct()
                 .toList();
         for (ShardSummary shard : shards) {
@@ -47,11 +50,47 @@ final class RecoverCommand extends ClusterCommand {
         for (ShardSummary shard : shards) {
             recoverShard(admin, shard);
         }
-        getOutput().println("Shard " + shardId + " serves again.");
+        ClusterSurvey survey = admin.waitForSurvey(
+                current -> hasRecoveredRanges(current)
+                        || !listOtherLeaderlessShardIds(current).isEmpty(),
+                ELECTION_TIMEOUT);
+        getOutput()
+                .println("Shard " + shardId
+                        + (hasRecoveredRanges(survey)
+                                ? " serves again."
+                                : " will serve once shards " + listOtherLeaderlessShardIds(survey)
+                                        + " have leaders; see 'hotshard status'."));
         return SUCCESS;
     }
 
+    private boolean hasRecoveredRanges(ClusterSurvey survey) {
+        return survey.reportsByNodeId().values().stream()
+                .flatMap(report -> report.findShard(shardId).stream())
+                .anyMatch(
+                        replica -> replica.ranges() != null && !replica.ranges().recovering());
+    }
+
+    private List<Integer> listOtherLeaderlessShardIds(ClusterSurvey survey) {
+        return survey.status().shards().stream()
+                .filter(shard -> shard.shardId() != shardId && shard.leaderNodeId() == null && !shard.healthy())
+                .map(ShardSummary::shardId)
+                .toList();
+    }
+
+    /** A recovered shard asks the shards of its node's cached directory for their ranges, so that must list them all. */
+    private static boolean hasLatestDirectory(ShardSummary shard, ClusterSurvey survey) {
+        Collection<NodeStatus> reports = survey.reportsByNodeId().values();
+        long latestVersion =
+                reports.stream().mapToLong(NodeStatus::directoryVersion).max().orElse(0);
+        List<Integer> nodeIds = shard.selectNodeIds(ReplicaSummary::hasOpenState);
+        return reports.stream()
+                .noneMatch(report -> nodeIds.contains(report.nodeId()) && report.directoryVersion() < latestVersion);
+    }
+
     private static void recoverShard(AdminClient admin, ShardSummary shard) throws IOException {
+        if (shard.shardId() != DirectoryShard.SHARD_ID) {
+            admin.waitForSurvey(survey -> hasLatestDirectory(shard, survey), ELECTION_TIMEOUT);
+        }
         if (shard.leaderNodeId() != null) {
             admin.acceptDataLoss(shard.leaderNodeId(), shard.shardId());
         } else {

@@ -1,0 +1,102 @@
+package io.hotshard.engine.move;
+
+import io.hotshard.engine.move.MoveMessage.ClaimReport;
+import io.hotshard.engine.move.MoveTable.Conflicts;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Finds out that this shard has lost a move, as it does if all its replicas are restored from copies. It then stops
+ * serving what it had given away, but deletes and adopts nothing until {@link RangeRecovery} runs.
+ *
+ * <p>Only the other shard of a lost move knows of it, so every shard keeps reporting to its former move partners.
+ */
+final class ConflictDetector {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ConflictDetector.class);
+    private static final long CHECK_INTERVAL_NS = 1_000_000_000;
+
+    private final int shardId;
+    private final MoveTable table;
+    private final Ownership ownership;
+    private final ClaimExchange exchange;
+    private final MoveSource source;
+    private final MoveDestination destination;
+    private final SortedSet<Integer> conflictingShardIds = new TreeSet<>();
+    private long nextCheckNs;
+    private int partnerIndex;
+
+    ConflictDetector(MoveContext context, ClaimExchange exchange, MoveSource source, MoveDestination destination) {
+        this.shardId = context.links().getLocalShardId();
+        this.table = context.table();
+        this.ownership = context.ownership();
+        this.exchange = exchange;
+        this.source = source;
+        this.destination = destination;
+        Conflicts stored = table.readRecord(Conflicts.class);
+        if (stored != null && !ownership.isRecovering()) {
+            conflictingShardIds.addAll(stored.shardIds());
+        }
+        exchange.requestReports(ownership.getPartnerShardIds());
+    }
+
+    boolean hasConflict() {
+        return !conflictingShardIds.isEmpty();
+    }
+
+    /** Includes a successor that the directory has lost, since a recovery of this shard takes its range back. */
+    List<Integer> getConflictingShardIds() {
+        SortedSet<Integer> shardIds = new TreeSet<>(conflictingShardIds);
+        if (!ownership.isRecovering()) {
+            shardIds.addAll(ownership.findUnknownSuccessorShardIds());
+        }
+        return List.copyOf(shardIds);
+    }
+
+    long getNextCheckNs() {
+        return nextCheckNs;
+    }
+
+    /** Selects one partner in turn, and every shard to which the directory assigns a range of this one. */
+    void requestDueReports(long nowNs) {
+        if (nowNs >= nextCheckNs) {
+            nextCheckNs = nowNs + CHECK_INTERVAL_NS;
+            exchange.requestReports(ownership.findPublishedOwnerShardIds());
+            List<Integer> partnerShardIds = ownership.getPartnerShardIds();
+            if (!partnerShardIds.isEmpty()) {
+                partnerIndex = (partnerIndex + 1) % partnerShardIds.size();
+                exchange.requestReports(List.of(partnerShardIds.get(partnerIndex)));
+            }
+        }
+    }
+
+    void handleReport(int senderShardId, ClaimReport report) {
+        ownership.visitSupersededClaims(report.claims(), (local, remote) -> {
+            if (local.getShardId() == shardId && remote.getShardId() != shardId) {
+                source.stopCopy();
+                ownership.storeClaim(remote);
+                addConflict(senderShardId, remote);
+            } else if (remote.getShardId() == shardId
+                    && remote.generation() != Claim.NO_GENERATION
+                    && !awaitsActivation(senderShardId, report, remote.generation())) {
+                addConflict(senderShardId, remote);
+            }
+        });
+    }
+
+    /** A source keeps its handoff until the activation has committed. Any other sender does not know. */
+    private boolean awaitsActivation(int senderShardId, ClaimReport report, long moveId) {
+        return destination.getMoveId(senderShardId) == moveId
+                ? report.handoffMoveId() == moveId
+                : destination.isReceiving(moveId);
+    }
+
+    private void addConflict(int otherShardId, Claim claim) {
+        if (conflictingShardIds.add(otherShardId)) {
+            LOGGER.error("shardId={} lacks the move behind {} of shardId={}", shardId, claim, otherShardId);
+            table.writeRecord(Conflicts.class, new Conflicts(List.copyOf(conflictingShardIds)));
+        }
+    }
+}
