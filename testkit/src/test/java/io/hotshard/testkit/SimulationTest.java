@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.testkit.SeedRunner.SeedResult;
 import io.hotshard.testkit.Simulation.Summary;
 import io.hotshard.testkit.listappend.ListAppendWorkload;
@@ -120,12 +121,12 @@ class SimulationTest {
                     failures.getFirst().failure());
         }
         System.out.printf(
-                "%s: %d seeds passed, with %d results, %d faults, %d directory changes and %d relayed frames%n",
+                "%s: %d seeds passed, with %d results, %d faults, %d changed directories and %d relayed frames%n",
                 workloadName,
                 results.size(),
                 sumSummaries(results, Summary::resultCount),
                 sumSummaries(results, Summary::faultCount),
-                sumSummaries(results, summary -> summary.directoryVersion() - 1),
+                sumSummaries(results, summary -> summary.directoryVersion() > ClusterState.FOUNDING_VERSION ? 1 : 0),
                 sumSummaries(results, Summary::relayedCallFrameCount)
                         + sumSummaries(results, Summary::relayedLinkFrameCount));
     }

@@ -16,6 +16,7 @@ import io.hotshard.cluster.directory.StateDelta;
 import io.hotshard.cluster.tree.ControlMessage;
 import io.hotshard.cluster.tree.ControlMessage.CommandReply;
 import io.hotshard.cluster.tree.ControlMessage.CommandRequest;
+import io.hotshard.cluster.tree.ControlMessage.LostRecords;
 import io.hotshard.cluster.tree.ControlMessage.Poll;
 import io.hotshard.cluster.tree.ControlMessage.Report;
 import io.hotshard.cluster.tree.ControlMessage.Update;
@@ -112,8 +113,15 @@ public final class NodeAgent {
                 }
                 sendUpdateIfBehind(senderNodeId, report.version());
             }
-            case Update update -> advanceState(update.delta());
-            case UpdateRequest request -> sendUpdateIfBehind(senderNodeId, request.version());
+            case Update update -> advanceState(senderNodeId, update.delta());
+            case UpdateRequest request -> {
+                sendUpdateIfBehind(senderNodeId, request.version());
+                if (request.version() > state.getVersion()) {
+                    // The sender can be a node that was added in versions which this one has lost.
+                    environment.network().sendFrame(senderNodeId, new UpdateRequest(state.getVersion()).encodeFrame());
+                }
+            }
+            case LostRecords lost -> handleLostRecords(lost);
             case CommandRequest request -> {
                 if (controller != null) {
                     controller.handleCommand(senderNodeId, request);
@@ -201,12 +209,33 @@ public final class NodeAgent {
                         shard.outgoingMove() != null && shard.outgoingMove().shardId() == shardId);
     }
 
-    private void advanceState(StateDelta delta) {
+    private void handleLostRecords(LostRecords lost) {
+        if (!lost.toController()) {
+            byte[] frame = new LostRecords(true, lost.records()).encodeFrame();
+            for (int directoryNodeId :
+                    state.getShard(DirectoryShard.SHARD_ID).replicas().getNodeIds()) {
+                environment.network().sendFrame(directoryNodeId, frame);
+            }
+        } else if (controller != null) {
+            controller.handleLostRecords(lost.records());
+        }
+    }
+
+    /** Refuses a state that has lost records, since it could delete the replicas of a shard that holds data. */
+    private void advanceState(int senderNodeId, StateDelta delta) {
         if (!state.isAdvancedBy(delta)) {
             return;
         }
-        ClusterState newState = state.applyDelta(delta);
+        boolean replacesState = delta.baseVersion() == ClusterState.FOUNDING_VERSION;
+        ClusterState newState = (replacesState ? foundingState : state).applyDelta(delta);
         newState.validateRecords();
+        if (replacesState) {
+            StateDelta lostRecords = newState.selectLostRecords(state.createDelta(ClusterState.FOUNDING_VERSION));
+            if (!lostRecords.isEmpty()) {
+                environment.network().sendFrame(senderNodeId, new LostRecords(false, lostRecords).encodeFrame());
+                return;
+            }
+        }
         long previousVersion = state.getVersion();
         state = newState;
         announceState();
@@ -263,8 +292,13 @@ public final class NodeAgent {
         }
 
         @Override
+        public long getDirectoryTerm() {
+            return reports.getLeaderTerm(DirectoryShard.SHARD_ID);
+        }
+
+        @Override
         public void applyDelta(StateDelta delta) {
-            advanceState(delta);
+            advanceState(nodeId, delta);
         }
 
         @Override

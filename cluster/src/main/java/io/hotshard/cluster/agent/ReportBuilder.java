@@ -10,6 +10,7 @@ import io.hotshard.engine.EngineStatistics.HotPartition;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.replication.ReplicaStatus.FollowerStatus;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -73,6 +74,11 @@ final class ReportBuilder {
 
     boolean isLeading(int shardId) {
         return samplesByShardId.containsKey(shardId);
+    }
+
+    /** Returns the term of a shard that this node leads. */
+    long getLeaderTerm(int shardId) {
+        return Objects.requireNonNull(samplesByShardId.get(shardId)).report().term();
     }
 
     NodeReport buildReport(List<Integer> shardIds, long nowMs) {

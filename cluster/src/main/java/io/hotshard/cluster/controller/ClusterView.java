@@ -2,6 +2,7 @@ package io.hotshard.cluster.controller;
 
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.tree.LeaderReport;
 import io.hotshard.cluster.tree.LeaderReport.Load;
 import io.hotshard.cluster.tree.NodeReport;
@@ -30,6 +31,7 @@ public final class ClusterView {
     private final Map<Integer, ReportedSize> sizesByShardId = new HashMap<>();
     private Summary summary = new Summary(List.of(), 0, List.of());
     private boolean rerouting;
+    private boolean recovering;
     private long liveSetChangeTimeMs;
     private long nowMs;
 
@@ -104,6 +106,22 @@ public final class ClusterView {
     /** Returns how long no node has appeared or disappeared. */
     long getLiveSetAgeMs() {
         return nowMs - liveSetChangeTimeMs;
+    }
+
+    /** Returns whether the directory may have lost a shard that only a node's cache has, so no ID is known to be unused. */
+    boolean isRecovering() {
+        return recovering;
+    }
+
+    void setRecovering(boolean value) {
+        recovering = value;
+    }
+
+    List<Integer> findSilentNodeIds(ClusterState state) {
+        return state.getNodes().stream()
+                .filter(node -> node.isActive() && !isLive(node.nodeId()))
+                .map(NodeRecord::nodeId)
+                .toList();
     }
 
     boolean wasRecentlyHot(int shardId) {

@@ -8,6 +8,7 @@ import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.DirectoryShard.Change;
 import io.hotshard.cluster.directory.DirectoryShard.Snapshot;
 import io.hotshard.cluster.directory.StateDelta;
+import io.hotshard.cluster.directory.Versions;
 import io.hotshard.cluster.tree.ControlMessage.CommandReply;
 import io.hotshard.cluster.tree.ControlMessage.CommandRequest;
 import io.hotshard.cluster.tree.ControlMessage.Report;
@@ -15,6 +16,7 @@ import io.hotshard.cluster.tree.NodeReport;
 import io.hotshard.cluster.tree.Subtree;
 import io.hotshard.cluster.tree.Summary;
 import io.hotshard.protocol.PeerNetwork;
+import io.hotshard.replication.Terms;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
@@ -33,6 +35,9 @@ public final class Controller {
     public interface Host {
         ClusterState getState();
 
+        /** Returns the term in which the node leads the directory shard. */
+        long getDirectoryTerm();
+
         /** Advances the node's state by a delta that the directory shard has stored. */
         void applyDelta(StateDelta delta);
 
@@ -44,9 +49,9 @@ public final class Controller {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Controller.class);
     private static final int MAX_PENDING_COMMANDS = 64;
-    private static final long NOT_LOADED = -1;
 
     private final Host host;
+    private final ClusterState foundingState;
     private final PeerNetwork network;
     private final RandomGenerator random;
     private final ControlOptions options;
@@ -56,7 +61,17 @@ public final class Controller {
     private final List<Policy> policies;
     private final ArrayDeque<PendingCommand> pendingCommands = new ArrayDeque<>();
     private final long firstPlanTimeMs;
-    private long storedVersion = NOT_LOADED;
+
+    /** Null until it has been read, and again after a failed call. */
+    private @Nullable ClusterState storedState;
+
+    private long storedRecoveryEpoch;
+
+    /** Whether this controller issued the stored version; see {@link Versions}. */
+    private boolean epochStarted;
+
+    /** A node repeats its records until they are restored, so one node's are enough to keep. */
+    private @Nullable StateDelta lostRecords;
     /** The directory shard's time minus monotonic time, so that request IDs do not depend on the local wall clock. */
     private long shardTimeOffsetMs;
 
@@ -71,13 +86,13 @@ public final class Controller {
             RandomGenerator random,
             long nowMs) {
         this.host = host;
+        this.foundingState = foundingState;
         this.network = network;
         this.random = random;
         this.options = options;
         tree = new Subtree(Subtree.ROOT, network, options);
         view = new ClusterView(options);
-        directory = new DirectoryClient(
-                host::sendDirectoryFrame, random.nextInt(1 << 30), () -> storedVersion = NOT_LOADED);
+        directory = new DirectoryClient(host::sendDirectoryFrame, random.nextInt(1 << 30), () -> storedState = null);
         policies = createPolicies(foundingState);
         // By then the first reports have arrived.
         firstPlanTimeMs = nowMs + options.pollIntervalMs();
@@ -101,6 +116,11 @@ public final class Controller {
                     new PendingCommand(nodeId, request.requestNumber(), Command.decodeBytes(request.command())));
             inputChanged = true;
         }
+    }
+
+    public void handleLostRecords(StateDelta records) {
+        lostRecords = records;
+        inputChanged = true;
     }
 
     public void handleReplies(byte[] frame) {
@@ -129,26 +149,35 @@ public final class Controller {
     }
 
     private void runStep(long nowMs) {
-        ClusterState state = host.getState();
-        if (storedVersion == NOT_LOADED) {
+        ClusterState cachedState = host.getState();
+        ClusterState state = storedState;
+        if (state == null) {
             directory.startCall(
                     DirectoryShard.READ_SNAPSHOT,
                     new Empty(),
                     createRequestId(nowMs),
                     nowMs,
                     snapshot -> loadSnapshot(snapshot, nowMs));
-        } else if (state.getVersion() > storedVersion) {
+        } else if (cachedState.getVersion() > state.getVersion()) {
             // A forced recovery can lose versions that the nodes have. If a successor stored them, this is rejected.
-            storeDelta(state.createDelta(ClusterState.FOUNDING_VERSION), List.of(), nowMs);
+            epochStarted = false;
+            StateDelta delta = cachedState.createDelta(ClusterState.FOUNDING_VERSION);
+            storeChange(new Change(state.getVersion(), delta, storedRecoveryEpoch), cachedState, List.of(), nowMs);
         } else if (nowMs >= firstPlanTimeMs) {
             planNextVersion(state, nowMs);
         }
     }
 
     private void loadSnapshot(Snapshot snapshot, long requestTimeMs) {
-        storedVersion = snapshot.changes().version();
+        epochStarted = false;
         shardTimeOffsetMs = snapshot.timeMs() - requestTimeMs;
-        host.applyDelta(snapshot.changes());
+        setStoredState(foundingState.applyDelta(snapshot.changes()), snapshot.recoveryEpoch());
+    }
+
+    private void setStoredState(ClusterState state, long recoveryEpoch) {
+        storedState = state;
+        storedRecoveryEpoch = recoveryEpoch;
+        host.applyDelta(state.createDelta(host.getState().getVersion()));
     }
 
     private void planNextVersion(ClusterState state, long nowMs) {
@@ -158,19 +187,56 @@ public final class Controller {
                 .filter(Objects::nonNull)
                 .toList();
         view.updateView(state, summary, reports, nowMs);
-        Plan plan = new Plan(state);
+        Plan plan = epochStarted
+                ? new Plan(state)
+                : new Plan(state, Versions.getNextEpochVersion(state.getVersion(), nowMs + shardTimeOffsetMs));
+        restoreLostRecords(plan);
+        long recoveryEpoch = Terms.getRecoveryEpoch(host.getDirectoryTerm());
+        view.setRecovering(recoveryEpoch != storedRecoveryEpoch && !advanceRecovery(plan));
         List<PendingCommand> acceptedCommands = applyNextCommand(plan);
         policies.forEach(policy -> policy.planChanges(view, plan));
+        boolean changed = plan.getState().getVersion() > state.getVersion();
         // Even a command that changes nothing is stored, which proves that the state it was checked against is current.
-        StateDelta delta = plan.createDelta();
-        if (!delta.isEmpty() || !acceptedCommands.isEmpty()) {
-            storeDelta(delta, acceptedCommands, nowMs);
+        if (changed || !acceptedCommands.isEmpty()) {
+            epochStarted |= changed;
+            Change change = new Change(
+                    state.getVersion(), plan.createDelta(), view.isRecovering() ? storedRecoveryEpoch : recoveryEpoch);
+            storeChange(change, plan.getState(), acceptedCommands, nowMs);
+        }
+    }
+
+    /**
+     * Returns whether all active nodes have accepted a version of this controller, which each does only if that lacks
+     * none of its cached records.
+     */
+    private boolean advanceRecovery(Plan plan) {
+        if (!view.findSilentNodeIds(plan.getState()).isEmpty()) {
+            return false;
+        }
+        boolean finished = epochStarted && view.isVersionKnown(plan.getState().getVersion());
+        if (finished || !epochStarted) {
+            plan.advanceVersion();
+        }
+        return finished;
+    }
+
+    private void restoreLostRecords(Plan plan) {
+        ClusterState cachedState = host.getState();
+        if (cachedState.getVersion() < plan.getState().getVersion()) {
+            DirectoryRecovery.restoreRecords(cachedState.createDelta(ClusterState.FOUNDING_VERSION), plan);
+        }
+        if (lostRecords != null) {
+            DirectoryRecovery.restoreRecords(lostRecords, plan);
+            lostRecords = null;
         }
     }
 
     /** One command per version keeps a change within the size limit of a call. */
     private List<PendingCommand> applyNextCommand(Plan plan) {
-        PendingCommand pending = pendingCommands.poll();
+        // The end of a recovery is imminent if no node is silent, so a command waits and is not refused.
+        boolean deferred =
+                view.isRecovering() && view.findSilentNodeIds(plan.getState()).isEmpty();
+        PendingCommand pending = deferred ? null : pendingCommands.poll();
         if (pending == null) {
             return List.of();
         }
@@ -179,24 +245,22 @@ public final class Controller {
             Commands.applyCommand(pending.command(), view, plan);
             return List.of(pending);
         } catch (IllegalArgumentException e) {
-            sendReply(pending, e.getMessage());
+            sendReply(pending, plan.getState().getVersion(), e.getMessage());
             return List.of();
         }
     }
 
-    private void storeDelta(StateDelta delta, List<PendingCommand> commands, long nowMs) {
-        directory.startCall(
-                DirectoryShard.STORE_CHANGE, new Change(storedVersion, delta), createRequestId(nowMs), nowMs, _ -> {
-                    LOGGER.info("Stored directory version={}: {} {}", delta.version(), delta.nodes(), delta.shards());
-                    storedVersion = delta.version();
-                    host.applyDelta(delta);
-                    commands.forEach(command -> sendReply(command, null));
-                });
+    private void storeChange(Change change, ClusterState newState, List<PendingCommand> commands, long nowMs) {
+        directory.startCall(DirectoryShard.STORE_CHANGE, change, createRequestId(nowMs), nowMs, _ -> {
+            StateDelta delta = change.delta();
+            LOGGER.info("Stored directory version={}: {} {}", delta.version(), delta.nodes(), delta.shards());
+            setStoredState(newState, change.recoveryEpoch());
+            commands.forEach(command -> sendReply(command, delta.version(), null));
+        });
     }
 
-    private void sendReply(PendingCommand command, @Nullable String refusal) {
-        network.sendFrame(
-                command.nodeId(), new CommandReply(command.requestNumber(), storedVersion, refusal).encodeFrame());
+    private void sendReply(PendingCommand command, long version, @Nullable String refusal) {
+        network.sendFrame(command.nodeId(), new CommandReply(command.requestNumber(), version, refusal).encodeFrame());
     }
 
     private RequestId createRequestId(long nowMs) {

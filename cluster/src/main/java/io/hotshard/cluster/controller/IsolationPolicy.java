@@ -56,7 +56,7 @@ final class IsolationPolicy implements Policy {
         ShardRecord shard = Objects.requireNonNullElse(
                 spare, ShardRecord.createSpare(plan.getNextShardId(), ReplicaSet.createStable(List.of())));
         List<Integer> nodeIds = selector.selectAllNodes(shard, filter);
-        if (nodeIds.isEmpty()) {
+        if (nodeIds.isEmpty() || view.isRecovering()) {
             return false;
         }
         ShardRecord placed =

@@ -16,9 +16,15 @@ public final class Plan {
     private static final Pattern SETTING_NAME = Pattern.compile("[\\w.-]{1,64}");
 
     private final long baseVersion;
+    private final long version;
     private ClusterState state;
 
     public Plan(ClusterState state) {
+        this(state, state.getVersion() + 1);
+    }
+
+    Plan(ClusterState state, long version) {
+        this.version = version;
         this.baseVersion = state.getVersion();
         this.state = state;
     }
@@ -72,8 +78,13 @@ public final class Plan {
         return state.getDataShards().size();
     }
 
+    /** Makes this plan a new version even if it changes no record. */
+    void advanceVersion() {
+        applyRecords(List.of(), List.of(), List.of());
+    }
+
     StateDelta createDelta() {
-        return state.createDelta(baseVersion);
+        return state.selectChanges(baseVersion);
     }
 
     private boolean canAddSetting(String name) {
@@ -82,6 +93,6 @@ public final class Plan {
     }
 
     private void applyRecords(List<NodeRecord> nodes, List<ShardRecord> shards, List<SettingRecord> settings) {
-        state = state.applyDelta(new StateDelta(baseVersion, baseVersion + 1, nodes, shards, settings));
+        state = state.applyDelta(new StateDelta(baseVersion, version, nodes, shards, settings));
     }
 }

@@ -48,7 +48,7 @@ final class RangeBalancer {
         ShardRecord shard =
                 ShardRecord.createGeneral(state.getDataShards().size(), ReplicaSet.createStable(List.of()), List.of());
         return Optional.of(selector.selectAllNodes(shard, _ -> true))
-                .filter(nodeIds -> !nodeIds.isEmpty())
+                .filter(nodeIds -> !nodeIds.isEmpty() && !view.isRecovering())
                 .map(nodeIds -> shard.withReplicas(selector.createFounders(nodeIds)));
     }
 

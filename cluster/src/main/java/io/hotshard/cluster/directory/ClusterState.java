@@ -128,13 +128,33 @@ public final class ClusterState {
         return result;
     }
 
-    public StateDelta createDelta(long baseVersion) {
+    /** Returns what a state of knownVersion needs. If that is of another epoch, the delta starts at the founding. */
+    public StateDelta createDelta(long knownVersion) {
+        return selectChanges(
+                Versions.areInSameEpoch(knownVersion, version)
+                        ? knownVersion
+                        : Math.min(knownVersion, FOUNDING_VERSION));
+    }
+
+    /** Returns the records that changed after baseVersion, from which this state must descend. */
+    public StateDelta selectChanges(long baseVersion) {
         return new StateDelta(
                 baseVersion,
                 version,
                 nodes.getValuesChangedAfter(baseVersion),
                 shards.getValuesChangedAfter(baseVersion),
                 settings.getValuesChangedAfter(baseVersion));
+    }
+
+    /** Returns those of records that no ancestor of this state can have had. */
+    public StateDelta selectLostRecords(StateDelta records) {
+        return new StateDelta(
+                records.baseVersion(),
+                records.version(),
+                nodes.selectNewerValues(records.nodes(), Comparator.comparing(NodeRecord::state)),
+                shards.selectNewerValues(
+                        records.shards(), Comparator.comparing(ShardRecord::replicas, ReplicaSet.CHANGE_ORDER)),
+                settings.selectNewerValues(records.settings(), Comparator.comparingLong(SettingRecord::version)));
     }
 
     public boolean isAdvancedBy(StateDelta delta) {

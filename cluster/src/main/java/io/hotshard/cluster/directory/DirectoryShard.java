@@ -18,11 +18,15 @@ public final class DirectoryShard implements Application {
     /** Above the ID of any data shard. */
     public static final int SHARD_ID = 1_000_000;
 
-    /** The stored changes, and the shard's time, from which the controller derives request IDs. */
-    public record Snapshot(StateDelta changes, long timeMs) {}
+    /**
+     * The stored changes, and the shard's time, from which the controller derives request IDs and versions.
+     *
+     * @param recoveryEpoch the last recovery epoch of this shard in which the caches of all active nodes were merged
+     */
+    public record Snapshot(StateDelta changes, long timeMs, long recoveryEpoch) {}
 
-    /** Stores delta if the stored version is expectedVersion. */
-    public record Change(long expectedVersion, StateDelta delta) {}
+    /** Stores delta if the stored version is expectedVersion. A delta from the founding version replaces all records. */
+    public record Change(long expectedVersion, StateDelta delta, long recoveryEpoch) {}
 
     /** Why a change was not stored. */
     public enum Rejection {
@@ -37,12 +41,15 @@ public final class DirectoryShard implements Application {
 
     record SettingRow(@PartitionId long partitionId, @Key int nameHash, SettingRecord setting) {}
 
+    record RecoveryRow(@PartitionId long partitionId, long recoveryEpoch) {}
+
     private static final long PARTITION_ID = 0;
     private static final PartitionKind KIND = PartitionKind.define("directory");
     private static final Table<VersionRow> VERSION = Table.define(1, "version", KIND, VersionRow.class);
     private static final Table<NodeRow> NODES = Table.define(2, "nodes", KIND, NodeRow.class);
     private static final Table<ShardRow> SHARDS = Table.define(3, "shards", KIND, ShardRow.class);
     private static final Table<SettingRow> SETTINGS = Table.define(4, "settings", KIND, SettingRow.class);
+    private static final Table<RecoveryRow> RECOVERY = Table.define(5, "recovery", KIND, RecoveryRow.class);
 
     public static final TransactionFunction<Empty, Snapshot> READ_SNAPSHOT = TransactionFunction.define(
                     "readSnapshot", Empty.class, Snapshot.class)
@@ -56,7 +63,7 @@ public final class DirectoryShard implements Application {
 
     @Override
     public List<Table<?>> getTables() {
-        return List.of(VERSION, NODES, SHARDS, SETTINGS);
+        return List.of(VERSION, NODES, SHARDS, SETTINGS, RECOVERY);
     }
 
     @Override
@@ -71,7 +78,8 @@ public final class DirectoryShard implements Application {
                 readRecords(context, NODES, NodeRow::node),
                 readRecords(context, SHARDS, ShardRow::shard),
                 readRecords(context, SETTINGS, SettingRow::setting));
-        return Result.ok(new Snapshot(changes, context.getTimeMs()));
+        RecoveryRow recovery = context.get(RECOVERY, PARTITION_ID);
+        return Result.ok(new Snapshot(changes, context.getTimeMs(), recovery == null ? 0 : recovery.recoveryEpoch()));
     }
 
     private static Result<Empty> storeChange(TransactionContext context, Change change) {
@@ -80,6 +88,13 @@ public final class DirectoryShard implements Application {
         }
         StateDelta delta = change.delta();
         context.put(VERSION, new VersionRow(PARTITION_ID, delta.version()));
+        context.put(RECOVERY, new RecoveryRow(PARTITION_ID, change.recoveryEpoch()));
+        if (delta.baseVersion() == ClusterState.FOUNDING_VERSION) {
+            readRecords(context, NODES, NodeRow::nodeId).forEach(key -> context.delete(NODES, PARTITION_ID, key));
+            readRecords(context, SHARDS, ShardRow::shardId).forEach(key -> context.delete(SHARDS, PARTITION_ID, key));
+            readRecords(context, SETTINGS, SettingRow::nameHash)
+                    .forEach(key -> context.delete(SETTINGS, PARTITION_ID, key));
+        }
         for (NodeRecord node : delta.nodes()) {
             context.put(NODES, new NodeRow(PARTITION_ID, node.nodeId(), node));
         }

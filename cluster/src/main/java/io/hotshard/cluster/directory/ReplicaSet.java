@@ -1,5 +1,6 @@
 package io.hotshard.cluster.directory;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -26,6 +27,10 @@ public record ReplicaSet(
         STABLE
     }
 
+    /** No change of a shard's replica set goes down in this order. */
+    static final Comparator<ReplicaSet> CHANGE_ORDER =
+            Comparator.comparingLong(ReplicaSet::version).thenComparing(ReplicaSet::isFounded);
+
     public static ReplicaSet createStable(List<Integer> voterNodeIds) {
         return new ReplicaSet(0, Phase.STABLE, voterNodeIds, List.of(), List.of());
     }
@@ -36,6 +41,10 @@ public record ReplicaSet(
 
     public boolean isStable() {
         return phase == Phase.STABLE;
+    }
+
+    private boolean isFounded() {
+        return phase != Phase.FOUNDING && !voterNodeIds.isEmpty();
     }
 
     /** Returns all nodes that host a replica. */

@@ -1,5 +1,6 @@
 package io.hotshard.cluster.directory;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
@@ -43,6 +44,14 @@ final class VersionedMap<K extends Comparable<K>, V> {
         return entries.values().stream()
                 .filter(entry -> entry.version() > version)
                 .map(Entry::value)
+                .toList();
+    }
+
+    /** Returns those of candidates whose key is absent, or that follow their key's value in order. */
+    List<V> selectNewerValues(List<V> candidates, Comparator<V> order) {
+        Comparator<@Nullable V> absentFirst = Comparator.nullsFirst(order);
+        return candidates.stream()
+                .filter(candidate -> absentFirst.compare(candidate, findValue(keyFunction.apply(candidate))) > 0)
                 .toList();
     }
 

@@ -11,7 +11,13 @@ import org.jspecify.annotations.Nullable;
 /** The body of a CONTROL frame. Any message may be lost, duplicated or delayed. */
 public sealed interface ControlMessage {
     Codec<ControlMessage> CODEC = new UnionCodec<>(List.of(
-            Poll.class, Report.class, Update.class, UpdateRequest.class, CommandRequest.class, CommandReply.class));
+            Poll.class,
+            Report.class,
+            Update.class,
+            UpdateRequest.class,
+            CommandRequest.class,
+            CommandReply.class,
+            LostRecords.class));
 
     /** Parent to child. The parent has the child's reports through sequence of the child's process incarnation. */
     record Poll(boolean fromRoot, long version, long incarnation, long sequence) implements ControlMessage {}
@@ -24,7 +30,7 @@ public sealed interface ControlMessage {
     /** To a node that has an older version of the cluster state. */
     record Update(StateDelta delta) implements ControlMessage {}
 
-    /** From a node that no parent polls. */
+    /** From a node that no parent polls, or to one whose request had a later version. */
     record UpdateRequest(long version) implements ControlMessage {}
 
     /** To all directory replicas; the controller answers. */
@@ -33,6 +39,12 @@ public sealed interface ControlMessage {
     /** Unless refusal is set, the cluster state reflects the command from version on. */
     record CommandReply(
             long requestNumber, long version, @Nullable String refusal) implements ControlMessage {}
+
+    /**
+     * Answers an Update that lacks records of the node's cached state. The receiver forwards it to the directory
+     * replicas, which the node may not know.
+     */
+    record LostRecords(boolean toController, StateDelta records) implements ControlMessage {}
 
     default byte[] encodeFrame() {
         ByteWriter writer = new ByteWriter();

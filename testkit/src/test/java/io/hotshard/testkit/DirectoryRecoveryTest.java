@@ -1,0 +1,102 @@
+package io.hotshard.testkit;
+
+import static io.hotshard.testkit.CounterApplication.PARTITION;
+import static io.hotshard.testkit.RestorableCluster.getPartition;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.cluster.directory.ShardRecord;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** The directory loses versions that only the caches of stopped nodes have. */
+final class DirectoryRecoveryTest {
+    private static final int NODE_COUNT = 5;
+    private static final List<Integer> ADDED_NODE_IDS = List.of(5, 6, 7);
+
+    @AutoClose
+    private final RestorableCluster test = new RestorableCluster(1, NODE_COUNT, ADDED_NODE_IDS.size(), 1);
+
+    @Test
+    void restoresShardAndNodesThatReturnAfterLaterVersions() {
+        List<DiskImage> backup = test.copyDisks();
+        addReservedNodes();
+        isolatePartition(0);
+        assertEquals(1, test.incrementCounter(0, 0));
+        long lostVersion = test.getState().getVersion();
+
+        restoreFoundingNodes(backup);
+        assertEquals("", test.runCommand(new Command.PutSetting("example", new byte[1], 0)));
+        assertTrue(test.cluster.getNodes().getFirst().getState().getVersion() > lostVersion);
+        startAddedNodes();
+        test.recoverUntilSettled();
+
+        test.checkUniqueVersions();
+        assertEquals(ADDED_NODE_IDS, getOwner(0).getVoterNodeIds());
+        assertEquals(1, test.getState().findSetting("example").version());
+        assertEquals(2, test.incrementCounter(0, 0));
+    }
+
+    @Test
+    void adoptsLaterStateOfNodesThatNoOtherNodeKnows() {
+        List<DiskImage> backup = test.copyDisks();
+        addReservedNodes();
+
+        restoreFoundingNodes(backup);
+        startAddedNodes();
+        test.recoverUntilSettled();
+
+        assertEquals(
+                NODE_COUNT + ADDED_NODE_IDS.size(),
+                test.cluster.getNodes().getFirst().getState().getNodes().size());
+    }
+
+    @Test
+    void allocatesNoShardIdAfterRecoveryUntilAllNodesHaveReported() {
+        addReservedNodes();
+        List<DiskImage> backup = test.copyDisks();
+        isolatePartition(0);
+
+        restoreFoundingNodes(backup);
+        List.of(0, 3, 4).forEach(nodeId -> test.restoreNode(nodeId, DiskImage.EMPTY));
+        test.cluster.runFor(1000);
+        test.cluster.getShard(DirectoryShard.SHARD_ID).forceRecovery();
+        String refusal = test.runCommand(new Command.Isolate(getPartition(1)));
+        assertTrue(refusal.contains("nodes " + ADDED_NODE_IDS), refusal);
+
+        startAddedNodes();
+        test.recoverUntilSettled();
+        isolatePartition(1);
+        assertEquals(List.of(1, 2), List.of(getOwner(0).shardId(), getOwner(1).shardId()));
+    }
+
+    private void addReservedNodes() {
+        for (int nodeId : ADDED_NODE_IDS) {
+            assertEquals(
+                    "", test.runCommand(new Command.AddNode(SimulatedCluster.createNodeRecord(nodeId, nodeId, true))));
+        }
+    }
+
+    private void isolatePartition(long partitionId) {
+        assertEquals("", test.runCommand(new Command.Isolate(getPartition(partitionId))));
+        test.waitUntil(() -> getOwner(partitionId).dedicated());
+    }
+
+    private void restoreFoundingNodes(List<DiskImage> backup) {
+        ADDED_NODE_IDS.forEach(nodeId -> test.cluster.getNodes().get(nodeId).crashProcess(false));
+        for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+            test.restoreNode(nodeId, backup.get(nodeId));
+        }
+    }
+
+    private void startAddedNodes() {
+        ADDED_NODE_IDS.forEach(nodeId -> test.cluster.getNodes().get(nodeId).startProcess());
+    }
+
+    private ShardRecord getOwner(long partitionId) {
+        return test.getState().getOwner(PARTITION.hashPartition(partitionId));
+    }
+}
