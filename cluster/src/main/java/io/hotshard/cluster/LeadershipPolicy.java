@@ -17,7 +17,7 @@ final class LeadershipPolicy {
 
     /** An overloaded shard logs few batches, but large ones. */
     private static final int MAX_QUIET_BYTES = 64 * 1024;
-    /** If all disks are full, or all threads needed, leadership circulates no faster than this. */
+    /** If all threads are needed, or disks are full in turn, leadership moves no more often than this. */
     private static final long MIN_LEADERSHIP_NS = 2_000_000_000;
     /**
      * For this long after a membership change names another preferred leader, a busy shard is transferred too. It
@@ -72,14 +72,17 @@ final class LeadershipPolicy {
         lastBatchCount = engine.getLoggedBatchCount();
         boolean electable = !draining && !engine.isCatalogStale();
         replica.setElectable(electable);
-        replica.setLastResort(warmingUp.getAsBoolean() || (!engine.isServing() && thread.hasHotBacklog(nowNs)));
+        // No leader transfers to a last resort, so leadership does not circulate among full disks.
+        replica.setLastResort(resources.isOwnDiskFull()
+                || warmingUp.getAsBoolean()
+                || (!engine.isServing() && thread.hasHotBacklog(nowNs)));
         updatePreferredLeader(nowNs);
         if (!engine.isServing() || replica.isTransferringLeadership()) {
             servingSinceNs = nowNs;
             return;
         }
         long servingNs = nowNs - servingSinceNs;
-        if (!electable || (resources.isDiskFull() && servingNs >= MIN_LEADERSHIP_NS)) {
+        if (!electable || (resources.isOwnDiskFull() && servingNs >= MIN_LEADERSHIP_NS)) {
             replica.transferLeadership(Frames.NO_NODE);
         } else if ((quiet || nowNs < reorderDeadlineNs)
                 && servingNs >= 2 * CHECK_INTERVAL_NS

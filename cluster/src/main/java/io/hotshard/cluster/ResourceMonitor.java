@@ -12,19 +12,24 @@ import org.jspecify.annotations.Nullable;
 final class ResourceMonitor implements WriteLimits {
     private static final long DISK_CHECK_INTERVAL_NS = 200_000_000;
 
+    /** Space for the new checkpoint, and as much again for the other replicas' turns and the log meanwhile. */
+    private static final int LOW_SPACE_CHECKPOINT_COUNT = 2;
+
     private final int shardId;
     private final ShardOptions options;
     private final ShardStore store;
     private final Disk disk;
     private @Nullable String diskRefusal;
-    private @Nullable String logRefusal;
+    private @Nullable String checkpointRefusal;
+    private @Nullable String followerDiskRefusal;
+    private @Nullable String resultRefusal;
     private @Nullable String growthRefusal;
     private @Nullable String nodeGrowthRefusal;
     private RowMemoryBudget nodeBudget = new RowMemoryBudget(Long.MAX_VALUE);
     private long chargedBytes;
     private int fullNodeId = Frames.NO_NODE;
     private long nextDiskCheckNs;
-    private long spareDiskBytes = Long.MAX_VALUE;
+    private long usableDiskBytes = Long.MAX_VALUE;
 
     ResourceMonitor(int shardId, ShardOptions options, ShardStore store, Disk disk) {
         this.shardId = shardId;
@@ -38,16 +43,15 @@ final class ResourceMonitor implements WriteLimits {
             nextDiskCheckNs = Long.MAX_VALUE;
             disk.submit(Disk.Queue.READ, FileSystem::getUsableBytes, usableBytes -> {
                 nextDiskCheckNs = nowNs + DISK_CHECK_INTERVAL_NS;
-                spareDiskBytes = usableBytes - options.minUsableDiskBytes();
+                usableDiskBytes = usableBytes;
                 diskRefusal = usableBytes >= options.minUsableDiskBytes()
                         ? null
                         : "shard " + shardId + " is out of disk space: usableBytes=" + usableBytes + " is below "
                                 + options.minUsableDiskBytes();
             });
         }
-        logRefusal = diskRefusal == null && store.getResults().isBacklogged()
-                ? "the shard's disk is behind in storing request results"
-                : diskRefusal;
+        resultRefusal =
+                store.getResults().isBacklogged() ? "the shard's disk is behind in storing request results" : null;
         if (store.getRows().getUsedBytes() <= options.maxRowMemoryBytes()) {
             growthRefusal = null;
         } else if (growthRefusal == null) {
@@ -62,6 +66,7 @@ final class ResourceMonitor implements WriteLimits {
 
     /** A follower cannot refuse entries, so it reports an exceeded budget, and its leader stops the growth. */
     void checkNodeBudgets(int ownNodeId, Replica replica) {
+        checkFollowerDisks(replica);
         chargeNodeBudget(store.getRows().getUsedBytes());
         boolean exceeded = nodeBudget.isExceeded();
         replica.setOutOfMemory(exceeded);
@@ -75,6 +80,20 @@ final class ResourceMonitor implements WriteLimits {
         }
     }
 
+    /**
+     * A follower cannot refuse entries, and stops once they have used up its reserve. A quorum must keep running, because
+     * only a committed batch lets results expire. Nor is a follower worth losing for the last space of this disk.
+     */
+    private void checkFollowerDisks(Replica replica) {
+        replica.setDiskFull(isOwnDiskFull());
+        int nodeId = replica.findFollowerWithFullDisk();
+        if (nodeId == Frames.NO_NODE || (replica.hasQuorumWithDiskSpace() && !isDiskSpaceLow())) {
+            followerDiskRefusal = null;
+        } else if (followerDiskRefusal == null) {
+            followerDiskRefusal = "shard " + shardId + " is out of disk space on its follower with nodeId=" + nodeId;
+        }
+    }
+
     /** Makes usedBytes this replica's part of the node's budget. */
     void chargeNodeBudget(long usedBytes) {
         if (usedBytes != chargedBytes) {
@@ -84,18 +103,46 @@ final class ResourceMonitor implements WriteLimits {
     }
 
     /** Returns the disk space that can be used before writes are refused. */
-    long getSpareDiskBytes() {
-        return spareDiskBytes;
+    private long getSpareDiskBytes() {
+        return usableDiskBytes - options.minUsableDiskBytes();
+    }
+
+    boolean isDiskSpaceLow() {
+        return getSpareDiskBytes()
+                < Math.max(
+                        options.minUsableDiskBytes(),
+                        LOW_SPACE_CHECKPOINT_COUNT * store.getRows().getUsedBytes());
+    }
+
+    /** A checkpoint leaves the reserve, or else half of the usable space, since a failed write stops a replica. */
+    boolean hasSpaceForCheckpoint() {
+        return store.getRows().getUsedBytes() <= Math.max(getSpareDiskBytes(), usableDiskBytes / 2);
+    }
+
+    /** While a due checkpoint does not fit, the disk counts as full, because no more log could ever be compacted. */
+    void setCheckpointBlocked(boolean blocked) {
+        checkpointRefusal = blocked
+                ? "shard " + shardId + " is out of disk space: usableBytes=" + usableDiskBytes
+                        + " is too little for a checkpoint of rowBytes="
+                        + store.getRows().getUsedBytes()
+                : null;
+    }
+
+    boolean isOwnDiskFull() {
+        return diskRefusal != null || checkpointRefusal != null;
     }
 
     @Override
     public boolean isDiskFull() {
-        return diskRefusal != null;
+        return isOwnDiskFull() || followerDiskRefusal != null;
     }
 
     @Override
     public @Nullable String getLogRefusal() {
-        return logRefusal;
+        if (isOwnDiskFull()) {
+            return diskRefusal != null ? diskRefusal : checkpointRefusal;
+        }
+        return followerDiskRefusal != null ? followerDiskRefusal : resultRefusal;
     }
 
     @Override

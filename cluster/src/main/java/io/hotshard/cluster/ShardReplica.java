@@ -100,7 +100,7 @@ public final class ShardReplica implements AutoCloseable {
                 options.minCheckpointIntervalBytes(),
                 environment.random().nextDouble(1, 1.5),
                 environment.checkpointPermit(),
-                resources::getSpareDiskBytes);
+                resources);
         this.leadership = new LeadershipPolicy(engine, resources);
     }
 

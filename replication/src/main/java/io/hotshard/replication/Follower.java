@@ -223,7 +223,8 @@ final class Follower implements Role {
                 checkpointReceiver == null ? TransferProgress.NONE : checkpointReceiver.getProgress(),
                 context.clock.getWallTimeMs(),
                 context.canStandForElection() && !context.isLastResort(),
-                context.isOutOfMemory());
+                context.isOutOfMemory(),
+                context.isDiskFull());
     }
 
     @Override

@@ -66,7 +66,8 @@ sealed interface Message {
             TransferProgress transferProgress,
             long wallTimeMs,
             boolean electable,
-            boolean outOfMemory)
+            boolean outOfMemory,
+            boolean diskFull)
             implements Message {}
 
     /** How many chunks of a checkpoint a follower has received in order, and how many of those it has written. */

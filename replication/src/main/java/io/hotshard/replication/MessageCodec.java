@@ -230,6 +230,7 @@ final class MessageCodec {
         writer.writeLong(response.wallTimeMs());
         writer.writeBoolean(response.electable());
         writer.writeBoolean(response.outOfMemory());
+        writer.writeBoolean(response.diskFull());
     }
 
     private static AppendResponse readAppendResponse(ByteReader reader, Header header) {
@@ -242,6 +243,7 @@ final class MessageCodec {
                 reader.readBoolean() ? readPosition(reader) : null,
                 new TransferProgress(readCounter(reader), readCounter(reader), readCounter(reader)),
                 reader.readLong(),
+                reader.readBoolean(),
                 reader.readBoolean(),
                 reader.readBoolean());
     }

@@ -16,6 +16,7 @@ import io.hotshard.storage.checkpoint.CheckpointTransfer;
 import io.hotshard.storage.log.Log;
 import io.hotshard.storage.log.LogPosition;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 
@@ -356,10 +357,29 @@ public final class RaftReplica implements Replica {
     }
 
     @Override
+    public void setDiskFull(boolean diskFull) {
+        context.setDiskFull(diskFull);
+    }
+
+    @Override
+    public int findFollowerWithFullDisk() {
+        return findFollower(replicator -> replicator.isDiskFull() && !replicator.isLearner());
+    }
+
+    @Override
+    public boolean hasQuorumWithDiskSpace() {
+        return role instanceof Leader leader && leader.getReplicators().hasQuorumWithDiskSpace();
+    }
+
+    @Override
     public int findOutOfMemoryFollower() {
+        return findFollower(Replicator::isOutOfMemory);
+    }
+
+    private int findFollower(Predicate<Replicator> condition) {
         if (role instanceof Leader leader) {
             for (Replicator replicator : leader.getReplicators().getAll()) {
-                if (replicator.isOutOfMemory()) {
+                if (condition.test(replicator)) {
                     return replicator.getNodeId();
                 }
             }

@@ -94,6 +94,15 @@ public interface Replica {
      */
     int findOutOfMemoryFollower();
 
+    /** Sets whether this replica tells its leader that its disk is full. It still accepts entries. */
+    void setDiskFull(boolean diskFull);
+
+    /** Returns a reachable voter that has reported a full disk to this leader, or Frames.NO_NODE. */
+    int findFollowerWithFullDisk();
+
+    /** Returns whether this replica leads, and forms a quorum with reachable followers whose disks are not full. */
+    boolean hasQuorumWithDiskSpace();
+
     /** Lets this replica count as verified without proof. Acknowledged batches can be lost. */
     void forceVerification();
 

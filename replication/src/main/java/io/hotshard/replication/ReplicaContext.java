@@ -39,6 +39,7 @@ final class ReplicaContext {
     private boolean electable = true;
     private boolean lastResort;
     private boolean outOfMemory;
+    private boolean diskFull;
     private boolean installingCheckpoint;
     private long lastSequence;
 
@@ -218,6 +219,14 @@ final class ReplicaContext {
 
     boolean isOutOfMemory() {
         return outOfMemory;
+    }
+
+    void setDiskFull(boolean diskFull) {
+        this.diskFull = diskFull;
+    }
+
+    boolean isDiskFull() {
+        return diskFull;
     }
 
     boolean isLastResort() {

@@ -31,6 +31,7 @@ final class Replicator {
     private Identity identity;
     private boolean electable;
     private boolean outOfMemory;
+    private boolean diskFull;
     private long durableIndex;
     private long answeredSequence;
 
@@ -134,6 +135,10 @@ final class Replicator {
         return outOfMemory && isReachable();
     }
 
+    boolean isDiskFull() {
+        return diskFull && isReachable();
+    }
+
     boolean canTakeOver() {
         return isVerified() && electable && isCaughtUp();
     }
@@ -208,6 +213,7 @@ final class Replicator {
             clock.handleResponse(response.sequence(), response.wallTimeMs(), context.clock.readMonotonicNs());
             electable = response.electable();
             outOfMemory = response.outOfMemory();
+            diskFull = response.diskFull();
         }
         durableIndex = Math.max(durableIndex, response.durableIndex());
         window.removeThrough(durableIndex);

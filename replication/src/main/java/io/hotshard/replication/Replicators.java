@@ -75,6 +75,10 @@ final class Replicators {
                 == 1;
     }
 
+    boolean hasQuorumWithDiskSpace() {
+        return computeQuorumValue(1, replicator -> replicator.isReachable() && !replicator.isDiskFull() ? 1 : 0) == 1;
+    }
+
     /** Returns the greatest value that a quorum has reached, or Quorum.NO_VALUE. */
     long computeQuorumValue(long ownValue, ToLongFunction<Replicator> followerValue) {
         Quorum quorum = context.membership.getQuorum();

@@ -66,7 +66,11 @@ final class Scenario implements AutoCloseable {
     }
 
     static Scenario startWithRetention(long resultRetentionMs) {
-        return new Scenario(resultRetentionMs, KIB * MIB, KIB * MIB);
+        return startWithRetention(resultRetentionMs, KIB * MIB);
+    }
+
+    static Scenario startWithRetention(long resultRetentionMs, long minCheckpointIntervalBytes) {
+        return new Scenario(resultRetentionMs, KIB * MIB, minCheckpointIntervalBytes);
     }
 
     static Scenario startWithRowMemory(long maxRowMemoryBytes) {
