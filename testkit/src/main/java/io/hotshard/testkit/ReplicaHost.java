@@ -4,6 +4,7 @@ import io.hotshard.cluster.ShardEnvironment;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.agent.ReplicaFactory;
+import io.hotshard.replication.ReplicaSupersededException;
 import io.hotshard.storage.disk.MemoryFileSystem;
 import io.hotshard.testkit.DiskImage.ReplicaImage;
 import java.io.IOException;
@@ -106,7 +107,7 @@ final class ReplicaHost {
     }
 
     void openReplica() {
-        if (replica != null || !enabled) {
+        if (replica != null || !enabled || !node.allowsRestarts()) {
             return;
         }
         disk = new SimulatedDisk(events, this);
@@ -138,8 +139,12 @@ final class ReplicaHost {
     /** Passes the replica to input and then polls it, unless it is closed. */
     void deliverInput(Consumer<ShardReplica> input) {
         if (replica != null) {
-            input.accept(replica);
-            pollTimer.requestPoll();
+            try {
+                input.accept(replica);
+                pollTimer.requestPoll();
+            } catch (ReplicaSupersededException e) {
+                stopSupersededProcess(e);
+            }
         }
     }
 
@@ -165,6 +170,19 @@ final class ReplicaHost {
     }
 
     private long pollReplica() {
-        return replica == null ? Long.MAX_VALUE : node.toSimulatedTimeNs(replica.poll());
+        try {
+            return replica == null ? Long.MAX_VALUE : node.toSimulatedTimeNs(replica.poll());
+        } catch (ReplicaSupersededException e) {
+            stopSupersededProcess(e);
+            return Long.MAX_VALUE;
+        }
+    }
+
+    private void stopSupersededProcess(ReplicaSupersededException cause) {
+        if (!cluster.hasReplacedMachine(node.getNodeId())) {
+            throw new AssertionError(this + " is superseded, although its node has only one process", cause);
+        }
+        events.trace("{} is superseded", this);
+        node.crashProcess(false);
     }
 }

@@ -85,10 +85,7 @@ public final class SimulatedCluster implements AutoCloseable {
 
     /** Runs until every shard has a leader, and all its replicas are verified and caught up. */
     public void waitUntilHealthy(long timeoutMs) {
-        events.runUntil(
-                () -> shards.stream().allMatch(SimulatedShard::isHealthy),
-                timeoutMs,
-                () -> "a shard is unhealthy:" + describeShards());
+        events.runUntil(this::isHealthy, timeoutMs, () -> "a shard is unhealthy:" + describeShards());
     }
 
     /** Runs until no call waits, no row is lent, and each shard's replicas have applied the same entries. */
@@ -134,6 +131,20 @@ public final class SimulatedCluster implements AutoCloseable {
         network.resetRoutes(nodeId);
         updateShards();
         return machine;
+    }
+
+    boolean hasReplacedMachine(int nodeId) {
+        return replacedMachines.stream().anyMatch(machine -> machine.getNodeId() == nodeId);
+    }
+
+    boolean isHealthy() {
+        return shards.stream().allMatch(SimulatedShard::isHealthy);
+    }
+
+    /** Records in each shard of node that its replica may have lost synced data. */
+    void recordDiskDamage(SimulatedNode node) {
+        shards.forEach(shard ->
+                shard.getHosts().stream().filter(host -> host.getNode() == node).forEach(shard::recordDiskDamage));
     }
 
     List<Integer> getClientEndpoints() {

@@ -38,7 +38,7 @@ final class SimulatedNode implements Clock, PeerNetwork {
     private final TrafficMeter traffic = new TrafficMeter();
     private final SimulatedCpu cpu;
     private @Nullable SimulatedRelay relay;
-    private boolean destroyed;
+    private boolean restartsDisabled;
     private boolean running;
     private boolean paused;
     private int startCount;
@@ -154,7 +154,7 @@ final class SimulatedNode implements Clock, PeerNetwork {
     }
 
     void startProcess() {
-        if (running || destroyed) {
+        if (running || restartsDisabled) {
             return;
         }
         events.trace("{} starts", this);
@@ -206,6 +206,7 @@ final class SimulatedNode implements Clock, PeerNetwork {
     /** Empties the data directory, and formats it as a server does that finds a first-start marker. */
     void formatAsFounder() {
         restoreDisk(DiskImage.EMPTY);
+        events.trace("{} finds a first-start marker", this);
         cluster.getFoundingState().getShardsOnNode(nodeId).stream()
                 .filter(shard -> agent != null || !shard.isDirectory())
                 .forEach(shard -> getHost(shard.shardId()).formatAsFounder());
@@ -214,7 +215,16 @@ final class SimulatedNode implements Clock, PeerNetwork {
     /** Cuts the power for good. */
     void destroyMachine() {
         crashProcess(true);
-        destroyed = true;
+        disableRestarts();
+    }
+
+    /** Lets the open replicas continue, but starts no process and opens no replica again. */
+    void disableRestarts() {
+        restartsDisabled = true;
+    }
+
+    boolean allowsRestarts() {
+        return !restartsDisabled;
     }
 
     /** Kills the process. A power loss also drops unsynced writes, and closes no connection. */

@@ -45,6 +45,7 @@ final class SimulatedOperator {
     private final int removableNodeId;
     private final int destroyableNodeId;
     private final List<Runnable> pendingRestarts = new ArrayList<>();
+    private boolean diskDamageEnabled = true;
     private boolean stopped;
 
     SimulatedOperator(SimulatedCluster cluster, RandomGenerator random) {
@@ -72,6 +73,19 @@ final class SimulatedOperator {
                 scheduleNextAction();
             }
         });
+    }
+
+    /** Destroys no machine and empties no data directory from now on. */
+    void disableDiskDamage() {
+        diskDamageEnabled = false;
+    }
+
+    /** Runs until all spare nodes have been added. */
+    void addSpareNodes() {
+        events.runUntil(
+                () -> !addNextNode(),
+                SETTLE_TIMEOUT_MS,
+                () -> "a spare node is missing from " + cluster.getLatestState().getNodes());
     }
 
     void stopActions() {
@@ -178,19 +192,15 @@ final class SimulatedOperator {
 
     /** Returns whether node may lose its disk, and if so records that. */
     private boolean reserveDiskDamage(SimulatedNode node) {
-        List<Runnable> reservations = new ArrayList<>();
-        for (SimulatedShard shard : cluster.getShards()) {
-            for (ReplicaHost host : shard.getHosts()) {
-                if (host.getNode() == node) {
-                    if (!shard.canDamageDisk(host)) {
-                        return false;
-                    }
-                    reservations.add(() -> shard.recordDiskDamage(host));
-                }
-            }
+        boolean allowed = diskDamageEnabled
+                && cluster.getShards().stream()
+                        .allMatch(shard -> shard.getHosts().stream()
+                                .filter(host -> host.getNode() == node)
+                                .allMatch(shard::canDamageDisk));
+        if (allowed) {
+            cluster.recordDiskDamage(node);
         }
-        reservations.forEach(Runnable::run);
-        return true;
+        return allowed;
     }
 
     private void restartNode(SimulatedNode node) {

@@ -89,13 +89,15 @@ final class SimulatedShard {
      * intact, so nothing is lost.
      */
     void recoverIfDamagedReplicaIsExcluded() {
-        if (damagedHost != null && findLeader() == null && !hasVerifiedMajority() && isExcluded(damagedHost)) {
+        if (damagedHost != null
+                && findLeader() == null
+                && !hasVerifiedMajority()
+                && isExcluded(damagedHost.getNode().getNodeId())) {
             forceReplicas(host -> host != damagedHost);
         }
     }
 
-    private boolean isExcluded(ReplicaHost host) {
-        int nodeId = host.getNode().getNodeId();
+    private boolean isExcluded(int nodeId) {
         return collectStatuses().stream()
                 .anyMatch(status -> status.replica().outdatedNodeIds().contains(nodeId)
                         || (status.nodeId() == nodeId && status.replica().role() == Role.REJOINING));
@@ -134,12 +136,20 @@ final class SimulatedShard {
         List<Integer> verifiedNodeIds = statuses.stream()
                 .filter(status -> status.replica().verified())
                 .map(ShardStatus::nodeId)
+                .filter(nodeId -> !isExcluded(nodeId))
                 .toList();
         return statuses.stream()
                 .map(status -> status.replica().membership())
                 .flatMap(membership -> Stream.of(membership.voterNodeIds(), membership.outgoingVoterNodeIds()))
                 .allMatch(voters -> voters.isEmpty()
                         || voters.stream().filter(verifiedNodeIds::contains).count() > voters.size() / 2);
+    }
+
+    void checkSingleTimeline() {
+        if (collectStatuses().stream()
+                .anyMatch(status -> !status.replica().conflictingNodeIds().isEmpty())) {
+            throw new AssertionError("a replica reports a second committed history:" + describeReplicas());
+        }
     }
 
     void checkSingleLeaderPerTerm() {

@@ -82,8 +82,13 @@ public final class Simulation {
     private Summary runPhases() {
         // After a lost disk, a restart can block a shard until the liveness phase.
         boolean damagesDisks = random.nextInt(5) < 2;
+        boolean returnsMachines = !damagesDisks && random.nextInt(3) == 0;
         startTraffic();
         if (operator != null) {
+            if (returnsMachines) {
+                operator.disableDiskDamage();
+                operator.addSpareNodes();
+            }
             operator.scheduleNextAction();
         }
         int durationMs = random.nextInt(2000, 8000);
@@ -91,7 +96,12 @@ public final class Simulation {
             new FanInGenerator(cluster, random.split()).scheduleNextLoad();
             durationMs += random.nextBoolean() ? RELAY_SWITCH_OFF_DELAY_MS : 0;
         }
-        runWithFaults(fault -> damagesDisks || !fault.damagesDisk(), durationMs);
+        Predicate<Fault> filter = fault -> damagesDisks || !fault.damagesDisk();
+        if (returnsMachines) {
+            runWithFaults(filter, new ReturningMachines(cluster, random.split(), this::runWithChecks)::injectFault);
+        } else {
+            runWithFaults(filter, durationMs);
+        }
         if (operator != null) {
             operator.stopActions();
         }
@@ -115,6 +125,10 @@ public final class Simulation {
 
     /** Injects some of the kinds of fault that pass filter for durationMs, and then ends all faults. */
     void runWithFaults(Predicate<Fault> filter, int durationMs) {
+        runWithFaults(filter, () -> runWithChecks(durationMs));
+    }
+
+    private void runWithFaults(Predicate<Fault> filter, Runnable safetyPhase) {
         // With few kinds of fault, each is frequent enough to hit the rare states that the others would mask.
         double faultProbability = random.nextDouble(0.08, 0.5);
         List<Fault> faults = Arrays.stream(Fault.values())
@@ -123,7 +137,7 @@ public final class Simulation {
         events.trace("{} with faults={}", cluster.getOptions(), faults);
         FaultInjector injector = new FaultInjector(cluster, random.split(), faults);
         injector.scheduleNextFault();
-        runWithChecks(durationMs);
+        safetyPhase.run();
         events.trace("the faults end");
         injector.stopFaults();
         faultCount += injector.getFaultCount();
@@ -147,6 +161,7 @@ public final class Simulation {
         for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += CHECK_INTERVAL_MS) {
             events.runFor(CHECK_INTERVAL_MS);
             cluster.getShards().forEach(SimulatedShard::checkSingleLeaderPerTerm);
+            cluster.getShards().forEach(SimulatedShard::checkSingleTimeline);
             cluster.getShards().forEach(SimulatedShard::checkCaughtUpFollowers);
             if (events.isTracing()) {
                 events.trace("status:{}", cluster.describeShards());

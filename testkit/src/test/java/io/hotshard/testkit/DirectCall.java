@@ -81,6 +81,10 @@ final class DirectCall implements ClientConnection {
         return result != null || error != null;
     }
 
+    boolean hasResult() {
+        return result != null;
+    }
+
     Result<Counts> awaitResult() {
         awaitReply();
         assertNull(error, function + " has no result");

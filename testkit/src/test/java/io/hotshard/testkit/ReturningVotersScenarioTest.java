@@ -1,0 +1,204 @@
+package io.hotshard.testkit;
+
+import static io.hotshard.testkit.ControlledCluster.TIMEOUT_MS;
+import static io.hotshard.testkit.ReturningProcessScenarioTest.SHARD_OPTIONS;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.cluster.ControlOptions;
+import io.hotshard.cluster.ShardReplica;
+import io.hotshard.cluster.controller.Command;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Former voters return to a cluster with a controller. Nodes 0 to 2 found both shard 0 and the directory shard. */
+final class ReturningVotersScenarioTest {
+    private static final int SETTLE_TIME_MS = 2000;
+    private static final int FOUNDER_COUNT = 3;
+    /** The balance delay exceeds the duration of a test, so only repairs change the placement. */
+    private static final ControlOptions CONTROL_OPTIONS =
+            new ControlOptions(100, 5000, 3_600_000, 1000, 1000, 1L << 30);
+
+    @AutoClose
+    private final SimulatedCluster cluster = new SimulatedCluster(
+            1,
+            new CounterApplication(),
+            new ClusterOptions(FOUNDER_COUNT, 1, 3, 1, 0.2, 0.2, SHARD_OPTIONS)
+                    .withControlPlane(CONTROL_OPTIONS, FOUNDER_COUNT, FOUNDER_COUNT));
+
+    private final SplitBrainProbe probe = new SplitBrainProbe(cluster);
+    private final List<SimulatedNode> founders = List.copyOf(cluster.getNodes().subList(0, FOUNDER_COUNT));
+
+    static Stream<Arguments> listDiskPairs() {
+        return Stream.of(ReplacementDisk.values())
+                .flatMap(first -> Stream.of(ReplacementDisk.values()).map(second -> Arguments.of(first, second)));
+    }
+
+    @BeforeEach
+    void waitUntilServing() {
+        probe.checkConvergence();
+    }
+
+    @ParameterizedTest
+    @MethodSource("listDiskPairs")
+    void electsNoLeaderAmongFormerVotersWithOneRestoredDisk(ReplacementDisk firstDisk, ReplacementDisk secondDisk) {
+        DiskImage backup = getNode(0).copyDisk();
+        replaceVoter(1);
+        replaceVoter(2);
+        founders.forEach(node -> node.crashProcess(true));
+        getNode(0).restoreDisk(backup);
+        firstDisk.installOn(getNode(1), getNode(1).copyDisk());
+        secondDisk.installOn(getNode(2), getNode(2).copyDisk());
+        founders.forEach(SimulatedNode::startProcess);
+        checkReturn(founders);
+    }
+
+    @Test
+    void electsNoLeaderAmongFormerVotersThatWerePaused() {
+        replaceVoter(0);
+        replaceVoter(2);
+        checkReturn(List.of(getNode(0), getNode(2)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("io.hotshard.testkit.ReturningProcessScenarioTest#listNodesAndDisks")
+    void electsNoSecondDirectoryLeaderWithReplacedProcess(int nodeId, ReplacementDisk disk) {
+        SimulatedNode oldMachine = getNode(nodeId);
+        oldMachine.pauseProcess();
+        disk.installOn(cluster.replaceMachine(nodeId), oldMachine.copyDisk());
+        getNode(nodeId).startProcess();
+        cluster.waitUntilHealthy(TIMEOUT_MS);
+        checkReturn(List.of(getNode((nodeId + 2) % FOUNDER_COUNT), oldMachine));
+    }
+
+    /** No replica can tell these machines from a cluster that has lost power, so they serve a second history. */
+    @ParameterizedTest
+    @CsvSource({"1, false", "2, false", "2, true"})
+    void reportsConflictWhenAllFormerVotersWereRestored(int replacedCount, boolean directoryOvertakes) {
+        List<DiskImage> backups = founders.stream().map(SimulatedNode::copyDisk).toList();
+        IntStream.range(0, replacedCount).forEach(this::replaceVoter);
+        probe.assertServing(cluster.getNodes());
+        cluster.waitUntilIdle(TIMEOUT_MS);
+        ReplicaHost currentVoter = getNode(FOUNDER_COUNT).getHost(SplitBrainProbe.SHARD_ID);
+        cluster.getNetwork().createPartition(founders, List.of());
+        for (SimulatedNode founder : founders) {
+            founder.crashProcess(true);
+            founder.restoreDisk(backups.get(founder.getNodeId()));
+            founder.startProcess();
+        }
+        cluster.runFor(SETTLE_TIME_MS);
+        SplitBrainProbe secondHistory = new SplitBrainProbe(cluster);
+        secondHistory.assertServing(founders);
+        secondHistory.assertServing(founders);
+        if (directoryOvertakes) {
+            overtakeCurrentDirectory();
+        }
+
+        healNetwork();
+        assertNotNull(currentVoter.findReplica(), "a replica of the first history was deleted");
+        assertTrue(reportsConflict(), cluster::describeShards);
+        cluster.runFor(10 * SETTLE_TIME_MS);
+        assertTrue(reportsConflict(), cluster::describeShards);
+        discardSecondHistory();
+        if (replacedCount == 1) {
+            currentVoter.deliverInput(ShardReplica::forceVerification);
+            getNode(1).getHost(SplitBrainProbe.SHARD_ID).deliverInput(ShardReplica::forceVerification);
+        }
+        waitUntil(() -> probe.probeMachines(cluster.getNodes()));
+    }
+
+    private void discardSecondHistory() {
+        for (SimulatedNode founder : founders) {
+            founder.crashProcess(false);
+            founder.restoreDisk(DiskImage.EMPTY);
+            founder.startProcess();
+        }
+        cluster.runFor(SETTLE_TIME_MS);
+    }
+
+    /** Makes the founders' directory change the record of shard 0, at a version that the other directory lacks. */
+    private void overtakeCurrentDirectory() {
+        long currentVersion = cluster.getLatestState().getVersion();
+        while (getNode(0).getState().getVersion() <= currentVersion) {
+            submitCommand(
+                    getNode(0),
+                    new Command.PutSetting(
+                            "version" + getNode(0).getState().getVersion(),
+                            new byte[0],
+                            Command.PutSetting.ANY_VERSION));
+        }
+        submitCommand(getNode(0), new Command.Isolate("partition:1"));
+    }
+
+    private boolean reportsConflict() {
+        return cluster.getNodes().stream()
+                .map(node -> node.getHost(SplitBrainProbe.SHARD_ID).findStatus())
+                .anyMatch(status ->
+                        status != null && !status.replica().conflictingNodeIds().isEmpty());
+    }
+
+    /** Pauses a node, and moves its replicas to a new one. The directory keeps three voters. */
+    private void replaceVoter(int nodeId) {
+        SimulatedNode node = getNode(nodeId);
+        node.pauseProcess();
+        cluster.getNetwork().createPartition(List.of(node), List.of());
+        int newNodeId = cluster.getLatestState().getNodes().size();
+        SimulatedNode connectedNode = getNode(nodeId + 1);
+        cluster.runFor(SETTLE_TIME_MS);
+        submitCommand(connectedNode, new Command.AddNode(SimulatedCluster.createNodeRecord(newNodeId, nodeId, false)));
+        submitCommand(connectedNode, new Command.RemoveNode(nodeId));
+        waitUntil(() -> cluster.getLatestState().getShardsOnNode(nodeId).isEmpty() && cluster.isHealthy());
+    }
+
+    private void submitCommand(SimulatedNode node, Command command) {
+        node.getAgent().deliverInput(agent -> agent.submitCommand(command, (_, error) -> assertNull(error)));
+        cluster.runFor(SETTLE_TIME_MS);
+    }
+
+    private void checkReturn(List<SimulatedNode> partition) {
+        cluster.getNetwork().createPartition(partition, List.of());
+        partition.forEach(SimulatedNode::resumeProcess);
+        cluster.runFor(SETTLE_TIME_MS);
+        assertEquals(
+                List.of(),
+                partition.stream()
+                        .flatMap(machine -> machine.getHosts().stream())
+                        .filter(ReturningVotersScenarioTest::isServing)
+                        .toList());
+        probe.assertServing(cluster.getNodes());
+        assertFalse(probe.probeMachines(partition));
+
+        healNetwork();
+        probe.checkConvergence();
+    }
+
+    private void healNetwork() {
+        cluster.getNetwork().healPartitions();
+        cluster.getNodes().forEach(node -> cluster.getNetwork().resetRoutes(node.getNodeId()));
+        cluster.runFor(SETTLE_TIME_MS);
+    }
+
+    private void waitUntil(BooleanSupplier condition) {
+        cluster.getEvents().runUntil(condition, TIMEOUT_MS, () -> "the condition is false:" + cluster.describeShards());
+    }
+
+    private static boolean isServing(ReplicaHost host) {
+        return host.findReplica() != null && host.findReplica().isServing();
+    }
+
+    private SimulatedNode getNode(int nodeId) {
+        return cluster.getNodes().get(nodeId);
+    }
+}
