@@ -5,6 +5,7 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.client.net.SystemClock;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.replication.ReplicaSupersededException;
@@ -242,6 +243,10 @@ final class ReplicaHost {
             fatalError.complete(cause.getMessage());
             return;
         }
+        if (cause instanceof UnsupportedFormatException error && open != null) {
+            beginClose(open, stopNode(error));
+            return;
+        }
         LOGGER.error("shardId={} failed, and will be reopened from {}", shardId, files, cause);
         if (open != null) {
             if (SystemClock.INSTANCE.getMonotonicNs() - open.openedNs() > STABLE_PERIOD_NS) {
@@ -249,6 +254,14 @@ final class ReplicaHost {
             }
             beginClose(open, "failed: " + cause);
         }
+    }
+
+    /** Ends the process, because reopening the replica would not help. Returns the message for the operator. */
+    private String stopNode(UnsupportedFormatException error) {
+        String message = files + ": " + error.getMessage();
+        stopping = true;
+        fatalError.complete(message);
+        return message;
     }
 
     private void beginOpen() {
@@ -260,6 +273,9 @@ final class ReplicaHost {
                 ShardReplica replica = opener.openReplica(disk);
                 mailbox.execute(
                         () -> finishOpen(new OpenReplica(replica, disk, SystemClock.INSTANCE.getMonotonicNs())));
+            } catch (UnsupportedFormatException e) {
+                disk.stopTasks();
+                mailbox.execute(() -> finishClose(stopNode(e)));
             } catch (IOException | RuntimeException | Error e) {
                 LOGGER.error("shardId={} cannot be opened from {}", shardId, files, e);
                 disk.stopTasks();
