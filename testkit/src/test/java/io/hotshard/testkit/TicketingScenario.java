@@ -3,6 +3,7 @@ package io.hotshard.testkit;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.api.Application;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.PartitionKind;
@@ -35,6 +36,17 @@ final class TicketingScenario implements AutoCloseable {
 
     /** Shard s is on the three nodes from s on. A frame takes up to 0.2 ms, and a disk task up to 0.5 ms. */
     TicketingScenario(long seed, int nodeCount, int shardCount, long retentionMs, long maxRowMemoryBytes) {
+        this(new TicketingApplication(), seed, nodeCount, shardCount, retentionMs, maxRowMemoryBytes);
+    }
+
+    /** application must include the ticketing tables and functions. */
+    TicketingScenario(
+            Application application,
+            long seed,
+            int nodeCount,
+            int shardCount,
+            long retentionMs,
+            long maxRowMemoryBytes) {
         ShardOptions shardOptions = new ShardOptions(
                 EventQueue.START_WALL_TIME_MS,
                 retentionMs,
@@ -47,9 +59,7 @@ final class TicketingScenario implements AutoCloseable {
                 200,
                 1_000);
         cluster = new SimulatedCluster(
-                seed,
-                new TicketingApplication(),
-                new ClusterOptions(nodeCount, shardCount, 3, 4, 0.2, 0.25, shardOptions));
+                seed, application, new ClusterOptions(nodeCount, shardCount, 3, 4, 0.2, 0.25, shardOptions));
         requests = cluster.getRequests();
         cluster.waitUntilHealthy(10_000);
     }
