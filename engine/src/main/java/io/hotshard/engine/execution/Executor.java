@@ -82,7 +82,8 @@ public final class Executor {
         this.parkedCalls = new ParkedCalls(loans);
         this.rowCache = new RowCache(pipeline.getEffects());
         this.transaction = new Transaction(rows, metadata, loans, scheduler, rowCache);
-        this.writeApplier = new WriteApplier(transaction.getWriteSet(), pipeline.getEffects(), rowCache);
+        this.writeApplier = new WriteApplier(
+                transaction.getWriteSet(), transaction.getLendableAccesses(), pipeline.getEffects(), rowCache);
     }
 
     /** Applies to the calls that start from now on. */
@@ -279,9 +280,8 @@ public final class Executor {
             return;
         }
         Status status = runner.runFunction(call, transaction, result);
-        RowKey missingKey = transaction.getLendableAccesses().getFirstMissingKey();
-        if (missingKey != null) {
-            parkClientCall(call, missingKey);
+        if (transaction.getLendableAccesses().hasMissingRows()) {
+            parkClientCall(call);
             return;
         }
         if (status == Status.INTERRUPTED) {
@@ -302,14 +302,14 @@ public final class Executor {
         parkedCalls.removeCall(call);
     }
 
-    private void parkClientCall(ClientCall call, RowKey missingKey) {
+    private void parkClientCall(ClientCall call) {
         OptionalInt fullShardId = parkedCalls.findShardWithoutCapacity(call, transaction.getLendableAccesses());
         if (fullShardId.isPresent()) {
             refuseCall(call, "too many calls are waiting for rows from shard " + fullShardId.getAsInt());
             return;
         }
         requests.markWaiting(call);
-        parkedCalls.parkCall(call, missingKey, transaction.getLendableAccesses().getSortedKeys());
+        parkedCalls.parkCall(call, transaction.getLendableAccesses());
     }
 
     private void refuseCall(ClientCall call, String reason) {
@@ -321,10 +321,8 @@ public final class Executor {
         if (ownership.isServed(call.partitionHash) && scheduler.isPending(call.key)) {
             result.clear();
             Status status = runner.runFunction(call, transaction, result);
-            RowKey missingKey = transaction.getLendableAccesses().getFirstMissingKey();
-            if (missingKey != null) {
-                parkedCalls.parkCall(
-                        call, missingKey, transaction.getLendableAccesses().getSortedKeys());
+            if (transaction.getLendableAccesses().hasMissingRows()) {
+                parkedCalls.parkCall(call, transaction.getLendableAccesses());
                 return;
             }
             if (status == Status.INTERRUPTED) {
@@ -358,7 +356,7 @@ public final class Executor {
         RowKey endKey = loans.findFirstLentKey(call.startKey);
         if (call.startKey.equals(endKey)) {
             call.ownershipEpoch = ownership.getEpoch();
-            parkedCalls.parkCall(call, call.startKey, new RowKey[] {call.startKey});
+            parkedCalls.parkCall(call, call.startKey);
             return;
         }
         long lastHash = Math.min(call.lastHash, ownership.getLastServedHash(startHash));

@@ -74,7 +74,7 @@ final class FunctionRunner {
                 return Status.INTERRUPTED;
             }
             CallError error = describeFailure(call.function, thrown, ErrorCode.FUNCTION_FAILED);
-            if (transaction.getLendableAccesses().getFirstMissingKey() == null) {
+            if (!transaction.getLendableAccesses().hasMissingRows()) {
                 reportFailure(call, thrown, error.code());
             }
             output.truncate(replyOffset);

@@ -1,26 +1,32 @@
 package io.hotshard.engine.execution;
 
 import io.hotshard.api.Limits;
+import io.hotshard.api.codec.ByteReader;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.loan.BorrowedLoan;
 import io.hotshard.engine.loan.Loans;
 import io.hotshard.engine.loan.Reservation;
+import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The lendable rows that the running function has touched, and where each of them is. Reusable. */
 final class LendableAccesses {
+    /** The index of a row that is not tracked. It is neither missing nor borrowed. */
+    static final int NO_ACCESS = -1;
+
     /** A row is either stored on this shard, or borrowed, or missing. */
-    record Access(RowKey key, @Nullable BorrowedLoan loan, int rowIndex, boolean missing) {}
+    private record Access(RowKey key, @Nullable BorrowedLoan loan, int rowIndex, boolean missing) {}
 
     private final Loans loans;
     private final List<Access> accesses = new ArrayList<>();
     private @Nullable Reservation reservation;
     private int scannedKeyCount;
-    private @Nullable RowKey firstMissingKey;
+    private boolean hasMissingRows;
 
     LendableAccesses(Loans loans) {
         this.loans = loans;
@@ -35,13 +41,52 @@ final class LendableAccesses {
         reservation = newReservation;
         accesses.clear();
         scannedKeyCount = 0;
-        firstMissingKey = null;
+        hasMissingRows = false;
     }
 
-    /** Returns null if every touched row was present, so that the execution is valid. */
+    /** Returns whether a touched row is elsewhere, so that the execution must be discarded. */
+    boolean hasMissingRows() {
+        return hasMissingRows;
+    }
+
+    boolean isMissing(int accessIndex) {
+        return accessIndex != NO_ACCESS && accesses.get(accessIndex).missing();
+    }
+
+    boolean isBorrowed(int accessIndex) {
+        return accessIndex != NO_ACCESS && accesses.get(accessIndex).loan() != null;
+    }
+
+    /** Points reader at the row's value and returns it, or returns null if the row is absent. */
     @Nullable
-    RowKey getFirstMissingKey() {
-        return firstMissingKey;
+    ByteReader readBorrowedValue(int accessIndex, ByteReader reader) {
+        byte[] value = getLoan(accessIndex).getValue(accesses.get(accessIndex).rowIndex());
+        return value == null ? null : reader.wrap(value, 0, value.length);
+    }
+
+    int getBorrowedLength(int accessIndex) {
+        byte[] value = getLoan(accessIndex).getValue(accesses.get(accessIndex).rowIndex());
+        return value == null ? RowStore.ABSENT : value.length;
+    }
+
+    /** Copies the row's new value, or deletes the row if length is negative. Only for a call that has succeeded. */
+    void writeBorrowedValue(int accessIndex, byte[] value, int offset, int length) {
+        getLoan(accessIndex)
+                .setValue(
+                        accesses.get(accessIndex).rowIndex(),
+                        length < 0 ? null : Arrays.copyOfRange(value, offset, offset + length));
+    }
+
+    boolean canGrow(int accessIndex) {
+        return getLoan(accessIndex).canGrow();
+    }
+
+    int getOwnerShardId(int accessIndex) {
+        return getLoan(accessIndex).getOwnerShardId();
+    }
+
+    private BorrowedLoan getLoan(int accessIndex) {
+        return Objects.requireNonNull(accesses.get(accessIndex).loan());
     }
 
     Stream<RowKey> streamMissingKeys() {
@@ -57,18 +102,20 @@ final class LendableAccesses {
         return keys;
     }
 
-    Access accessRow(long partitionHash, int tableId, long firstKey, long secondKey) {
+    /** Returns the index of the access, which is valid until {@link #reset}. */
+    int accessRow(long partitionHash, int tableId, long firstKey, long secondKey) {
         for (int index = 0; index < accesses.size(); index++) {
             Access access = accesses.get(index);
             if (access.key().matches(partitionHash, tableId, firstKey, secondKey)) {
-                return access;
+                return index;
             }
         }
         if (accesses.size() - scannedKeyCount == Limits.MAX_LENDABLE_ROWS) {
             throw WriteSet.createLimitError(
                     "the function accesses more than " + Limits.MAX_LENDABLE_ROWS + " rows of lendable tables");
         }
-        return addAccess(new RowKey(partitionHash, tableId, firstKey, secondKey));
+        addAccess(new RowKey(partitionHash, tableId, firstKey, secondKey));
+        return accesses.size() - 1;
     }
 
     /**
@@ -92,15 +139,17 @@ final class LendableAccesses {
         }
     }
 
-    private Access addAccess(RowKey key) {
+    private void addAccess(RowKey key) {
         BorrowedLoan loan = reservation == null ? null : reservation.findLoan(key);
         Access access = loan != null
                 ? new Access(key, loan, loan.findRowIndex(key), false)
-                : new Access(key, null, 0, !loans.isOwned(key.partitionHash()) || loans.isLent(key));
-        if (access.missing() && firstMissingKey == null) {
-            firstMissingKey = key;
-        }
+                : new Access(
+                        key,
+                        null,
+                        0,
+                        !loans.isOwned(key.partitionHash())
+                                || loans.isLent(key.partitionHash(), key.tableId(), key.firstKey(), key.secondKey()));
+        hasMissingRows |= access.missing();
         accesses.add(access);
-        return access;
     }
 }

@@ -57,8 +57,17 @@ final class ParkedCalls {
         return dueCallBytes < MAX_DUE_CALL_BYTES;
     }
 
-    /** Parks call, for the first time or again, until it holds sortedKeys, of which missingKey is not here. */
-    void parkCall(Call call, RowKey missingKey, RowKey[] sortedKeys) {
+    /** Parks call, for the first time or again, until all rows that its execution accessed are here. */
+    void parkCall(Call call, LendableAccesses accesses) {
+        parkCall(call, accesses.getSortedKeys());
+    }
+
+    /** Parks call until the lent row with this key is here. */
+    void parkCall(Call call, RowKey key) {
+        parkCall(call, new RowKey[] {key});
+    }
+
+    private void parkCall(Call call, RowKey[] sortedKeys) {
         if (call.reservation == null) {
             call.reservation = new Reservation(() -> awakenedCalls.add(call));
             call.parkedIndex = calls.size();
@@ -66,7 +75,7 @@ final class ParkedCalls {
             addParkedBytes(call, call.getParkedBytes());
         }
         if (loans.reserveRows(call.reservation, sortedKeys)) {
-            throw new IllegalStateException("missingKey=" + missingKey + " was reserved without a wait");
+            throw new IllegalStateException("a missing row was reserved without a wait");
         }
         chargeAwaitedShard(call, call.reservation);
     }

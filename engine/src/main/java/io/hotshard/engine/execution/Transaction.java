@@ -11,7 +11,6 @@ import io.hotshard.api.codec.RowCodec;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.SystemTables;
-import io.hotshard.engine.execution.LendableAccesses.Access;
 import io.hotshard.engine.execution.WriteSet.Write;
 import io.hotshard.engine.loan.Loans;
 import io.hotshard.storage.rows.RowStore;
@@ -68,7 +67,7 @@ final class Transaction extends AbstractTransactionContext {
     @Override
     protected <R extends Record> @Nullable R getRow(Table<R> table, long partitionId, long firstKey, long secondKey) {
         long partitionHash = resolvePartition(table, partitionId);
-        Access access = accessIfLendable(table, partitionHash, firstKey, secondKey);
+        int accessIndex = accessIfLendable(table, partitionHash, firstKey, secondKey);
         Write write = writeSet.findWrite(partitionHash, table.getId(), firstKey, secondKey);
         if (write != null) {
             return readWrite(table, partitionId, write);
@@ -77,7 +76,7 @@ final class Transaction extends AbstractTransactionContext {
         if (cachedRow != null) {
             return table.getRowType().cast(cachedRow);
         }
-        ByteReader value = readValue(access, partitionHash, table.getId(), firstKey, secondKey);
+        ByteReader value = readValue(accessIndex, partitionHash, table.getId(), firstKey, secondKey);
         if (value == null) {
             return null;
         }
@@ -211,7 +210,12 @@ final class Transaction extends AbstractTransactionContext {
                 writeSet.findWrite(systemHash, SystemTables.SCHEDULED_CALLS, scheduled.timeMs(), scheduled.callId());
         ByteReader value = write != null
                 ? readWrittenValue(write)
-                : readValue(null, systemHash, SystemTables.SCHEDULED_CALLS, scheduled.timeMs(), scheduled.callId());
+                : readValue(
+                        LendableAccesses.NO_ACCESS,
+                        systemHash,
+                        SystemTables.SCHEDULED_CALLS,
+                        scheduled.timeMs(),
+                        scheduled.callId());
         if (value != null && SystemTables.readHomeHash(value.getArray(), value.getPosition()) == homeHash) {
             writeScheduledCall(scheduled, 0, WriteSet.DELETED);
         }
@@ -228,13 +232,10 @@ final class Transaction extends AbstractTransactionContext {
     }
 
     private Write writeRow(Table<?> table, long partitionHash, long firstKey, long secondKey, int offset, int length) {
-        Access access = accessIfLendable(table, partitionHash, firstKey, secondKey);
+        int accessIndex = accessIfLendable(table, partitionHash, firstKey, secondKey);
         Write write = writeSet.addWrite(partitionHash, table.getId(), firstKey, secondKey, offset, length);
         write.table = table;
-        if (access != null) {
-            write.loan = access.loan();
-            write.rowIndex = access.rowIndex();
-        }
+        write.borrowedIndex = lendableAccesses.isBorrowed(accessIndex) ? accessIndex : LendableAccesses.NO_ACCESS;
         return write;
     }
 
@@ -260,13 +261,12 @@ final class Transaction extends AbstractTransactionContext {
     }
 
     private @Nullable ByteReader readValue(
-            @Nullable Access access, long partitionHash, int tableId, long firstKey, long secondKey) {
-        if (access != null && access.missing()) {
+            int accessIndex, long partitionHash, int tableId, long firstKey, long secondKey) {
+        if (lendableAccesses.isMissing(accessIndex)) {
             return null;
         }
-        if (access != null && access.loan() != null) {
-            byte[] value = access.loan().getValue(access.rowIndex());
-            return value == null ? null : valueReader.wrap(value, 0, value.length);
+        if (lendableAccesses.isBorrowed(accessIndex)) {
+            return lendableAccesses.readBorrowedValue(accessIndex, valueReader);
         }
         int length = readStored(partitionHash, tableId, firstKey, secondKey);
         return length == RowStore.ABSENT ? null : valueReader.wrap(storedValue.getArray(), 0, length);
@@ -313,12 +313,13 @@ final class Transaction extends AbstractTransactionContext {
         }
     }
 
-    private @Nullable Access accessIfLendable(Table<?> table, long partitionHash, long firstKey, long secondKey) {
+    private int accessIfLendable(Table<?> table, long partitionHash, long firstKey, long secondKey) {
         // A bulk function waits only for the rows that are lent, so only those count toward MAX_LENDABLE_ROWS.
         boolean isTracked = table.isLendable()
-                && (!getCall().function.isBulk()
-                        || loans.isLent(new RowKey(partitionHash, table.getId(), firstKey, secondKey)));
-        return isTracked ? lendableAccesses.accessRow(partitionHash, table.getId(), firstKey, secondKey) : null;
+                && (!getCall().function.isBulk() || loans.isLent(partitionHash, table.getId(), firstKey, secondKey));
+        return isTracked
+                ? lendableAccesses.accessRow(partitionHash, table.getId(), firstKey, secondKey)
+                : LendableAccesses.NO_ACCESS;
     }
 
     private FunctionCall getWritingCall() {

@@ -3,19 +3,19 @@ package io.hotshard.engine.execution;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.execution.WriteSet.Write;
-import io.hotshard.storage.rows.RowStore;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a successful function's writes take effect: each in its loan, in the row cache or in the store. */
 final class WriteApplier {
     private final WriteSet writeSet;
+    private final LendableAccesses accesses;
     private final EffectWriter effects;
     private final RowCache rowCache;
     private final ByteWriter storedValue = new ByteWriter();
 
-    WriteApplier(WriteSet writeSet, EffectWriter effects, RowCache rowCache) {
+    WriteApplier(WriteSet writeSet, LendableAccesses accesses, EffectWriter effects, RowCache rowCache) {
         this.writeSet = writeSet;
+        this.accesses = accesses;
         this.effects = effects;
         this.rowCache = rowCache;
     }
@@ -29,10 +29,8 @@ final class WriteApplier {
     private void applyWrite(Write write) {
         byte[] values = writeSet.getValues().getArray();
         boolean deleted = write.length == WriteSet.DELETED;
-        if (write.loan != null) {
-            write.loan.setValue(
-                    write.rowIndex,
-                    deleted ? null : Arrays.copyOfRange(values, write.offset, write.offset + write.length));
+        if (accesses.isBorrowed(write.borrowedIndex)) {
+            accesses.writeBorrowedValue(write.borrowedIndex, values, write.offset, write.length);
             return;
         }
         if (write.table != null) {
@@ -66,10 +64,9 @@ final class WriteApplier {
         int fullShardId = 0;
         for (int index = 0; index < writeSet.getWriteCount(); index++) {
             Write write = writeSet.getWrite(index);
-            if (write.loan != null && !write.loan.canGrow()) {
-                byte[] value = write.loan.getValue(write.rowIndex);
-                growthBytes += getRowBytes(write.length) - getRowBytes(value == null ? RowStore.ABSENT : value.length);
-                fullShardId = write.loan.getOwnerShardId();
+            if (accesses.isBorrowed(write.borrowedIndex) && !accesses.canGrow(write.borrowedIndex)) {
+                growthBytes += getRowBytes(write.length) - getRowBytes(accesses.getBorrowedLength(write.borrowedIndex));
+                fullShardId = accesses.getOwnerShardId(write.borrowedIndex);
             }
         }
         return growthBytes > 0
@@ -83,7 +80,7 @@ final class WriteApplier {
         long growthBytes = 0;
         for (int index = 0; index < writeSet.getWriteCount(); index++) {
             Write write = writeSet.getWrite(index);
-            if (write.loan == null) {
+            if (!accesses.isBorrowed(write.borrowedIndex)) {
                 storedValue.clear();
                 int storedLength = effects.getRows()
                         .get(write.partitionHash, write.tableId, write.firstKey, write.secondKey, storedValue);

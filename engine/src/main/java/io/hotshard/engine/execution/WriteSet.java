@@ -7,7 +7,6 @@ import io.hotshard.api.Outcome;
 import io.hotshard.api.Table;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.RowKey;
-import io.hotshard.engine.loan.BorrowedLoan;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -39,11 +38,8 @@ final class WriteSet {
         @Nullable
         Record row;
 
-        @Nullable
-        BorrowedLoan loan;
-
-        /** The index of a borrowed row in its loan. */
-        int rowIndex;
+        /** The index of a borrowed row in {@link LendableAccesses}, or NO_ACCESS. */
+        int borrowedIndex;
 
         RowKey getKey() {
             return new RowKey(partitionHash, tableId, firstKey, secondKey);
@@ -153,7 +149,7 @@ final class WriteSet {
         write.firstKey = firstKey;
         write.secondKey = secondKey;
         write.table = null;
-        write.loan = null;
+        write.borrowedIndex = LendableAccesses.NO_ACCESS;
         if (index != null) {
             index.put(write.getKey(), write);
         } else if (writeCount > MAX_UNINDEXED_WRITES) {

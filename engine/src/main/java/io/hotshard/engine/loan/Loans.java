@@ -55,8 +55,8 @@ public final class Loans implements ShardLinks.LeaderListener {
         return ownership.isServed(partitionHash);
     }
 
-    public boolean isLent(RowKey ownedKey) {
-        return lender.findLoan(ownedKey) != null;
+    public boolean isLent(long partitionHash, int tableId, long firstKey, long secondKey) {
+        return lender.findLoan(new RowKey(partitionHash, tableId, firstKey, secondKey)) != null;
     }
 
     public boolean hasLentRows(ShardRange range) {
