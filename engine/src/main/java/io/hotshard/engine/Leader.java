@@ -8,7 +8,7 @@ import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.PipelineStatistics;
 import io.hotshard.engine.batch.ShardMetadata;
-import io.hotshard.engine.execution.CallStatistics;
+import io.hotshard.engine.call.CallStatistics;
 import io.hotshard.engine.execution.Executor;
 import io.hotshard.engine.execution.WriteLimits;
 import io.hotshard.engine.history.Histories;

@@ -11,7 +11,7 @@ import io.hotshard.engine.batch.PipelineStatistics;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.StoreWriter;
 import io.hotshard.engine.batch.SystemSchema;
-import io.hotshard.engine.execution.CallStatistics;
+import io.hotshard.engine.call.CallStatistics;
 import io.hotshard.engine.history.HistoryStatus;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Directory;

@@ -12,9 +12,23 @@ import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.batch.ReplyBuffer;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.batch.ShardMetadata;
-import io.hotshard.engine.execution.FunctionRunner.Status;
+import io.hotshard.engine.call.Call;
+import io.hotshard.engine.call.CallStatistics;
+import io.hotshard.engine.call.Caller;
+import io.hotshard.engine.call.ClientCall;
+import io.hotshard.engine.call.DueCall;
+import io.hotshard.engine.call.ExportCall;
+import io.hotshard.engine.call.InvalidCall;
+import io.hotshard.engine.export.ExportPage;
 import io.hotshard.engine.loan.Loans;
 import io.hotshard.engine.move.Ownership;
+import io.hotshard.engine.request.Requests;
+import io.hotshard.engine.scheduling.Scheduler;
+import io.hotshard.engine.transaction.FunctionRunner;
+import io.hotshard.engine.transaction.FunctionRunner.Status;
+import io.hotshard.engine.transaction.RowCache;
+import io.hotshard.engine.transaction.Transaction;
+import io.hotshard.engine.transaction.WriteApplier;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Directory;
@@ -365,7 +379,7 @@ public final class Executor {
         }
         rowCache.flush();
         result.clear();
-        call.writePage(rows, endKey, result);
+        new ExportPage(call.startKey).writePage(rows, endKey, result);
         requests.sendReply(call.caller, result.getArray(), 0, result.getLength());
         parkedCalls.removeCall(call);
     }

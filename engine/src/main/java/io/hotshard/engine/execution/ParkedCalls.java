@@ -1,8 +1,12 @@
 package io.hotshard.engine.execution;
 
 import io.hotshard.engine.batch.RowKey;
+import io.hotshard.engine.call.Call;
+import io.hotshard.engine.call.ClientCall;
+import io.hotshard.engine.call.DueCall;
 import io.hotshard.engine.loan.Loans;
 import io.hotshard.engine.loan.Reservation;
+import io.hotshard.engine.transaction.LendableAccesses;
 import io.hotshard.storage.results.ResultStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

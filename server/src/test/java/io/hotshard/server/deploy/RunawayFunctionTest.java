@@ -96,6 +96,6 @@ final class RunawayFunctionTest {
         for (int nodeId = 0; nodeId < CounterCluster.NODE_COUNT; nodeId++) {
             logs.append(Files.readString(cluster.processes.getLogFile(nodeId)));
         }
-        assertTrue(logs.indexOf("at io.hotshard.engine.execution.FunctionRunner") >= 0, logs.toString());
+        assertTrue(logs.indexOf("at io.hotshard.engine.transaction.FunctionRunner") >= 0, logs.toString());
     }
 }

@@ -1,4 +1,4 @@
-package io.hotshard.engine.execution;
+package io.hotshard.engine.transaction;
 
 import io.hotshard.api.Limits;
 import io.hotshard.api.codec.ByteReader;
@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The lendable rows that the running function has touched, and where each of them is. Reusable. */
-final class LendableAccesses {
+public final class LendableAccesses {
     /** The index of a row that is not tracked. It is neither missing nor borrowed. */
     static final int NO_ACCESS = -1;
 
@@ -32,7 +32,7 @@ final class LendableAccesses {
         this.loans = loans;
     }
 
-    boolean isEmpty() {
+    public boolean isEmpty() {
         return accesses.isEmpty();
     }
 
@@ -45,7 +45,7 @@ final class LendableAccesses {
     }
 
     /** Returns whether a touched row is elsewhere, so that the execution must be discarded. */
-    boolean hasMissingRows() {
+    public boolean hasMissingRows() {
         return hasMissingRows;
     }
 
@@ -89,11 +89,11 @@ final class LendableAccesses {
         return Objects.requireNonNull(accesses.get(accessIndex).loan());
     }
 
-    Stream<RowKey> streamMissingKeys() {
+    public Stream<RowKey> streamMissingKeys() {
         return accesses.stream().filter(Access::missing).map(Access::key);
     }
 
-    RowKey[] getSortedKeys() {
+    public RowKey[] getSortedKeys() {
         RowKey[] keys = new RowKey[accesses.size()];
         for (int index = 0; index < keys.length; index++) {
             keys[index] = accesses.get(index).key();

@@ -1,4 +1,4 @@
-package io.hotshard.engine.execution;
+package io.hotshard.engine.scheduling;
 
 import io.hotshard.api.ScheduledCall;
 import io.hotshard.storage.rows.RowStore;

@@ -1,4 +1,4 @@
-package io.hotshard.engine.execution;
+package io.hotshard.engine.transaction;
 
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.FunctionMonitor;
@@ -10,6 +10,8 @@ import io.hotshard.api.Outcome;
 import io.hotshard.api.Result;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.call.ClientCall;
+import io.hotshard.engine.call.FunctionCall;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.ReplyFrame;
@@ -20,13 +22,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The boundary around application code: whatever a function does, the outcome is a reply to its one call. */
-final class FunctionRunner {
+public final class FunctionRunner {
     private static final Logger LOGGER = LoggerFactory.getLogger(FunctionRunner.class);
     private static final int MAX_MESSAGE_CHARS = 500;
     private static final int MAX_STACK_TRACE_CHARS = 4000;
     private static final long MIN_LOG_INTERVAL_NS = 1_000_000_000;
 
-    enum Status {
+    public enum Status {
         OK,
         REJECTED,
         FAILED,
@@ -39,21 +41,21 @@ final class FunctionRunner {
     private long failureCount;
     private long nextLogNs = Long.MIN_VALUE;
 
-    FunctionRunner(Clock clock) {
+    public FunctionRunner(Clock clock) {
         this.clock = clock;
     }
 
     /** Returns whether an execution since {@link #clearOverrun} took far longer than a time slice. */
-    boolean hasOverrun() {
+    public boolean hasOverrun() {
         return overrun;
     }
 
-    void clearOverrun() {
+    public void clearOverrun() {
         overrun = false;
     }
 
     /** Runs call in transaction and appends its reply to output. The writes stay in the transaction. */
-    Status runFunction(FunctionCall call, Transaction transaction, ByteWriter output) {
+    public Status runFunction(FunctionCall call, Transaction transaction, ByteWriter output) {
         FunctionMonitor monitor = call.catalog.getMonitor();
         int replyOffset = output.getLength();
         transaction.begin(call);
@@ -85,12 +87,13 @@ final class FunctionRunner {
         }
     }
 
-    void endExecution(FunctionMonitor monitor) {
+    public void endExecution(FunctionMonitor monitor) {
         overrun |= monitor.endExecution();
     }
 
     /** Converts what application code threw. It cannot claim a code that would make a client retry. */
-    static CallError describeFailure(TransactionFunction<?, ?> function, Throwable thrown, ErrorCode defaultCode) {
+    public static CallError describeFailure(
+            TransactionFunction<?, ?> function, Throwable thrown, ErrorCode defaultCode) {
         if (thrown instanceof HotshardException exception
                 && (exception.getErrorCode() == ErrorCode.INVALID_ARGUMENT
                         || exception.getErrorCode() == ErrorCode.TOO_LARGE)) {
@@ -101,11 +104,11 @@ final class FunctionRunner {
         return new CallError(defaultCode, Outcome.NOT_APPLIED, message);
     }
 
-    static CallError describeRefusal(FunctionRefusedException refusal) {
+    public static CallError describeRefusal(FunctionRefusedException refusal) {
         return new CallError(refusal.getErrorCode(), Outcome.NOT_APPLIED, String.valueOf(refusal.getMessage()));
     }
 
-    static String describeThrowable(Throwable thrown) {
+    public static String describeThrowable(Throwable thrown) {
         return formatSafely(thrown, thrown::toString, MAX_MESSAGE_CHARS);
     }
 

@@ -1,4 +1,4 @@
-package io.hotshard.engine.execution;
+package io.hotshard.engine.call;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ScheduledCall;
@@ -6,12 +6,12 @@ import io.hotshard.api.TransactionFunction;
 import java.util.List;
 
 /** A scheduled call whose time has come. */
-final class DueCall extends FunctionCall {
-    final ScheduledCall key;
+public final class DueCall extends FunctionCall {
+    public final ScheduledCall key;
     /** See {@link DueCallPacer}. */
-    final boolean prepaid;
+    public final boolean prepaid;
 
-    DueCall(
+    public DueCall(
             ScheduledCall key,
             boolean prepaid,
             Catalog catalog,
@@ -24,7 +24,7 @@ final class DueCall extends FunctionCall {
     }
 
     @Override
-    List<Caller> getCallers() {
+    public List<Caller> getCallers() {
         return List.of();
     }
 }

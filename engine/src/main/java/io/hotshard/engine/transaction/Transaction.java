@@ -1,4 +1,4 @@
-package io.hotshard.engine.execution;
+package io.hotshard.engine.transaction;
 
 import io.hotshard.api.AbstractTransactionContext;
 import io.hotshard.api.Limits;
@@ -11,8 +11,9 @@ import io.hotshard.api.codec.RowCodec;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.SystemTables;
-import io.hotshard.engine.execution.WriteSet.Write;
+import io.hotshard.engine.call.FunctionCall;
 import io.hotshard.engine.loan.Loans;
+import io.hotshard.engine.transaction.WriteSet.Write;
 import io.hotshard.storage.rows.RowStore;
 import java.util.Collections;
 import java.util.List;
@@ -20,11 +21,11 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The context of the running function: the shard's rows under a private write set. Reused for every call. */
-final class Transaction extends AbstractTransactionContext {
+public final class Transaction extends AbstractTransactionContext {
     private final RowStore rows;
     private final ShardMetadata metadata;
     private final Loans loans;
-    private final Scheduler scheduler;
+    private final ScheduledCallEncoder scheduler;
     private final RowCache rowCache;
     private final WriteSet writeSet = new WriteSet();
     private final UnknownFields unknownFields = new UnknownFields();
@@ -35,7 +36,8 @@ final class Transaction extends AbstractTransactionContext {
     private @Nullable FunctionCall call;
     private int scannedRowCount;
 
-    Transaction(RowStore rows, ShardMetadata metadata, Loans loans, Scheduler scheduler, RowCache rowCache) {
+    public Transaction(
+            RowStore rows, ShardMetadata metadata, Loans loans, ScheduledCallEncoder scheduler, RowCache rowCache) {
         this.rows = rows;
         this.metadata = metadata;
         this.loans = loans;
@@ -56,11 +58,11 @@ final class Transaction extends AbstractTransactionContext {
         scannedRowCount = 0;
     }
 
-    LendableAccesses getLendableAccesses() {
+    public LendableAccesses getLendableAccesses() {
         return lendableAccesses;
     }
 
-    WriteSet getWriteSet() {
+    public WriteSet getWriteSet() {
         return writeSet;
     }
 

@@ -1,19 +1,19 @@
-package io.hotshard.engine.execution;
+package io.hotshard.engine.call;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.api.TransactionFunction;
 
 /** A function with its decoded arguments. */
-abstract sealed class FunctionCall extends Call permits ClientCall, DueCall {
+public abstract sealed class FunctionCall extends Call permits ClientCall, DueCall {
     /** The version that decoded the call. A call that is parked during a deploy ends under it. */
-    final Catalog catalog;
+    public final Catalog catalog;
 
-    final TransactionFunction<?, ?> function;
-    final Record arguments;
-    final long partitionHash;
+    public final TransactionFunction<?, ?> function;
+    public final Record arguments;
+    public final long partitionHash;
     private final int argumentBytes;
     /** 0 until the function asks for it. It is kept across executions. */
-    long transactionId;
+    public long transactionId;
 
     FunctionCall(Catalog catalog, TransactionFunction<?, ?> function, Record arguments, int argumentBytes) {
         this.catalog = catalog;
@@ -24,7 +24,7 @@ abstract sealed class FunctionCall extends Call permits ClientCall, DueCall {
     }
 
     @Override
-    int getParkedBytes() {
+    public int getParkedBytes() {
         return PARKED_OVERHEAD_BYTES + argumentBytes;
     }
 

@@ -1,7 +1,7 @@
-package io.hotshard.engine.execution;
+package io.hotshard.engine.transaction;
 
 import io.hotshard.engine.batch.RowKey;
-import io.hotshard.engine.execution.WriteSet.Write;
+import io.hotshard.engine.transaction.WriteSet.Write;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.hotshard.engine.execution;
+package io.hotshard.engine.call;
 
 import io.hotshard.api.Empty;
 import io.hotshard.api.ErrorCode;
@@ -11,10 +11,10 @@ import io.hotshard.protocol.CallError;
  * Replaces the arguments of a call that this version of the application cannot execute. Another version may have
  * executed the request, so the call is routed and looked up like any write, and is refused only if it has no result.
  */
-record InvalidCall(long partitionHash, ErrorCode code, String message) {
+public record InvalidCall(long partitionHash, ErrorCode code, String message) {
     private static final PartitionKind KIND = PartitionKind.define("unknown");
 
-    static final TransactionFunction<InvalidCall, Empty> FUNCTION = TransactionFunction.define(
+    public static final TransactionFunction<InvalidCall, Empty> FUNCTION = TransactionFunction.define(
                     "invalidCall", InvalidCall.class, Empty.class)
             .homeIn(KIND, call -> KIND.getPartitionId(call.partitionHash()))
             .writes((_, call) -> {
@@ -25,11 +25,11 @@ record InvalidCall(long partitionHash, ErrorCode code, String message) {
      * Returns whether the error becomes the request's result. A client takes these codes as proof that none of its
      * attempts has an effect, so a delayed attempt must not execute under another version.
      */
-    boolean isFinal() {
+    public boolean isFinal() {
         return code == ErrorCode.INVALID_ARGUMENT || code == ErrorCode.TOO_LARGE || code == ErrorCode.FUNCTION_FAILED;
     }
 
-    CallError createError() {
+    public CallError createError() {
         return new CallError(code, Outcome.NOT_APPLIED, message);
     }
 }

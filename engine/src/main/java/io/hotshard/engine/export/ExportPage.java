@@ -1,15 +1,14 @@
-package io.hotshard.engine.execution;
+package io.hotshard.engine.export;
 
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.protocol.ExportFrame;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.storage.rows.RowStore;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A request for one page of a table, in the format of {@link ExportFrame}. */
-final class ExportCall extends Call {
+/** One page of a table, in the format of {@link ExportFrame}. */
+public final class ExportPage {
     /** Bounds the time for which a page occupies the executor. */
     private static final int MAX_VISITED_ROWS = 4096;
 
@@ -18,32 +17,18 @@ final class ExportCall extends Call {
 
     private static final int FULL_PAGE_BYTES = 128 * 1024;
 
-    final Caller caller;
-    final RowKey startKey;
-    final long lastHash;
+    private final RowKey startKey;
     private int visitedRowCount;
     private int skippedRowCount;
     private @Nullable RowKey seekKey;
     private @Nullable RowKey nextPageKey;
 
-    ExportCall(Caller caller, ExportFrame frame) {
-        this.caller = caller;
-        this.lastHash = frame.lastHash();
-        this.startKey = new RowKey(frame.partitionHash(), frame.tableId(), frame.firstKey(), frame.secondKey());
-    }
-
-    @Override
-    List<Caller> getCallers() {
-        return List.of(caller);
-    }
-
-    @Override
-    int getParkedBytes() {
-        return PARKED_OVERHEAD_BYTES;
+    public ExportPage(RowKey startKey) {
+        this.startKey = startKey;
     }
 
     /** Writes the reply. The page ends before endKey, unless that is null. */
-    void writePage(RowStore rows, @Nullable RowKey endKey, ByteWriter reply) {
+    public void writePage(RowStore rows, @Nullable RowKey endKey, ByteWriter reply) {
         reply.writeByte(ReplyFrame.RESULT);
         nextPageKey = endKey;
         seekKey = startKey;

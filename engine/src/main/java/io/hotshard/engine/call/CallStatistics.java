@@ -1,4 +1,4 @@
-package io.hotshard.engine.execution;
+package io.hotshard.engine.call;
 
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.PartitionKind;
@@ -36,7 +36,7 @@ public final class CallStatistics {
     private long windowStartNs;
     private long failedScheduledCallCount;
 
-    void countReply(TransactionFunction<?, ?> function, byte[] reply, int offset, int length) {
+    public void countReply(TransactionFunction<?, ?> function, byte[] reply, int offset, int length) {
         ReplyCounts replyCounts = replyCountsByFunctionId.get(function.getId());
         int statusCount = ERROR_CODES.length + 1 + function.getRejections().size();
         // A deploy can append rejections, and the counts continue across it.
@@ -54,14 +54,14 @@ public final class CallStatistics {
         }
     }
 
-    void samplePartition(FunctionCall call) {
+    public void samplePartition(FunctionCall call) {
         if (--callsUntilSample < 0) {
             callsUntilSample = SAMPLE_INTERVAL - 1;
             sampleCounts.merge(new Partition(call.function.getHomeKind(), call.partitionHash), 1, Integer::sum);
         }
     }
 
-    long countFailedScheduledCall() {
+    public long countFailedScheduledCall() {
         return ++failedScheduledCallCount;
     }
 

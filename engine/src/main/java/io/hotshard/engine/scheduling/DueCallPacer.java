@@ -1,4 +1,4 @@
-package io.hotshard.engine.execution;
+package io.hotshard.engine.scheduling;
 
 /**
  * Limits the load that a backlog of scheduled calls puts on their shard and on its lenders, because clients wait for

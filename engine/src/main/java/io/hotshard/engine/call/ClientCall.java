@@ -1,4 +1,4 @@
-package io.hotshard.engine.execution;
+package io.hotshard.engine.call;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -9,21 +9,21 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** A client's attempt at a request. */
-final class ClientCall extends FunctionCall {
-    final Caller caller;
-    final long requestIdHigh;
-    final long requestIdLow;
-    final int fingerprint;
-    final long hintedPartitionHash;
+public final class ClientCall extends FunctionCall {
+    public final Caller caller;
+    public final long requestIdHigh;
+    public final long requestIdLow;
+    public final int fingerprint;
+    public final long hintedPartitionHash;
     /** A client that still waits sends another attempt before this time, which then extends it. */
-    long abandonedNs;
+    public long abandonedNs;
 
     /** Other attempts that arrived while this one was waiting, and get its reply. */
-    List<Caller> retries = List.of();
+    public List<Caller> retries = List.of();
     /** Whether retries can attach to this attempt. */
-    boolean waiting;
+    public boolean waiting;
 
-    ClientCall(
+    public ClientCall(
             Caller caller,
             Catalog catalog,
             TransactionFunction<?, ?> function,
@@ -40,21 +40,21 @@ final class ClientCall extends FunctionCall {
     }
 
     @Override
-    List<Caller> getCallers() {
+    public List<Caller> getCallers() {
         return Stream.concat(Stream.of(caller), retries.stream()).toList();
     }
 
-    boolean isValid() {
+    public boolean isValid() {
         return !(arguments instanceof InvalidCall);
     }
 
-    boolean isSameRequest(ClientCall other) {
+    public boolean isSameRequest(ClientCall other) {
         return requestIdLow == other.requestIdLow
                 && requestIdHigh == other.requestIdHigh
                 && partitionHash == other.partitionHash;
     }
 
-    long hashRequest() {
+    public long hashRequest() {
         return (requestIdLow + partitionHash) * 0x9E3779B97F4A7C15L + requestIdHigh;
     }
 

@@ -1,4 +1,4 @@
-package io.hotshard.engine.execution;
+package io.hotshard.engine.request;
 
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
@@ -8,6 +8,9 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.EngineContext;
 import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.batch.ShardMetadata;
+import io.hotshard.engine.call.CallStatistics;
+import io.hotshard.engine.call.Caller;
+import io.hotshard.engine.call.ClientCall;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Frames;
 import io.hotshard.storage.results.ResultStore;
@@ -23,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A stored result is {@code epoch:1 fingerprint:4 reply}. While an attempt waits, for rows or for the disk, it is
  * the request's only candidate: later attempts attach to it.
  */
-final class Requests {
+public final class Requests {
     private static final int HEADER_BYTES = 1 + Integer.BYTES;
     private static final long MAX_ID_LEAD_MS = 60_000;
     private static final int MAX_ATTACHED_RETRIES = 16;
@@ -45,7 +48,7 @@ final class Requests {
     private final ArrayDeque<DiskLookup> completedLookups = new ArrayDeque<>();
     private final ByteWriter storedResult = new ByteWriter();
 
-    Requests(EngineContext context, CommitPipeline pipeline, ShardMetadata metadata, CallStatistics statistics) {
+    public Requests(EngineContext context, CommitPipeline pipeline, ShardMetadata metadata, CallStatistics statistics) {
         this.context = context;
         this.results = context.store().getResults();
         this.pipeline = pipeline;
@@ -54,7 +57,7 @@ final class Requests {
     }
 
     /** Returns true if call is its request's first attempt. Otherwise it has been answered, or will be. */
-    boolean admitCall(ClientCall call) {
+    public boolean admitCall(ClientCall call) {
         if (!checkTimestamp(call)) {
             return false;
         }
@@ -75,7 +78,7 @@ final class Requests {
     }
 
     /** Returns whether the request may execute now, and otherwise answers it. The floor advances while calls wait. */
-    boolean checkTimestamp(ClientCall call) {
+    public boolean checkTimestamp(ClientCall call) {
         long timestampMs = RequestId.getTimestampMs(call.requestIdHigh);
         if (metadata.observeExpiry(timestampMs)) {
             String message = "the request ID's timestampMs=" + timestampMs + " is below the expiry floor "
@@ -91,20 +94,20 @@ final class Requests {
     }
 
     /** Lets retries attach to call until it is answered. */
-    void markWaiting(ClientCall call) {
+    public void markWaiting(ClientCall call) {
         if (!call.waiting && !call.function.isReadOnly()) {
             call.waiting = true;
             waitingCalls.put(call.hashRequest(), call);
         }
     }
 
-    boolean hasCompletedLookups() {
+    public boolean hasCompletedLookups() {
         return !completedLookups.isEmpty();
     }
 
     /** Handles the oldest completed disk lookup. Returns its call if that is its request's first attempt. */
     @Nullable
-    ClientCall finishDiskLookup() {
+    public ClientCall finishDiskLookup() {
         DiskLookup lookup = completedLookups.removeFirst();
         callsAwaitingDisk.remove(lookup.call());
         if (lookup.storedResult().length == 0) {
@@ -114,12 +117,12 @@ final class Requests {
         return null;
     }
 
-    List<ClientCall> getCallsAwaitingDisk() {
+    public List<ClientCall> getCallsAwaitingDisk() {
         return callsAwaitingDisk;
     }
 
     /** Stores result, in the same batch as the call's effects, and sends its reply. */
-    void completeCall(ClientCall call, ByteWriter result) {
+    public void completeCall(ClientCall call, ByteWriter result) {
         if (!call.function.isReadOnly()) {
             pipeline.getEffects()
                     .addResult(
@@ -134,21 +137,21 @@ final class Requests {
     }
 
     /** Answers call without storing a result. */
-    void failCall(ClientCall call, CallError error) {
+    public void failCall(ClientCall call, CallError error) {
         byte[] reply = error.encodeReply();
         sendReply(call, reply, 0, reply.length);
     }
 
-    void failCaller(Caller caller, CallError error) {
+    public void failCaller(Caller caller, CallError error) {
         byte[] reply = error.encodeReply();
         sendReply(caller, reply, 0, reply.length);
     }
 
-    void sendReply(Caller caller, byte[] reply, int offset, int length) {
+    public void sendReply(Caller caller, byte[] reply, int offset, int length) {
         pipeline.addReply(caller.connection(), caller.callId(), caller.arrivalNs(), reply, offset, length);
     }
 
-    static CallError createOverloadError(String message) {
+    public static CallError createOverloadError(String message) {
         return new CallError(ErrorCode.OVERLOADED, Outcome.NOT_APPLIED, message, RETRY_DELAY_MS, Frames.NO_NODE, 0);
     }
 

@@ -1,4 +1,4 @@
-package io.hotshard.engine.execution;
+package io.hotshard.engine.transaction;
 
 import io.hotshard.api.Table;
 import io.hotshard.api.codec.ByteWriter;
@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It holds only immutable records, which functions can therefore share, and only rows that exist in the store. It
  * holds no lendable row. So between {@link #flush} calls, only transactions need to know of it.
  */
-final class RowCache {
+public final class RowCache {
     /** Bounds the memory of the cache, and what a flush adds to the open batch. */
     private static final int MAX_ROW_BYTES = 1024;
 
@@ -65,7 +65,7 @@ final class RowCache {
     private final List<Entry> dirtyEntries = new ArrayList<>();
     private final ByteWriter value = new ByteWriter();
 
-    RowCache(EffectWriter effects) {
+    public RowCache(EffectWriter effects) {
         this.effects = effects;
         Arrays.setAll(entries, _ -> new Entry());
     }
@@ -121,7 +121,7 @@ final class RowCache {
     }
 
     /** Writes the changed rows to the store and the open batch. */
-    void flush() {
+    public void flush() {
         for (int index = 0; index < dirtyEntries.size(); index++) {
             Entry entry = dirtyEntries.get(index);
             if (entry.dirty) {
@@ -143,7 +143,7 @@ final class RowCache {
     }
 
     /** Flushes, and then drops all rows. */
-    void clear() {
+    public void clear() {
         flush();
         for (Entry entry : entries) {
             entry.clear();

@@ -1,26 +1,26 @@
-package io.hotshard.engine.execution;
+package io.hotshard.engine.transaction;
 
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.EffectWriter;
-import io.hotshard.engine.execution.WriteSet.Write;
+import io.hotshard.engine.transaction.WriteSet.Write;
 import org.jspecify.annotations.Nullable;
 
 /** Makes a successful function's writes take effect: each in its loan, in the row cache or in the store. */
-final class WriteApplier {
+public final class WriteApplier {
     private final WriteSet writeSet;
     private final LendableAccesses accesses;
     private final EffectWriter effects;
     private final RowCache rowCache;
     private final ByteWriter storedValue = new ByteWriter();
 
-    WriteApplier(WriteSet writeSet, LendableAccesses accesses, EffectWriter effects, RowCache rowCache) {
+    public WriteApplier(WriteSet writeSet, LendableAccesses accesses, EffectWriter effects, RowCache rowCache) {
         this.writeSet = writeSet;
         this.accesses = accesses;
         this.effects = effects;
         this.rowCache = rowCache;
     }
 
-    void applyWrites() {
+    public void applyWrites() {
         for (int index = 0; index < writeSet.getWriteCount(); index++) {
             applyWrite(writeSet.getWrite(index));
         }
@@ -56,7 +56,7 @@ final class WriteApplier {
 
     /** Returns why the write set is refused if it would add to the rows of a shard that is out of memory, or null. */
     @Nullable
-    String findGrowthRefusal(@Nullable String localRefusal) {
+    public String findGrowthRefusal(@Nullable String localRefusal) {
         if (localRefusal != null && growsLocalRows()) {
             return localRefusal;
         }

@@ -1,4 +1,4 @@
-package io.hotshard.engine.execution;
+package io.hotshard.engine.scheduling;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.api.FunctionMonitor.Phase;
@@ -11,6 +11,10 @@ import io.hotshard.engine.EngineStatistics.FailingCalls;
 import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.SystemTables;
+import io.hotshard.engine.call.CallStatistics;
+import io.hotshard.engine.call.DueCall;
+import io.hotshard.engine.transaction.FunctionRunner;
+import io.hotshard.engine.transaction.ScheduledCallEncoder;
 import io.hotshard.protocol.Clock;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
@@ -31,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * scheduled call = partitionHash:8 functionId:4 arguments
  * </pre>
  */
-final class Scheduler {
+public final class Scheduler implements ScheduledCallEncoder {
     private static final Logger LOGGER = LoggerFactory.getLogger(Scheduler.class);
 
     private final int shardId;
@@ -50,7 +54,7 @@ final class Scheduler {
     private String lastFailure = "";
     private boolean isExecutingDueCall;
 
-    Scheduler(
+    public Scheduler(
             int shardId,
             Clock clock,
             FunctionRunner runner,
@@ -65,8 +69,8 @@ final class Scheduler {
         this.statistics = statistics;
     }
 
-    /** Appends the value of a call's row to output, and returns its key. */
-    <A extends Record> ScheduledCall encodeCall(
+    @Override
+    public <A extends Record> ScheduledCall encodeCall(
             long timeMs, long partitionHash, TransactionFunction<A, ?> function, A arguments, ByteWriter output) {
         output.writeLong(partitionHash);
         output.writeInt(function.getId());
@@ -89,23 +93,23 @@ final class Scheduler {
     }
 
     /** Hands out all due calls again, after the served partitions have changed. */
-    void rewind() {
+    public void rewind() {
         cursor = new DueCallCursor(DueCallCursor.LAST_KEY);
         retries = new RetrySchedule();
     }
 
-    void retryFailedCalls() {
+    public void retryFailedCalls() {
         retries.resetBackoff();
     }
 
     /** Returns the monotonic time from which due calls may start, or Long.MAX_VALUE if none is due. */
-    long getNextStartNs() {
+    public long getNextStartNs() {
         long nextDueMs = Math.min(cursor.getNextDueMs(), retries.getNextDueMs());
         return nextDueMs <= metadata.getTimeMs() ? pacer.getNextStartNs() : Long.MAX_VALUE;
     }
 
     /** Returns calls that the caller must end with {@link #endCall}. First attempts precede retries. */
-    List<DueCall> takeDueCalls(Catalog catalog, int maxCallCount, LongPredicate isServed) {
+    public List<DueCall> takeDueCalls(Catalog catalog, int maxCallCount, LongPredicate isServed) {
         long nowNs = clock.getMonotonicNs();
         long timeMs = metadata.getTimeMs();
         int callCount = pacer.countStartableCalls(maxCallCount, nowNs);
@@ -129,7 +133,7 @@ final class Scheduler {
     }
 
     /** Runs execution, which executes call once, and charges its cost. */
-    void executePaced(DueCall call, Consumer<DueCall> execution) {
+    public void executePaced(DueCall call, Consumer<DueCall> execution) {
         long startNs = clock.getMonotonicNs();
         isExecutingDueCall = true;
         execution.accept(call);
@@ -140,22 +144,22 @@ final class Scheduler {
     }
 
     /** Returns false once a function has cancelled the call. */
-    boolean isPending(ScheduledCall key) {
+    public boolean isPending(ScheduledCall key) {
         scratch.clear();
         int length = effects.getRows()
                 .get(SystemTables.PARTITION_HASH, SystemTables.SCHEDULED_CALLS, key.timeMs(), key.callId(), scratch);
         return length != RowStore.ABSENT;
     }
 
-    void completeCall(ScheduledCall key) {
+    public void completeCall(ScheduledCall key) {
         effects.deleteSystemRow(SystemTables.SCHEDULED_CALLS, key.timeMs(), key.callId());
     }
 
-    void endCall(ScheduledCall key) {
+    public void endCall(ScheduledCall key) {
         startedKeys.remove(key);
     }
 
-    void recordFailure(ScheduledCall key, String message) {
+    public void recordFailure(ScheduledCall key, String message) {
         retries.recordFailure(metadata.getTimeMs());
         lastFailure = message;
         // Logs at powers of two, so that a mass failure does not stall the executor.
@@ -165,7 +169,7 @@ final class Scheduler {
         }
     }
 
-    FailingCalls getFailingCalls() {
+    public FailingCalls getFailingCalls() {
         long callCount = retries.countFailingCalls();
         return new FailingCalls(callCount, callCount == 0 ? "" : lastFailure);
     }

@@ -1,0 +1,6 @@
+package io.hotshard.engine.call;
+
+import io.hotshard.engine.ClientConnection;
+
+/** Where a reply goes. */
+public record Caller(ClientConnection connection, int callId, long arrivalNs) {}

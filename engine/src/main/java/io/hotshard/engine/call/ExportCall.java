@@ -1,0 +1,29 @@
+package io.hotshard.engine.call;
+
+import io.hotshard.engine.batch.RowKey;
+import io.hotshard.protocol.ExportFrame;
+import java.util.List;
+
+/** A request for one page of a table, in the format of {@link ExportFrame}. */
+public final class ExportCall extends Call {
+
+    public final Caller caller;
+    public final RowKey startKey;
+    public final long lastHash;
+
+    public ExportCall(Caller caller, ExportFrame frame) {
+        this.caller = caller;
+        this.lastHash = frame.lastHash();
+        this.startKey = new RowKey(frame.partitionHash(), frame.tableId(), frame.firstKey(), frame.secondKey());
+    }
+
+    @Override
+    public List<Caller> getCallers() {
+        return List.of(caller);
+    }
+
+    @Override
+    public int getParkedBytes() {
+        return PARKED_OVERHEAD_BYTES;
+    }
+}

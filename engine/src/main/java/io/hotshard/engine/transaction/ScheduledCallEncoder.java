@@ -1,0 +1,12 @@
+package io.hotshard.engine.transaction;
+
+import io.hotshard.api.ScheduledCall;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.codec.ByteWriter;
+
+/** What a transaction needs of the scheduler. */
+public interface ScheduledCallEncoder {
+    /** Appends the value of a call's row to output, and returns its key. */
+    <A extends Record> ScheduledCall encodeCall(
+            long timeMs, long partitionHash, TransactionFunction<A, ?> function, A arguments, ByteWriter output);
+}
