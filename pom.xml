@@ -10,6 +10,7 @@
   <modules>
     <module>api</module>
     <module>protocol</module>
+    <module>transport</module>
     <module>storage</module>
     <module>replication</module>
     <module>engine</module>
@@ -40,6 +41,11 @@
       <dependency>
         <groupId>io.hotshard</groupId>
         <artifactId>hotshard-protocol</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.hotshard</groupId>
+        <artifactId>hotshard-transport</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>io.hotshard</groupId>
-      <artifactId>hotshard-protocol</artifactId>
+      <artifactId>hotshard-transport</artifactId>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>

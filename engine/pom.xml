@@ -14,5 +14,9 @@
       <groupId>io.hotshard</groupId>
       <artifactId>hotshard-replication</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.hotshard</groupId>
+      <artifactId>hotshard-transport</artifactId>
+    </dependency>
   </dependencies>
 </project>

@@ -58,6 +58,10 @@
       <destName>maven/io/hotshard/hotshard-protocol/${project.version}/hotshard-protocol-${project.version}.pom</destName>
     </file>
     <file>
+      <source>../transport/pom.xml</source>
+      <destName>maven/io/hotshard/hotshard-transport/${project.version}/hotshard-transport-${project.version}.pom</destName>
+    </file>
+    <file>
       <source>../storage/pom.xml</source>
       <destName>maven/io/hotshard/hotshard-storage/${project.version}/hotshard-storage-${project.version}.pom</destName>
     </file>

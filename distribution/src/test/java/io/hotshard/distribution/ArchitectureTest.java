@@ -34,6 +34,7 @@ final class ArchitectureTest {
             "engine",
             "replication",
             "storage",
+            "transport",
             "protocol",
             "api");
 
@@ -43,6 +44,7 @@ final class ArchitectureTest {
 
     /** The code that the simulator replays from a seed. */
     private static final DescribedPredicate<JavaClass> DETERMINISTIC_CODE = resideInAnyPackage(
+                    "io.hotshard.transport..",
                     "io.hotshard.storage..",
                     "io.hotshard.replication..",
                     "io.hotshard.engine..",

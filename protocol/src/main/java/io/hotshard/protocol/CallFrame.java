@@ -3,6 +3,8 @@ package io.hotshard.protocol;
 import io.hotshard.api.Priority;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 
@@ -10,13 +12,18 @@ import java.util.zip.CRC32C;
  * Writes, and iterates over, a batch of calls of one priority to one shard.
  *
  * <pre>
- * header priority:1 timeoutMs:4 { partitionHash:8 callId:4 functionId:4 requestId:16 length:var arguments }*
+ * header priority:1 timeoutMs:4 sequence:4 sendTimeNs:8 backlogCallCount:4
+ * { partitionHash:8 callId:4 functionId:4 requestId:16 length:var arguments }*
  * </pre>
  *
  * The shard refuses calls that have been queued for timeoutMs. callId is unique among the connection's unanswered
  * calls. A read-only call's requestId is ignored. partitionHash is that of the home partition. With it, the shard
  * queues a call fairly and finds its stored result without decoding the arguments, which a later version of the
  * application may refuse.
+ *
+ * <p>sequence numbers the frames of a stream, which a {@link StreamStatus} acknowledges. sendTimeNs is a lower bound
+ * for the receiver's monotonic time when the frame was sent. Either is 0 if the sender has none.
+ * backlogCallCount is the number of calls that still wait at the sender, for statistics.
  */
 public final class CallFrame {
     /**
@@ -35,11 +42,16 @@ public final class CallFrame {
     private static final int IDS_BYTES = 24;
 
     private static final int MIN_CALL_BYTES = Long.BYTES + IDS_BYTES + 1;
+    private static final int TIMEOUT_OFFSET = Frames.HEADER_BYTES + 1;
+    private static final int SEQUENCE_OFFSET = TIMEOUT_OFFSET + Integer.BYTES;
     private static final Priority[] PRIORITIES = Priority.values();
 
     private final ByteReader reader;
     private final Priority priority;
-    private final int timeoutMs;
+    private final int sequence;
+    private final long sendTimeNs;
+    private final int backlogCallCount;
+    private int timeoutMs;
     private long partitionHash;
     private int callId;
     private int functionId;
@@ -52,12 +64,33 @@ public final class CallFrame {
         reader = Frames.readBody(frame);
         priority = reader.readEnum(PRIORITIES);
         timeoutMs = reader.readInt();
+        sequence = reader.readInt();
+        sendTimeNs = reader.readLong();
+        backlogCallCount = reader.readInt();
     }
 
     public static void writeHeader(ByteWriter writer, int shardId, Priority priority, int timeoutMs) {
         Frames.writeHeader(writer, FrameType.CALLS, shardId);
         writer.writeByte(priority.ordinal());
         writer.writeInt(timeoutMs);
+        writer.writeInt(0);
+        writer.writeLong(0);
+        writer.writeInt(0);
+    }
+
+    /** Changes a frame that has not been sent. */
+    public static void setTimeoutMs(byte[] frame, int timeoutMs) {
+        ByteBuffer.wrap(frame).order(ByteOrder.LITTLE_ENDIAN).putInt(TIMEOUT_OFFSET, timeoutMs);
+    }
+
+    /** Changes a frame that has not been sent. */
+    public static void setStreamFields(byte[] frame, int sequence, long sendTimeNs, int backlogCallCount) {
+        ByteBuffer.wrap(frame)
+                .order(ByteOrder.LITTLE_ENDIAN)
+                .position(SEQUENCE_OFFSET)
+                .putInt(sequence)
+                .putLong(sendTimeNs)
+                .putInt(backlogCallCount);
     }
 
     public static void writeCall(
@@ -121,6 +154,16 @@ public final class CallFrame {
         writer.writeBytes(reader.getArray(), offset, reader.getPosition() - offset);
     }
 
+    /** Appends the current call to another frame, under newCallId. */
+    public void copyCall(ByteWriter writer, int newCallId) {
+        writer.writeLong(partitionHash);
+        writer.writeInt(newCallId);
+        writer.writeInt(functionId);
+        writer.writeLong(requestIdHigh);
+        writer.writeLong(requestIdLow);
+        writer.writeSizedBytes(reader.getArray(), argumentOffset, argumentLength);
+    }
+
     public boolean hasNextCall() {
         return reader.hasRemaining();
     }
@@ -141,6 +184,23 @@ public final class CallFrame {
 
     public int getTimeoutMs() {
         return timeoutMs;
+    }
+
+    /** Lowers the value of {@link #getTimeoutMs} by the time that the frame took to arrive. */
+    public void deductTransitTime(int transitMs) {
+        timeoutMs = Math.max(0, timeoutMs) - transitMs;
+    }
+
+    public int getBacklogCallCount() {
+        return backlogCallCount;
+    }
+
+    public int getSequence() {
+        return sequence;
+    }
+
+    public long getSendTimeNs() {
+        return sendTimeNs;
     }
 
     public long getPartitionHash() {

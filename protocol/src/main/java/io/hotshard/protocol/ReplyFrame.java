@@ -9,35 +9,38 @@ import org.jspecify.annotations.Nullable;
  * Writes, and iterates over, a batch of replies from one shard, in any order.
  *
  * <pre>
- * header batchIntervalUs:var { callId:4 length:var reply }*
+ * header {@link StreamStatus} { callId:4 length:var reply }*
  * reply = RESULT:1 result | ERROR:1 {@link CallError}
  * </pre>
  *
  * A length of 0 repeats the previous reply, which must be an error.
- * The shard closes a batch about every batchIntervalUs, so a client gains little by sending to it more often.
  */
 public final class ReplyFrame {
     public static final int RESULT = 0;
     public static final int ERROR = 1;
+    /** The offset of the first reply. */
+    public static final int HEADER_BYTES = Frames.HEADER_BYTES + StreamStatus.ENCODED_BYTES;
 
     private final ByteReader reader;
     private final ByteReader body = new ByteReader();
-    private final int batchIntervalUs;
+    private final StreamStatus status;
+    private int replyOffset;
+    private int replyLength;
     private int callId;
     private @Nullable CallError error;
 
     public ReplyFrame(byte[] frame) {
         reader = Frames.readBody(frame);
-        batchIntervalUs = reader.readVarInt();
+        status = StreamStatus.decode(reader);
     }
 
     public static void writeHeader(ByteWriter writer, int shardId) {
-        writeHeader(writer, shardId, 0);
+        writeHeader(writer, shardId, StreamStatus.NONE);
     }
 
-    public static void writeHeader(ByteWriter writer, int shardId, int batchIntervalUs) {
+    public static void writeHeader(ByteWriter writer, int shardId, StreamStatus status) {
         Frames.writeHeader(writer, FrameType.REPLIES, shardId);
-        writer.writeVarLong(batchIntervalUs);
+        status.encode(writer);
     }
 
     public static void writeReply(ByteWriter writer, int callId, byte[] reply, int replyLength) {
@@ -70,8 +73,8 @@ public final class ReplyFrame {
         return writer.toByteArray();
     }
 
-    public int getBatchIntervalUs() {
-        return batchIntervalUs;
+    public StreamStatus getStatus() {
+        return status;
     }
 
     public boolean hasNextReply() {
@@ -82,7 +85,9 @@ public final class ReplyFrame {
         callId = reader.readInt();
         int length = reader.readLength();
         if (length > 0) {
-            body.wrap(reader.getArray(), reader.skipBytes(length), length);
+            replyOffset = reader.skipBytes(length);
+            replyLength = length;
+            body.wrap(reader.getArray(), replyOffset, length);
             error = body.readByte() == RESULT ? null : CallError.decode(body);
         } else if (error == null) {
             throw new MalformedDataException("the reply to callId=" + callId + " is empty, and follows no error");
@@ -91,6 +96,15 @@ public final class ReplyFrame {
 
     public int getCallId() {
         return callId;
+    }
+
+    /** Returns the offset in the frame of the current reply, or of the one that it repeats. */
+    public int getReplyOffset() {
+        return replyOffset;
+    }
+
+    public int getReplyLength() {
+        return replyLength;
     }
 
     /** Returns the reply's error, or null if it has a result. */

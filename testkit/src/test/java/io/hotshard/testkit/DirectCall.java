@@ -110,7 +110,7 @@ final class DirectCall implements ClientConnection {
     public void sendFrame(byte[] frame) {
         assertFalse(isAnswered(), function + " was answered twice");
         ReplyFrame replies = new ReplyFrame(frame);
-        advertisedIntervalUs = replies.getBatchIntervalUs();
+        advertisedIntervalUs = replies.getStatus().intervalUs();
         replies.readNextReply();
         error = replies.getError();
         result = error == null ? function.getResultCodec().decode(replies.getBody()) : null;

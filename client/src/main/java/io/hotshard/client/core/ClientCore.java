@@ -375,8 +375,8 @@ public final class ClientCore {
             int shardId = Frames.getShardId(frame);
             ReplyFrame replies = new ReplyFrame(frame);
             ShardRoute route = routes.findRoute(shardId);
-            if (route != null && replies.getBatchIntervalUs() > 0) {
-                route.setShardBatchIntervalUs(replies.getBatchIntervalUs());
+            if (route != null && replies.getStatus().intervalUs() > 0) {
+                route.setShardBatchIntervalUs(replies.getStatus().intervalUs());
             }
             while (replies.hasNextReply()) {
                 replies.readNextReply();

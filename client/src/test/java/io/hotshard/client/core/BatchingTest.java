@@ -16,6 +16,7 @@ import io.hotshard.client.core.FakeCluster.ReceivedFrame;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.ReplyFrame;
+import io.hotshard.protocol.StreamStatus;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -60,7 +61,7 @@ class BatchingTest {
     private static void sendReplyWithInterval(FakeCluster.Attempt attempt, int intervalUs) {
         ByteWriter frame = new ByteWriter();
         byte[] reply = attempt.encodeEcho();
-        ReplyFrame.writeHeader(frame, attempt.shardId(), intervalUs);
+        ReplyFrame.writeHeader(frame, attempt.shardId(), new StreamStatus(false, false, 0, 0, 0, 0, intervalUs));
         ReplyFrame.writeReply(frame, attempt.callId(), reply, reply.length);
         attempt.connection().sendToClient(frame.toByteArray());
     }

@@ -4,6 +4,7 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.ClientConnection;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.ReplyFrame;
+import io.hotshard.protocol.StreamStatus;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -126,7 +127,7 @@ public final class ReplyBuffer {
             frame = frames.get(connectionCount);
             frame.replyCount = 0;
             frame.writer.clear();
-            ReplyFrame.writeHeader(frame.writer, shardId, batchIntervalUs);
+            ReplyFrame.writeHeader(frame.writer, shardId, new StreamStatus(false, false, 0, 0, 0, 0, batchIntervalUs));
             connections.add(connection);
             framesByConnection.put(connection, frame);
         }

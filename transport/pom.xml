@@ -1,0 +1,22 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.hotshard</groupId>
+    <artifactId>hotshard-parent</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+  <artifactId>hotshard-transport</artifactId>
+  <description>Streams of calls, with credits and fair queues</description>
+
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.hotshard</groupId>
+      <artifactId>hotshard-protocol</artifactId>
+    </dependency>
+  </dependencies>
+</project>

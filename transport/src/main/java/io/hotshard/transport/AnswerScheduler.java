@@ -1,0 +1,121 @@
+package io.hotshard.transport;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/**
+ * Decides when each stream is answered. Replies leave as soon as they are released. An acknowledgement, a credit or a
+ * refusal waits for the next commit, to share its packet, but no longer than MAX_ACK_DELAY_NS.
+ *
+ * <p>An answer costs a packet, and the sender's next burst another. So answers are limited to ANSWERS_PER_INTERVAL, and
+ * any more streams take turns, which bounds the packets in both directions without delaying a commit.
+ */
+final class AnswerScheduler {
+    static final long MAX_ACK_DELAY_NS = 10_000_000;
+    static final int ANSWERS_PER_INTERVAL = 64;
+    /** The unused answers of this many intervals remain available, since commits are not evenly spaced. */
+    private static final int MAX_SAVED_INTERVALS = 2;
+    /** So many replies fill their packets, and gain nothing by waiting. */
+    private static final int FULL_ANSWER_BYTES = 64 * 1024;
+
+    private final int shardId;
+    private final Set<InboundStream<?>> dueStreams = new LinkedHashSet<>();
+    private final Set<InboundStream<?>> fullStreams = new LinkedHashSet<>();
+    private final Set<InboundStream<?>> streamsAwaitingCommit = new LinkedHashSet<>();
+    /** In the order of their deadlines. */
+    private final Set<InboundStream<?>> streamsAwaitingDeadline = new LinkedHashSet<>();
+
+    private long intervalNs;
+    private boolean useRelays;
+    /** Each answer advances it by its share of the interval, and none leaves while it is in the future. */
+    private long nextAnswerNs = Long.MIN_VALUE;
+
+    AnswerScheduler(int shardId) {
+        this.shardId = shardId;
+    }
+
+    void setIntervalNs(long value) {
+        intervalNs = value;
+    }
+
+    void setUseRelays(boolean value) {
+        useRelays = value;
+    }
+
+    void scheduleNow(InboundStream<?> stream) {
+        if (!stream.answerDue) {
+            stream.answerDue = true;
+            dueStreams.add(stream);
+        }
+        if (stream.getReplies().getLength() >= FULL_ANSWER_BYTES) {
+            fullStreams.add(stream);
+        }
+    }
+
+    void scheduleAtCommit(InboundStream<?> stream, long nowNs) {
+        streamsAwaitingCommit.add(stream);
+        scheduleAtDeadline(stream, nowNs);
+    }
+
+    void scheduleAtDeadline(InboundStream<?> stream, long nowNs) {
+        if (streamsAwaitingDeadline.add(stream)) {
+            stream.answerDeadlineNs = nowNs + MAX_ACK_DELAY_NS;
+        }
+    }
+
+    void handleCommit() {
+        while (!streamsAwaitingCommit.isEmpty()) {
+            scheduleNow(removeFirst(streamsAwaitingCommit));
+        }
+    }
+
+    /** Sends the answers that are due, and returns when to call it again. */
+    long sendDueAnswers(long nowNs) {
+        expireDeadlines(nowNs);
+        while (!fullStreams.isEmpty()) {
+            sendAnswer(removeFirst(fullStreams), false, nowNs);
+        }
+        nextAnswerNs = Math.max(nextAnswerNs, nowNs - MAX_SAVED_INTERVALS * intervalNs);
+        long spacingNs = intervalNs / ANSWERS_PER_INTERVAL;
+        boolean limited = nextAnswerNs + dueStreams.size() * spacingNs > nowNs;
+        for (; !dueStreams.isEmpty() && nextAnswerNs <= nowNs; nextAnswerNs += spacingNs) {
+            sendAnswer(removeFirst(dueStreams), limited, nowNs);
+        }
+        // Waiting for a quarter of the interval lets several answers share a wake-up.
+        return Math.min(getNextDeadlineNs(), dueStreams.isEmpty() ? Long.MAX_VALUE : nextAnswerNs + intervalNs / 4);
+    }
+
+    void sendAllAnswers(long nowNs) {
+        expireDeadlines(nowNs + MAX_ACK_DELAY_NS);
+        while (!dueStreams.isEmpty()) {
+            sendAnswer(removeFirst(dueStreams), false, nowNs);
+        }
+    }
+
+    private void expireDeadlines(long timeNs) {
+        while (getNextDeadlineNs() <= timeNs) {
+            scheduleNow(removeFirst(streamsAwaitingDeadline));
+        }
+    }
+
+    private long getNextDeadlineNs() {
+        return streamsAwaitingDeadline.isEmpty()
+                ? Long.MAX_VALUE
+                : streamsAwaitingDeadline.iterator().next().answerDeadlineNs;
+    }
+
+    private void sendAnswer(InboundStream<?> stream, boolean busy, long nowNs) {
+        stream.answerDue = false;
+        dueStreams.remove(stream);
+        fullStreams.remove(stream);
+        streamsAwaitingCommit.remove(stream);
+        streamsAwaitingDeadline.remove(stream);
+        stream.sendAnswer(shardId, stream.issueStatus(busy, useRelays, intervalNs, nowNs));
+    }
+
+    private static InboundStream<?> removeFirst(Set<InboundStream<?>> streams) {
+        InboundStream<?> first = streams.iterator().next();
+        streams.remove(first);
+        return first;
+    }
+}

@@ -1,0 +1,72 @@
+package io.hotshard.transport;
+
+/**
+ * The number of calls of one priority that one stream may have queued: as many as the queue would serve of it in
+ * TARGET_DELAY_NS. The rate is measured only while the stream has calls waiting, so it is the capacity that is
+ * available to the stream, and not its throughput. A call releases its credit when it leaves the queue, even if it is
+ * then parked.
+ */
+final class CreditWindow {
+    static final long TARGET_DELAY_NS = 25_000_000;
+    /** Added to every window, which lets those of competing streams converge. */
+    private static final int MIN_WINDOW_CALLS = 2;
+
+    private static final int MAX_WINDOW_CALLS = 65_536;
+
+    private int windowCallCount = StreamSender.INITIAL_CREDIT;
+    /** The calls that any credit so far still permits. A lower credit may not have reached the sender. */
+    private long permittedCallCount = StreamSender.INITIAL_CREDIT;
+
+    private int queuedCallCount;
+    private int servedCallCount;
+    private long waitStartNs;
+    private long waitedNs;
+
+    boolean hasQueuedCalls() {
+        return queuedCallCount > 0;
+    }
+
+    /** Counts calls as queued, and returns whether the sender had credit for them. */
+    boolean addCalls(int callCount, long nowNs) {
+        if (queuedCallCount == 0) {
+            waitStartNs = nowNs;
+        }
+        queuedCallCount += callCount;
+        permittedCallCount -= callCount;
+        return permittedCallCount >= 0;
+    }
+
+    void removeCalls(int callCount, boolean served, long nowNs) {
+        accumulateWait(nowNs);
+        queuedCallCount -= callCount;
+        servedCallCount += served ? callCount : 0;
+    }
+
+    /** Returns how long the queued calls will take to be served. */
+    long estimateDelayNs() {
+        return queuedCallCount * TARGET_DELAY_NS / windowCallCount;
+    }
+
+    /** Ends a measurement, and returns the number of further calls that the sender may send. */
+    int issueCredit(long nowNs) {
+        accumulateWait(nowNs);
+        if (servedCallCount > 0) {
+            long callCount = MIN_WINDOW_CALLS + servedCallCount * TARGET_DELAY_NS / Math.max(1, waitedNs);
+            windowCallCount = (int) Math.min(MAX_WINDOW_CALLS, callCount);
+            servedCallCount = 0;
+            waitedNs = 0;
+        }
+        int credit = Math.max(0, windowCallCount - queuedCallCount);
+        if (credit > 0) {
+            permittedCallCount = Math.max(permittedCallCount, credit);
+        }
+        return credit;
+    }
+
+    private void accumulateWait(long nowNs) {
+        if (queuedCallCount > 0 && nowNs > waitStartNs) {
+            waitedNs += nowNs - waitStartNs;
+            waitStartNs = nowNs;
+        }
+    }
+}

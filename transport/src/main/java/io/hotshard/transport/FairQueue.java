@@ -1,0 +1,170 @@
+package io.hotshard.transport;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Outcome;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.ReplyFrame;
+import java.util.ArrayDeque;
+import java.util.IdentityHashMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A queue in which connections take turns. Of each limit, the first half is open to all, and the second is kept for
+ * connections that hold less than an equal share of the first.
+ */
+final class FairQueue<C extends StreamConnection> {
+    private static final int RETRY_DELAY_MS = 50;
+    private static final byte[] QUEUE_FULL = encodeRefusal("the shard's queue is full");
+    private static final byte[] REPLIES_UNREAD = encodeRefusal("the connection has too many unread replies");
+    private static final byte[] TIMED_OUT = new CallError(
+                    ErrorCode.TIMEOUT, Outcome.NOT_APPLIED, "the call timed out in the shard's queue")
+            .encodeReply();
+
+    /** One connection's frames; it exists while it has any. */
+    private static final class Backlog<C extends StreamConnection> {
+        final C connection;
+        final ArrayDeque<QueuedFrame<C>> frames = new ArrayDeque<>(2);
+        long byteCount;
+
+        Backlog(C connection) {
+            this.connection = connection;
+        }
+    }
+
+    private final QueueTotals totals;
+    private final long maxTotalBytes;
+    private final Consumer<QueuedFrame<C>> onFrameRemoved;
+    private final IdentityHashMap<C, Backlog<C>> backlogsByConnection = new IdentityHashMap<>();
+    private final ArrayDeque<Backlog<C>> turnOrder = new ArrayDeque<>();
+    private int queuedCallCount;
+
+    /**
+     * Creates a queue.
+     *
+     * @param maxTotalBytes the size of all the shard's queues at which this one accepts nothing
+     * @param onFrameRemoved called once for each offered frame, when its last call has been started or refused
+     */
+    FairQueue(QueueTotals totals, long maxTotalBytes, Consumer<QueuedFrame<C>> onFrameRemoved) {
+        this.totals = totals;
+        this.maxTotalBytes = maxTotalBytes;
+        this.onFrameRemoved = onFrameRemoved;
+    }
+
+    boolean isEmpty() {
+        return queuedCallCount == 0;
+    }
+
+    int getQueuedCallCount() {
+        return queuedCallCount;
+    }
+
+    void offerFrame(QueuedFrame<C> frame) {
+        C connection = frame.stream.connection;
+        Backlog<C> backlog = backlogsByConnection.get(connection);
+        byte[] refusal = findArrivalRefusal(backlog, frame);
+        if (refusal != null) {
+            refuseCalls(frame, refusal, frame.arrivalNs);
+            onFrameRemoved.accept(frame);
+            return;
+        }
+        if (backlog == null) {
+            backlog = new Backlog<>(connection);
+            backlogsByConnection.put(connection, backlog);
+            turnOrder.add(backlog);
+        }
+        backlog.frames.add(frame);
+        addToSize(backlog, frame.remainingCallCount, frame.byteCount);
+    }
+
+    /**
+     * Gives the next connection a turn of up to maxCallCount calls from its oldest frame, and returns their count. A
+     * refused frame counts as one call.
+     */
+    int serveTurn(int maxCallCount, long nowNs, CallHandler<C> handler) {
+        Backlog<C> backlog = turnOrder.getFirst();
+        QueuedFrame<C> frame = backlog.frames.getFirst();
+        byte[] refusal = findTurnRefusal(backlog, frame, nowNs);
+        if (refusal != null) {
+            finishTurn(refuseCalls(frame, refusal, nowNs));
+            return 1;
+        }
+        CallFrame calls = frame.calls;
+        int callCount = 0;
+        for (boolean proceed = true; proceed && callCount < maxCallCount && calls.hasNextCall(); callCount++) {
+            calls.readNextCall();
+            proceed = handler.startCall(backlog.connection, calls, frame.arrivalNs);
+        }
+        frame.stream.getWindow(calls.getPriority()).removeCalls(callCount, true, nowNs);
+        if (frame.stream.isCreditWithheld() && frame.stream.isSequenced()) {
+            totals.answers.scheduleAtCommit(frame.stream, nowNs);
+        }
+        return finishTurn(callCount);
+    }
+
+    void refuseAll(byte[] refusal, long nowNs) {
+        while (!isEmpty()) {
+            finishTurn(refuseCalls(turnOrder.getFirst().frames.getFirst(), refusal, nowNs));
+        }
+    }
+
+    private byte @Nullable [] findArrivalRefusal(@Nullable Backlog<C> backlog, QueuedFrame<C> frame) {
+        if (frame.calls.getTimeoutMs() < 0) {
+            return TIMED_OUT;
+        }
+        return hasCapacity(totals.queuedBytes, backlog == null ? 0 : backlog.byteCount, maxTotalBytes)
+                ? null
+                : QUEUE_FULL;
+    }
+
+    private boolean hasCapacity(long size, long connectionSize, long maxSize) {
+        return size < maxSize / 2 || (size < maxSize && connectionSize * (turnOrder.size() + 1) < maxSize / 2);
+    }
+
+    private byte @Nullable [] findTurnRefusal(Backlog<C> backlog, QueuedFrame<C> frame, long nowNs) {
+        if (nowNs - frame.arrivalNs > frame.calls.getTimeoutMs() * 1_000_000L) {
+            return TIMED_OUT;
+        }
+        return backlog.connection.isWritable() ? null : REPLIES_UNREAD;
+    }
+
+    /** Removes callCount calls from the first connection's oldest frame, and returns callCount. */
+    private int finishTurn(int callCount) {
+        Backlog<C> backlog = turnOrder.removeFirst();
+        QueuedFrame<C> frame = backlog.frames.getFirst();
+        frame.remainingCallCount -= callCount;
+        addToSize(backlog, -callCount, frame.remainingCallCount == 0 ? -frame.byteCount : 0);
+        if (frame.remainingCallCount == 0) {
+            onFrameRemoved.accept(backlog.frames.removeFirst());
+        }
+        if (backlog.frames.isEmpty()) {
+            backlogsByConnection.remove(backlog.connection);
+        } else {
+            turnOrder.add(backlog);
+        }
+        return callCount;
+    }
+
+    private void addToSize(Backlog<C> backlog, int callCount, int byteCount) {
+        backlog.byteCount += byteCount;
+        queuedCallCount += callCount;
+        totals.queuedCallCount += callCount;
+        totals.queuedBytes += byteCount;
+    }
+
+    /** Answers the remaining calls of frame with refusal, and returns their count. */
+    private int refuseCalls(QueuedFrame<C> frame, byte[] refusal, long nowNs) {
+        ReplyFrame.writeRefusals(frame.stream.getReplies(), frame.calls, refusal);
+        frame.stream.getWindow(frame.calls.getPriority()).removeCalls(frame.remainingCallCount, false, nowNs);
+        totals.answers.scheduleAtCommit(frame.stream, nowNs);
+        totals.refusedCallCount += frame.remainingCallCount;
+        return frame.remainingCallCount;
+    }
+
+    private static byte[] encodeRefusal(String message) {
+        return new CallError(ErrorCode.OVERLOADED, Outcome.NOT_APPLIED, message, RETRY_DELAY_MS, Frames.NO_NODE, 0)
+                .encodeReply();
+    }
+}

@@ -1,0 +1,35 @@
+package io.hotshard.transport;
+
+import io.hotshard.protocol.CallFrame;
+
+/** A well-formed frame, and how far it has been served. */
+final class QueuedFrame<C extends StreamConnection> {
+    /** The heap that a queued frame occupies besides its content. */
+    private static final int OVERHEAD_BYTES = 128;
+
+    final InboundStream<C> stream;
+    final CallFrame calls;
+    /** One for each call, served or not. */
+    final char[] partitionTags;
+
+    final int byteCount;
+    final long arrivalNs;
+    int remainingCallCount;
+
+    QueuedFrame(InboundStream<C> stream, byte[] frame, long arrivalNs) {
+        this.stream = stream;
+        this.calls = new CallFrame(frame);
+        this.partitionTags = CallFrame.readPartitionTags(frame);
+        this.byteCount = frame.length + OVERHEAD_BYTES;
+        this.arrivalNs = arrivalNs;
+        this.remainingCallCount = partitionTags.length;
+    }
+
+    boolean hasSinglePartition() {
+        int differingBits = 0;
+        for (char tag : partitionTags) {
+            differingBits |= tag ^ partitionTags[0];
+        }
+        return differingBits == 0;
+    }
+}

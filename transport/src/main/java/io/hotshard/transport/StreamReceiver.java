@@ -1,0 +1,208 @@
+package io.hotshard.transport;
+
+import io.hotshard.api.Priority;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.ReplyFrame;
+import io.hotshard.protocol.StreamStatus;
+import java.util.IdentityHashMap;
+import java.util.function.IntPredicate;
+
+/**
+ * The receiving half of all streams of calls to one shard, at its leader or at a relay. It queues calls in undecoded
+ * frames, and answers each sender with replies, an acknowledgement and credit. Credits bound the queueing delay, so any
+ * further backlog stays at the senders.
+ *
+ * <p>Turns are divided at three levels: between priorities here, between partitions in {@link PriorityQueues}, and
+ * between connections in {@link FairQueue}. See journal/streams.md and journal/admission.md.
+ */
+public final class StreamReceiver<C extends StreamConnection> {
+    /** High priority gets most turns, but not all. */
+    private static final int HIGH_PRIORITY_TURNS = 8;
+
+    /** A new leader ignores priorities for this long. The retries that it gets have already waited through an outage. */
+    private static final long ARRIVAL_ORDER_PERIOD_NS = 500_000_000;
+
+    private static final long SWEEP_INTERVAL_NS = 100_000_000;
+
+    private final IntPredicate isHighPriority;
+    private final AnswerScheduler answers;
+    private final QueueTotals totals;
+    private final PriorityQueues<C> highPriority;
+    private final PriorityQueues<C> normalPriority;
+    private final IdentityHashMap<C, InboundStream<C>> streamsByConnection = new IdentityHashMap<>();
+    private int consecutiveHighPriorityTurns;
+    private int activeStreamCount;
+    private long lastSweepNs;
+    private long arrivalOrderEndNs = Long.MIN_VALUE;
+
+    /** isHighPriority tests a function ID. */
+    public StreamReceiver(int shardId, long maxQueuedBytes, IntPredicate isHighPriority) {
+        this.isHighPriority = isHighPriority;
+        this.answers = new AnswerScheduler(shardId);
+        this.totals = new QueueTotals(maxQueuedBytes, answers);
+        this.highPriority = new PriorityQueues<>(totals);
+        this.normalPriority = new PriorityQueues<>(totals);
+    }
+
+    public boolean isEmpty() {
+        return totals.queuedCallCount == 0;
+    }
+
+    public boolean hasCalls(Priority priority) {
+        return !getQueues(priority).isEmpty();
+    }
+
+    public int getQueuedCallCount() {
+        return totals.queuedCallCount;
+    }
+
+    /** Returns the calls that wait for credit at the active senders, as they last reported. */
+    public int countSenderBacklog() {
+        long callCount = streamsByConnection.values().stream()
+                .filter(this::isActive)
+                .mapToLong(InboundStream::getBacklogCallCount)
+                .sum();
+        return (int) Math.min(callCount, Integer.MAX_VALUE / 2);
+    }
+
+    public long getRefusedCallCount() {
+        return totals.refusedCallCount;
+    }
+
+    /** Returns the number of connections that sent a frame in a recent period of 100 ms. */
+    public int getActiveStreamCount() {
+        return activeStreamCount;
+    }
+
+    /** Sets the usual time between two commits. */
+    public void setIntervalNs(long intervalNs) {
+        answers.setIntervalNs(intervalNs);
+    }
+
+    /** Sets {@link StreamStatus#useRelays} in later answers. */
+    public void setUseRelays(boolean useRelays) {
+        answers.setUseRelays(useRelays);
+    }
+
+    public void startTerm(long nowNs) {
+        arrivalOrderEndNs = nowNs + ARRIVAL_ORDER_PERIOD_NS;
+    }
+
+    /** Queues or refuses each call of frame. A malformed frame throws, and none of its calls is queued. */
+    public void offerFrame(C connection, byte[] frame, long nowNs) {
+        InboundStream<C> stream = ensureStream(connection, nowNs);
+        QueuedFrame<C> queued = new QueuedFrame<>(stream, frame, nowNs);
+        stream.recordArrival(queued.calls, queued.remainingCallCount, nowNs);
+        if (queued.calls.getSequence() != 0) {
+            scheduleAcknowledgement(stream, nowNs);
+        }
+        if (queued.remainingCallCount > 0) {
+            boolean isPreferred = queued.calls.getPriority() == Priority.HIGH
+                    && nowNs >= arrivalOrderEndNs
+                    && hasOnlyHighPriorityCalls(frame);
+            (isPreferred ? highPriority : normalPriority).offerFrame(queued);
+        }
+    }
+
+    /** Starts up to maxCallCount calls of one frame and returns their number, or refuses the frame and returns 1. */
+    public int serveTurn(int maxCallCount, long nowNs, CallHandler<C> handler) {
+        return serveTurn(selectPriority(), maxCallCount, nowNs, handler);
+    }
+
+    /** Does the same for a priority that {@link #hasCalls has calls}. */
+    public int serveTurn(Priority priority, int maxCallCount, long nowNs, CallHandler<C> handler) {
+        return getQueues(priority).serveTurn(maxCallCount, nowNs, handler);
+    }
+
+    /** Adds a reply that is safe to reveal to connection's next answer. */
+    public void addReply(C connection, int callId, byte[] reply, int offset, int length) {
+        InboundStream<C> stream = ensureStream(connection, lastSweepNs);
+        ReplyFrame.writeReply(stream.getReplies(), callId, reply, offset, length);
+        answers.scheduleNow(stream);
+    }
+
+    /** Does the same for any number of replies in the encoding of a {@link ReplyFrame}. */
+    public void addEncodedReplies(C connection, byte[] replies, int offset, int length) {
+        InboundStream<C> stream = ensureStream(connection, lastSweepNs);
+        stream.getReplies().writeBytes(replies, offset, length);
+        answers.scheduleNow(stream);
+    }
+
+    /** Reports a commit. The senders that await an acknowledgement or credit are answered with those that got replies. */
+    public void releaseAnswers() {
+        answers.handleCommit();
+    }
+
+    /** Sends the answers that are due. Returns when to call it again, or Long.MAX_VALUE. */
+    public long poll(long nowNs) {
+        long deadlineNs = answers.sendDueAnswers(nowNs);
+        if (nowNs - lastSweepNs >= SWEEP_INTERVAL_NS) {
+            removeIdleState(nowNs);
+        }
+        return deadlineNs;
+    }
+
+    /** Answers every queued call with error, and sends all answers at once. */
+    public void refuseAll(CallError error, long nowNs) {
+        byte[] refusal = error.encodeReply();
+        highPriority.refuseAll(refusal, nowNs);
+        normalPriority.refuseAll(refusal, nowNs);
+        answers.sendAllAnswers(nowNs);
+    }
+
+    /** A sender of a single call is unlikely to have another before the reply, which then saves a packet. */
+    private void scheduleAcknowledgement(InboundStream<C> stream, long nowNs) {
+        if (stream.getUnackedCallCount() > 1) {
+            answers.scheduleAtCommit(stream, nowNs);
+        } else {
+            answers.scheduleAtDeadline(stream, nowNs);
+        }
+    }
+
+    private boolean hasOnlyHighPriorityCalls(byte[] frame) {
+        int verifiedFunctionId = CallFrame.PROBE_FUNCTION_ID;
+        for (CallFrame calls = new CallFrame(frame); calls.hasNextCall(); verifiedFunctionId = calls.getFunctionId()) {
+            calls.readNextCall();
+            if (calls.getFunctionId() != verifiedFunctionId && !isHighPriority.test(calls.getFunctionId())) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private InboundStream<C> ensureStream(C connection, long nowNs) {
+        InboundStream<C> stream = streamsByConnection.get(connection);
+        if (stream == null) {
+            stream = new InboundStream<>(connection, nowNs);
+            streamsByConnection.put(connection, stream);
+        }
+        return stream;
+    }
+
+    private void removeIdleState(long nowNs) {
+        lastSweepNs = nowNs;
+        highPriority.removeEmptyQueues();
+        normalPriority.removeEmptyQueues();
+        streamsByConnection.values().removeIf(stream -> stream.isExpired(nowNs));
+        activeStreamCount = (int)
+                streamsByConnection.values().stream().filter(this::isActive).count();
+    }
+
+    private boolean isActive(InboundStream<C> stream) {
+        return lastSweepNs - stream.lastArrivalNs <= SWEEP_INTERVAL_NS;
+    }
+
+    private PriorityQueues<C> getQueues(Priority priority) {
+        return priority == Priority.HIGH ? highPriority : normalPriority;
+    }
+
+    private Priority selectPriority() {
+        if (!highPriority.isEmpty()
+                && (normalPriority.isEmpty() || consecutiveHighPriorityTurns++ < HIGH_PRIORITY_TURNS)) {
+            return Priority.HIGH;
+        }
+        consecutiveHighPriorityTurns = 0;
+        return Priority.NORMAL;
+    }
+}
