@@ -25,7 +25,7 @@ final class Leaf {
     static final int HEADER_BYTES = 8;
     static final int SLOT_BYTES = 20;
 
-    private static final int CACHE_LINE_BYTES = 64;
+    static final int CACHE_LINE_BYTES = 64;
     private static final long LINE_COUNT_MASK = MAX_BYTES / CACHE_LINE_BYTES - 1;
 
     private static final int CAPACITY_OFFSET = 0;
@@ -73,16 +73,15 @@ final class Leaf {
     /** Loads each cache line of a leaf, so that the misses overlap. The caller must store the meaningless result. */
     static int prefetchLines(long reference) {
         long leaf = getAddress(reference);
-        int sum = 0;
-        for (long line = reference & LINE_COUNT_MASK; line >= 0; line--) {
+        // Up to three lines need no branch, whose misprediction would end the overlap with other leaves.
+        long lastLine = reference & LINE_COUNT_MASK;
+        int sum = getInt(leaf)
+                + getInt(leaf + Math.min(1, lastLine) * CACHE_LINE_BYTES)
+                + getInt(leaf + lastLine * CACHE_LINE_BYTES);
+        for (long line = 2; line < lastLine; line++) {
             sum += getInt(leaf + line * CACHE_LINE_BYTES);
         }
         return sum;
-    }
-
-    /** Calls {@link #prefetchLines} if the partition with this root word is a single leaf. */
-    static int prefetchIfLeaf(long rootWord) {
-        return InlineRow.isInline(rootWord) || EntryTree.isNode(rootWord) ? 0 : prefetchLines(rootWord);
     }
 
     static int getCapacity(long leaf) {

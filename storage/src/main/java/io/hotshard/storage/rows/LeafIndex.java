@@ -14,8 +14,7 @@ final class LeafIndex extends EntryTree {
     private static final int FIRST_KEY_OFFSET = KEY_OFFSET + 8;
     private static final int SECOND_KEY_OFFSET = KEY_OFFSET + 16;
     private static final int TABLE_ID_BEFORE_ALL = -1;
-    private static final int ENTRIES_PER_CACHE_LINE = 2;
-    private static final int MAX_PREFETCHED_LINES = 16;
+    private static final int ESTIMATE_WINDOW_ENTRIES = 3;
 
     private final long[] newEntry = new long[ENTRY_BYTES / Long.BYTES];
 
@@ -53,7 +52,22 @@ final class LeafIndex extends EntryTree {
     /** Returns the last entry of node that does not start after the key, or else its first. */
     static long findEntryInNode(long node, int tableId, long firstKey, long secondKey) {
         long entry = getAddress(node);
-        for (int count = getEntryCount(node); count > 1; count -= count >> 1) {
+        int count = getEntryCount(node) - 1;
+        long lastEntry = entry + (long) count * ENTRY_BYTES;
+        if (!startsAfter(lastEntry, tableId, firstKey, secondKey)) {
+            return lastEntry;
+        }
+        int estimate = interpolateIndex(entry, lastEntry, count, firstKey);
+        if (estimate >= 0 && count > ESTIMATE_WINDOW_ENTRIES) {
+            int firstIndex = Math.clamp(estimate - 1, 0, count - ESTIMATE_WINDOW_ENTRIES);
+            long window = entry + (long) firstIndex * ENTRY_BYTES;
+            if (!startsAfter(window, tableId, firstKey, secondKey)
+                    && startsAfter(window + ESTIMATE_WINDOW_ENTRIES * ENTRY_BYTES, tableId, firstKey, secondKey)) {
+                entry = window;
+                count = ESTIMATE_WINDOW_ENTRIES;
+            }
+        }
+        for (; count > 1; count -= count >> 1) {
             long middleEntry = entry + (long) (count >> 1) * ENTRY_BYTES;
             if (!startsAfter(middleEntry, tableId, firstKey, secondKey)) {
                 entry = middleEntry;
@@ -62,15 +76,18 @@ final class LeafIndex extends EntryTree {
         return entry;
     }
 
-    /** Loads a node's cache lines, or evenly spaced ones of a large node. The caller must store the result. */
-    static int prefetchNode(long node) {
-        int entryCount = getEntryCount(node);
-        int step = Math.max(ENTRIES_PER_CACHE_LINE, entryCount / MAX_PREFETCHED_LINES);
-        int sum = 0;
-        for (int index = 0; index < entryCount; index += step) {
-            sum += getTableId(getAddress(node) + (long) index * ENTRY_BYTES);
+    /**
+     * Estimates which of count equal intervals between two entries has firstKey. That is exact for evenly spaced keys,
+     * such as transaction IDs. Returns -1 if the entries allow no estimate.
+     */
+    static int interpolateIndex(long lowEntry, long highEntry, int count, long firstKey) {
+        long lowKey = getLong(lowEntry + FIRST_KEY_OFFSET);
+        long keyRange = getLong(highEntry + FIRST_KEY_OFFSET) - lowKey;
+        if (getTableId(lowEntry) != getTableId(highEntry) || keyRange <= 0) {
+            return -1;
         }
-        return sum;
+        // An appended leaf's bound has the firstKey of the row before it.
+        return Math.clamp((int) ((float) (firstKey - lowKey - 1) / (float) keyRange * count), 0, count);
     }
 
     /** Returns the entry at height 0 that has the same key as entry. */

@@ -5,6 +5,7 @@ import static io.hotshard.storage.rows.NativeMemory.setLong;
 
 import io.hotshard.api.Table;
 import java.util.Arrays;
+import org.agrona.BitUtil;
 
 /**
  * Decides the size of leaves: grows, compacts, splits, shrinks and removes the cursor's leaf. A leaf is normally only
@@ -61,6 +62,10 @@ final class LeafResizer {
      * in the leaf that the cursor selects afterwards.
      */
     int reserveSpace(int index, int rowBytes, int tableId, long firstKey, long secondKey) {
+        if (getLong(cursor.getRootAddress()) == PartitionEntry.NO_LEAF) {
+            long leaf = allocateLeaf(roundUpToCacheLines(Leaf.HEADER_BYTES + rowBytes) - Leaf.HEADER_BYTES);
+            setLong(cursor.getRootAddress(), Leaf.packReference(leaf));
+        }
         while (Leaf.getFreeBytes(cursor.getLeaf()) < rowBytes) {
             long leaf = cursor.getLeaf();
             int requiredBytes = Leaf.getLiveBytes(leaf) + rowBytes;
@@ -68,7 +73,7 @@ final class LeafResizer {
                 requiredBytes += requiredBytes / HEADROOM_DIVISOR;
             }
             if (requiredBytes <= Leaf.MAX_BYTES) {
-                reallocateLeaf(leaf, isQueue(tableId) ? Leaf.MAX_BYTES : requiredBytes);
+                reallocateLeaf(leaf, isQueue(tableId) ? Leaf.MAX_BYTES : roundUpToCacheLines(requiredBytes));
                 break;
             }
             if (index == Leaf.getRowCount(leaf)) {
@@ -81,23 +86,28 @@ final class LeafResizer {
         return index;
     }
 
-    /** Shrinks or removes the cursor's leaf, from which the key was removed. Returns whether the partition is empty. */
-    boolean releaseSpace(int tableId, long firstKey, long secondKey) {
+    /** Shrinks or removes the cursor's leaf, from which the key was removed. */
+    void releaseSpace(int tableId, long firstKey, long secondKey) {
         long leaf = cursor.getLeaf();
         if (Leaf.getRowCount(leaf) > 0) {
             int liveBytes = Leaf.getLiveBytes(leaf);
             if (liveBytes * SHRINK_DIVISOR <= Leaf.getCapacity(leaf) && !isQueue(tableId)) {
                 reallocateLeaf(leaf, liveBytes);
             }
-            return false;
+            return;
         }
         freeLeaf(leaf);
         long rootWord = getLong(cursor.getRootAddress());
-        if (!EntryTree.isNode(rootWord)) {
-            return true;
+        if (EntryTree.isNode(rootWord)) {
+            setRootWord(leafIndex.removeLeaf(rootWord, tableId, firstKey, secondKey));
+        } else {
+            setLong(cursor.getRootAddress(), PartitionEntry.NO_LEAF);
         }
-        setRootWord(leafIndex.removeLeaf(rootWord, tableId, firstKey, secondKey));
-        return false;
+    }
+
+    /** Such a leaf is aligned, so it costs the fewest cache misses, and its next row often needs no copy. */
+    private static int roundUpToCacheLines(int byteCount) {
+        return BitUtil.align(byteCount, Leaf.CACHE_LINE_BYTES);
     }
 
     private void reallocateLeaf(long leaf, int leafBytes) {

@@ -1,16 +1,14 @@
 package io.hotshard.storage.rows;
 
 import static io.hotshard.storage.rows.NativeMemory.NULL;
-import static io.hotshard.storage.rows.NativeMemory.getLong;
-import static io.hotshard.storage.rows.NativeMemory.setLong;
 
 import io.hotshard.api.codec.ByteWriter;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link RowStore} in native memory. The {@link PartitionIndex} holds one root word per partition. As a partition
- * grows, that word is an {@link InlineRow}, then a reference to one {@link Leaf}, then the root of a {@link LeafIndex}.
+ * A {@link RowStore} in native memory. The {@link PartitionIndex} has one {@link PartitionEntry} per partition, which holds
+ * one short row itself. As a partition grows, its other rows are in one {@link Leaf}, and then under a {@link LeafIndex}.
  * No operation moves more than a few small blocks per tree level, so growth causes no pause.
  *
  * <p>An empty store holds no native memory. After an OutOfMemoryError, only {@link #close} is safe.
@@ -26,7 +24,7 @@ public final class OffHeapRowStore implements RowStore {
     private final RowCursor cursor = new RowCursor(partitionIndex, leafIndex);
     private final LeafResizer resizer = new LeafResizer(allocator, leafIndex, cursor);
     private final RowScanner scanner = new RowScanner(partitionIndex, leafIndex);
-    private final RowPrefetcher prefetcher = new RowPrefetcher(partitionIndex, cursor);
+    private final RowPrefetcher prefetcher = new RowPrefetcher(partitionIndex);
     private boolean isClosed;
 
     public OffHeapRowStore() {}
@@ -43,12 +41,12 @@ public final class OffHeapRowStore implements RowStore {
     @Override
     public int get(long partitionHash, int tableId, long firstKey, long secondKey, ByteWriter output) {
         checkAccess(tableId);
-        long rootAddress = cursor.seekPartition(partitionHash);
-        if (rootAddress == NULL) {
+        long entry = cursor.seekPartition(partitionHash);
+        if (entry == NULL) {
             return ABSENT;
         }
-        if (InlineRow.isInline(getLong(rootAddress))) {
-            return readInlineRow(rootAddress, tableId, firstKey, secondKey, output);
+        if (PartitionEntry.hasInlineKey(entry, tableId, firstKey, secondKey)) {
+            return readInlineRow(entry, output);
         }
         int index = cursor.seekRow(tableId, firstKey, secondKey);
         return index < 0 ? ABSENT : readRow(cursor.getLeaf(), index, output);
@@ -66,69 +64,59 @@ public final class OffHeapRowStore implements RowStore {
             @Nullable ByteWriter previousValue) {
         checkAccess(tableId);
         checkValue(value, offset, length);
-        long rootAddress = cursor.seekPartition(partitionHash);
-        if (rootAddress == NULL) {
-            partitionIndex.insertAfterSearch(
-                    partitionHash, createRootWord(tableId, firstKey, secondKey, value, offset, length));
-            cursor.invalidatePartitions();
-            resizer.addToRowCount(tableId, 1);
-            return ABSENT;
-        }
-        if (InlineRow.isInline(getLong(rootAddress))) {
-            int previousLength = readInlineRow(rootAddress, tableId, firstKey, secondKey, previousValue);
-            if (previousLength != ABSENT) {
-                setLong(rootAddress, createRootWord(tableId, firstKey, secondKey, value, offset, length));
-                return previousLength;
-            }
-            moveInlineRowToLeaf(rootAddress, Leaf.getRowBytes(length));
+        long entry = cursor.seekOrInsertPartition(partitionHash);
+        if (PartitionEntry.hasInlineKey(entry, tableId, firstKey, secondKey)) {
+            int previousLength = readInlineRow(entry, previousValue);
+            replaceInlineValue(entry, tableId, value, offset, length);
+            return previousLength;
         }
         int index = cursor.seekRow(tableId, firstKey, secondKey);
-        if (index < 0) {
-            insertRow(~index, tableId, firstKey, secondKey, value, offset, length);
-            resizer.addToRowCount(tableId, 1);
-            return ABSENT;
+        if (index >= 0) {
+            int previousLength = readRow(cursor.getLeaf(), index, previousValue);
+            replaceValue(index, previousLength, value, offset, length);
+            return previousLength;
         }
-        int previousLength = readRow(cursor.getLeaf(), index, previousValue);
-        replaceValue(index, previousLength, value, offset, length);
-        return previousLength;
+        if (PartitionEntry.canInline(firstKey, secondKey, length) && !PartitionEntry.hasInlineRow(entry)) {
+            PartitionEntry.setInlineRow(entry, tableId, value, offset, length);
+        } else {
+            insertRow(~index, tableId, firstKey, secondKey, value, offset, length);
+        }
+        resizer.addToRowCount(tableId, 1);
+        return ABSENT;
     }
 
     @Override
     public int delete(
             long partitionHash, int tableId, long firstKey, long secondKey, @Nullable ByteWriter previousValue) {
         checkAccess(tableId);
-        long rootAddress = cursor.seekPartition(partitionHash);
-        if (rootAddress == NULL) {
+        long entry = cursor.seekPartition(partitionHash);
+        if (entry == NULL) {
             return ABSENT;
         }
-        if (InlineRow.isInline(getLong(rootAddress))) {
-            int previousLength = readInlineRow(rootAddress, tableId, firstKey, secondKey, previousValue);
-            if (previousLength != ABSENT) {
-                resizer.addToRowCount(tableId, -1);
-                removePartition(partitionHash);
+        int previousLength;
+        if (PartitionEntry.hasInlineKey(entry, tableId, firstKey, secondKey)) {
+            previousLength = readInlineRow(entry, previousValue);
+            PartitionEntry.removeInlineRow(entry);
+        } else {
+            int index = cursor.seekRow(tableId, firstKey, secondKey);
+            if (index < 0) {
+                return ABSENT;
             }
-            return previousLength;
+            long leaf = cursor.getLeaf();
+            previousLength = readRow(leaf, index, previousValue);
+            freeExternalValue(leaf, Leaf.getSlot(leaf, index), previousLength);
+            Leaf.removeRow(leaf, index);
+            resizer.releaseSpace(tableId, firstKey, secondKey);
         }
-        int index = cursor.seekRow(tableId, firstKey, secondKey);
-        if (index < 0) {
-            return ABSENT;
-        }
-        long leaf = cursor.getLeaf();
-        int previousLength = readRow(leaf, index, previousValue);
-        freeExternalValue(leaf, Leaf.getSlot(leaf, index), previousLength);
-        Leaf.removeRow(leaf, index);
         resizer.addToRowCount(tableId, -1);
-        if (resizer.releaseSpace(tableId, firstKey, secondKey)) {
-            removePartition(partitionHash);
-        }
+        cursor.removePartitionIfEmpty();
         return previousLength;
     }
 
     @Override
     public void queuePrefetch(long partitionHash, int tableId, long firstKey, long secondKey) {
         checkAccess(tableId);
-        // In a recently used partition, a second search costs more than the overlap saves.
-        if (!cursor.isCached(partitionHash)) {
+        if (!cursor.isLeafCached(partitionHash, tableId, firstKey, secondKey)) {
             prefetcher.addKey(partitionHash, tableId, firstKey, secondKey);
         }
     }
@@ -136,15 +124,15 @@ public final class OffHeapRowStore implements RowStore {
     @Override
     public void runPrefetches() {
         checkAccess(0);
-        prefetcher.loadLeaves();
+        prefetcher.loadRows();
     }
 
     @Override
     public void scanPartition(long partitionHash, int tableId, long firstKey, long secondKey, RowVisitor visitor) {
         checkAccess(tableId);
-        long rootAddress = cursor.seekPartition(partitionHash);
-        if (rootAddress != NULL) {
-            scanner.scanTables(rootAddress, tableId, firstKey, secondKey, tableId, visitor);
+        long entry = cursor.seekPartition(partitionHash);
+        if (entry != NULL) {
+            scanner.scanTables(entry, tableId, firstKey, secondKey, tableId, visitor);
         }
     }
 
@@ -170,28 +158,13 @@ public final class OffHeapRowStore implements RowStore {
         allocator.close();
     }
 
-    /** Returns the root word of a partition that has only this row. */
-    private long createRootWord(int tableId, long firstKey, long secondKey, byte[] value, int offset, int length) {
-        if (InlineRow.canHold(firstKey, secondKey, length)) {
-            return InlineRow.packRow(tableId, value, offset, length);
+    private void replaceInlineValue(long entry, int tableId, byte[] value, int offset, int length) {
+        if (PartitionEntry.canInline(0, 0, length)) {
+            PartitionEntry.setInlineRow(entry, tableId, value, offset, length);
+        } else {
+            PartitionEntry.removeInlineRow(entry);
+            insertRow(~cursor.seekRow(tableId, 0, 0), tableId, 0, 0, value, offset, length);
         }
-        long leaf = resizer.allocateLeaf(Leaf.getRowBytes(length));
-        resizer.writeValue(leaf, Leaf.insertRow(leaf, 0, tableId, firstKey, secondKey, length), value, offset, length);
-        return Leaf.packReference(leaf);
-    }
-
-    private void moveInlineRowToLeaf(long rootAddress, int extraBytes) {
-        long rootWord = getLong(rootAddress);
-        int length = InlineRow.getLength(rootWord);
-        long leaf = resizer.allocateLeaf(Leaf.getRowBytes(length) + extraBytes);
-        long slot = Leaf.insertRow(leaf, 0, InlineRow.getTableId(rootWord), 0, 0, length);
-        NativeMemory.copyBytes(rootAddress, Leaf.getValueAddress(leaf, slot), length);
-        setLong(rootAddress, Leaf.packReference(leaf));
-    }
-
-    private void removePartition(long partitionHash) {
-        partitionIndex.removePartition(partitionHash);
-        cursor.invalidatePartitions();
     }
 
     private void insertRow(
@@ -227,12 +200,8 @@ public final class OffHeapRowStore implements RowStore {
         }
     }
 
-    private static int readInlineRow(
-            long rootAddress, int tableId, long firstKey, long secondKey, @Nullable ByteWriter output) {
-        long rootWord = getLong(rootAddress);
-        return InlineRow.hasKey(rootWord, tableId, firstKey, secondKey)
-                ? readValue(rootAddress, InlineRow.getLength(rootWord), output)
-                : ABSENT;
+    private static int readInlineRow(long entry, @Nullable ByteWriter output) {
+        return readValue(PartitionEntry.getInlineValueAddress(entry), PartitionEntry.getInlineLength(entry), output);
     }
 
     private static int readRow(long leaf, int index, @Nullable ByteWriter output) {

@@ -2,214 +2,172 @@ package io.hotshard.storage.rows;
 
 import static io.hotshard.storage.rows.NativeMemory.NULL;
 import static io.hotshard.storage.rows.NativeMemory.getLong;
-
-import java.util.Arrays;
+import static io.hotshard.storage.rows.NativeMemory.setLong;
 
 /**
- * Maps each partitionHash, in signed order, to the partition's root word: an {@link InlineRow}, a reference to a {@link
- * Leaf}, or the root node of a {@link LeafIndex}.
+ * Maps each partitionHash, in signed order, to its {@link PartitionEntry}. It is a burst trie: each level consumes one
+ * digit of the hash, and a {@link PartitionBucket} that outgrows the largest size becomes a node of smaller buckets. The
+ * nodes are few enough to stay in the processor's cache, so a search costs about one miss. No change moves more than one
+ * bucket per level, and clustered hashes cost at most a scan of one bucket.
  *
- * <p>Hashes are uniform within the shard's range, so a search interpolates between the bounds that the parent supplies
- * and reads only the cache lines near the result. Clustered hashes cost at most one linear scan of a node per level.
+ * <p>A child word is NULL, a bucket reference, or the negated address of a node. Any insertion or removal can move
+ * entries.
  */
-final class PartitionIndex extends EntryTree {
-    private static final int ENTRY_BYTES = 16;
-    /** About the error of a corrected estimate. */
-    private static final int PREFETCH_RADIUS_BYTES = 2 * ENTRY_BYTES;
+final class PartitionIndex {
+    private static final int DIGIT_BITS = 4;
+    private static final int CHILD_COUNT = 1 << DIGIT_BITS;
+    private static final int NODE_BYTES = CHILD_COUNT * Long.BYTES;
 
-    private final long[] newEntry = new long[ENTRY_BYTES / Long.BYTES];
-    /** The state of each search of {@link #findFloors}. */
-    private final long[] groupNodes = new long[RowPrefetcher.MAX_KEY_COUNT];
-
-    private final long[] groupLowHashes = new long[RowPrefetcher.MAX_KEY_COUNT];
-    private final long[] groupHighHashes = new long[RowPrefetcher.MAX_KEY_COUNT];
-
-    /** Written so that the compiler keeps the prefetching loads. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSink;
-
+    private final BlockAllocator allocator;
     private long root = NULL;
-    /** The node at height 0 in which a search last found an entry. */
-    private long lastSearchedNode = NULL;
+    /** Results of the last {@link #findHomeEntry} and of the last insertion. */
+    private long searchedBucket;
+
+    private long reservedEntry;
 
     PartitionIndex(BlockAllocator allocator) {
-        super(allocator, ENTRY_BYTES);
+        this.allocator = allocator;
     }
 
-    static long getHash(long entry) {
-        return getLong(entry + KEY_OFFSET);
-    }
-
-    /** Returns the address of the partition's entry, which starts with its root word, or NULL. */
+    /** Returns the address of the partition's entry, or NULL. */
     long findEntry(long partitionHash) {
-        long entry = findFloor(partitionHash);
-        return entry != NULL && getHash(entry) == partitionHash ? entry : NULL;
-    }
-
-    /** Returns the first entry whose hash is at least partitionHash, or NULL. */
-    long findCeiling(long partitionHash) {
-        long entry = findEntry(partitionHash);
-        if (entry != NULL || root == NULL) {
-            return entry;
+        long homeEntry = findHomeEntry(partitionHash);
+        if (homeEntry == NULL) {
+            return NULL;
         }
-        long successor = findSuccessor(root);
-        return successor == NULL ? NULL : findFloor(getHash(successor));
+        long entry = PartitionBucket.probeEntries(searchedBucket, homeEntry, partitionHash);
+        return PartitionEntry.isVacant(entry) ? NULL : entry;
     }
 
-    /** Returns the entry that follows entry, or NULL. The index must be unchanged since the search that found entry. */
-    long findNext(long entry) {
-        long next = findNextInNode(entry);
-        return next != NULL || getHash(entry) == Long.MAX_VALUE ? next : findCeiling(getHash(entry) + 1);
-    }
-
-    /** Like {@link #findNext}, but returns NULL where that would require a search. */
-    long findNextInNode(long entry) {
-        boolean hasNext = entry >= getAddress(lastSearchedNode) && entry < getLastEntry(lastSearchedNode);
-        return hasNext ? entry + ENTRY_BYTES : NULL;
-    }
-
-    /** The last search must have been for partitionHash, and have found no entry. */
-    void insertAfterSearch(long partitionHash, long rootWord) {
-        newEntry[0] = rootWord;
-        newEntry[1] = partitionHash;
-        if (root == NULL) {
-            root = allocateNode(0, 1);
-            writeEntry(getAddress(root), newEntry);
-        } else {
-            root = insertAfterPath(root, newEntry);
+    /** Returns the first entry that a search would read, or NULL, without reading any bucket. */
+    long findHomeEntry(long partitionHash) {
+        long word = root;
+        int prefixBits = 0;
+        for (; isNode(word); prefixBits += DIGIT_BITS) {
+            word = getLong(getChildAddress(word, getDigit(partitionHash, prefixBits)));
         }
+        searchedBucket = word;
+        return PartitionBucket.getHomeEntry(word, prefixBits, partitionHash);
     }
 
-    /** partitionHash must exceed all present hashes. */
-    void appendPartition(long partitionHash, long rootWord) {
-        for (long node = root; node != NULL; node = getHeight(node) == 0 ? NULL : getLong(getLastEntry(node))) {
-            recordPath(node, getLastEntry(node));
-        }
-        insertAfterSearch(partitionHash, rootWord);
+    long getSearchedBucket() {
+        return searchedBucket;
     }
 
-    /** The partition must be present. */
-    void removePartition(long partitionHash) {
-        findFloor(partitionHash);
-        root = removeAtPath(root);
+    /** Returns the entry of a new partition without rows. The partition must be absent. */
+    long insertPartition(long partitionHash) {
+        root = reserveEntry(root, 0, partitionHash);
+        PartitionEntry.initialize(reservedEntry, partitionHash);
+        return reservedEntry;
+    }
+
+    void removePartition(long entry) {
+        root = removeEntry(root, 0, entry);
     }
 
     /**
-     * Descends for the first count hashes in step, and sets each element of entries to the partition's entry, or to a
-     * neighbor if it is absent. Returns false if the index is empty.
+     * Stores the first entries whose hash is at least minHash in ascending order, and returns their number. That is at
+     * most PartitionBucket.MAX_ENTRY_COUNT, and 0 only if there is none.
      */
-    boolean findFloors(long[] hashes, int count, long[] entries) {
-        if (root == NULL) {
-            return false;
-        }
-        long firstHash = getHash(getAddress(root));
-        Arrays.fill(groupNodes, 0, count, root);
-        Arrays.fill(groupLowHashes, 0, count, firstHash);
-        Arrays.fill(groupHighHashes, 0, count, getHash(getLastEntry(root)));
-        for (int height = getHeight(root); height >= 0; height--) {
-            for (int index = 0; index < count; index++) {
-                long hash = Math.max(hashes[index], firstHash);
-                entries[index] = estimateEntry(groupNodes[index], hash, groupLowHashes[index], groupHighHashes[index]);
-            }
-            if (height == 0) {
-                prefetchEstimates(hashes, count, entries);
-            }
-            for (int index = 0; index < count; index++) {
-                long node = groupNodes[index];
-                long entry = scanToFloor(node, entries[index], Math.max(hashes[index], firstHash));
-                entries[index] = entry;
-                groupNodes[index] = getLong(entry);
-                groupLowHashes[index] = getHash(entry);
-                if (entry != getLastEntry(node)) {
-                    groupHighHashes[index] = getHash(entry + ENTRY_BYTES);
-                }
-            }
-        }
-        return true;
+    int listEntries(long minHash, long[] entries) {
+        return listSubtree(root, 0, minHash, true, entries);
     }
 
-    /**
-     * Loads the estimated entries, corrects each by the hash that it holds, and loads those too. The loops that miss
-     * are short, so that many iterations fit in the processor's reorder buffer.
-     */
-    private void prefetchEstimates(long[] hashes, int count, long[] entries) {
-        long sum = 0;
-        for (int index = 0; index < count; index++) {
-            sum += getHash(entries[index]);
+    private static int listSubtree(long word, int prefixBits, long minHash, boolean hasPrefixOfMin, long[] entries) {
+        if (!isNode(word)) {
+            return PartitionBucket.listEntries(word, minHash, entries);
         }
-        for (int index = 0; index < count; index++) {
-            long node = groupNodes[index];
-            float halfRange = (groupHighHashes[index] - groupLowHashes[index]) >>> 1 | 1;
-            float halfError = (hashes[index] >> 1) - (getHash(entries[index]) >> 1);
-            long entry = entries[index] + (long) (int) (halfError / halfRange * getEntryCount(node)) * ENTRY_BYTES;
-            entries[index] = Math.clamp(entry, getAddress(node), getLastEntry(node));
+        int firstDigit = hasPrefixOfMin ? getDigit(minHash, prefixBits) : 0;
+        int count = 0;
+        for (int digit = firstDigit; digit < CHILD_COUNT && count == 0; digit++) {
+            long child = getLong(getChildAddress(word, digit));
+            count = listSubtree(
+                    child, prefixBits + DIGIT_BITS, minHash, hasPrefixOfMin && digit == firstDigit, entries);
         }
-        for (int index = 0; index < count; index++) {
-            long node = groupNodes[index];
-            sum += getHash(Math.max(entries[index] - PREFETCH_RADIUS_BYTES, getAddress(node)))
-                    + getHash(Math.min(entries[index] + PREFETCH_RADIUS_BYTES, getLastEntry(node)));
-        }
-        prefetchSink = sum;
+        return count;
     }
 
-    private long findFloor(long partitionHash) {
-        long node = root;
-        if (node == NULL) {
+    /** Sets reservedEntry, which the caller must fill at once, and returns the subtree's new word. */
+    private long reserveEntry(long word, int prefixBits, long partitionHash) {
+        if (isNode(word)) {
+            long childAddress = getChildAddress(word, getDigit(partitionHash, prefixBits));
+            setLong(childAddress, reserveEntry(getLong(childAddress), prefixBits + DIGIT_BITS, partitionHash));
+            return word;
+        }
+        if (PartitionBucket.isFull(word)) {
+            int entryCount = PartitionBucket.getEntryCount(word) + 1;
+            long target = entryCount > PartitionBucket.MAX_ENTRY_COUNT
+                    ? allocateNode()
+                    : PartitionBucket.allocateBucket(allocator, entryCount);
+            return reserveEntry(
+                    word == NULL ? target : moveEntries(word, target, prefixBits), prefixBits, partitionHash);
+        }
+        long homeEntry = PartitionBucket.getHomeEntry(word, prefixBits, partitionHash);
+        reservedEntry = PartitionBucket.probeEntries(word, homeEntry, partitionHash);
+        return PartitionBucket.addToEntryCount(word, 1);
+    }
+
+    /** Returns the subtree's new word. */
+    private long removeEntry(long word, int prefixBits, long entry) {
+        if (isNode(word)) {
+            long childAddress = getChildAddress(word, getDigit(PartitionEntry.getHash(entry), prefixBits));
+            setLong(childAddress, removeEntry(getLong(childAddress), prefixBits + DIGIT_BITS, entry));
+            return freeNodeIfEmpty(word);
+        }
+        int entryCount = PartitionBucket.getEntryCount(word) - 1;
+        if (entryCount == 0) {
+            PartitionBucket.freeBucket(allocator, word);
             return NULL;
         }
-        long lowHash = getHash(getAddress(node));
-        if (partitionHash < lowHash) {
-            recordPathBeforeFirstEntry();
-            return NULL;
-        }
-        long highHash = getHash(getLastEntry(node));
-        while (true) {
-            long entry = scanToFloor(node, estimateEntry(node, partitionHash, lowHash, highHash), partitionHash);
-            recordPath(node, entry);
-            if (getHeight(node) == 0) {
-                lastSearchedNode = node;
-                return entry;
+        PartitionBucket.vacateEntry(word, prefixBits, entry);
+        long bucket = PartitionBucket.addToEntryCount(word, -1);
+        return PartitionBucket.isSparse(bucket)
+                ? moveEntries(bucket, PartitionBucket.allocateBucket(allocator, entryCount), prefixBits)
+                : bucket;
+    }
+
+    /** Moves the entries of bucket to an empty subtree, frees bucket, and returns the subtree's new word. */
+    private long moveEntries(long bucket, long emptyWord, int prefixBits) {
+        long word = emptyWord;
+        long end = PartitionBucket.getEnd(bucket);
+        for (long entry = PartitionBucket.getStart(bucket); entry < end; entry += PartitionEntry.BYTES) {
+            if (!PartitionEntry.isVacant(entry)) {
+                word = reserveEntry(word, prefixBits, PartitionEntry.getHash(entry));
+                PartitionEntry.copyEntry(entry, reservedEntry);
             }
-            long child = getLong(entry);
-            lowHash = getHash(entry);
-            highHash = getHash(entry == getLastEntry(node) ? getLastEntry(child) : entry + ENTRY_BYTES);
-            node = child;
         }
+        PartitionBucket.freeBucket(allocator, bucket);
+        return word;
     }
 
-    /** lowHash is the node's first hash, and is at most partitionHash. highHash only guides the estimate. */
-    private static long estimateEntry(long node, long partitionHash, long lowHash, long highHash) {
-        // The differences are unsigned, and the shifts make them fit a signed long.
-        float fraction = (float) ((partitionHash - lowHash) >>> 1) / (float) ((highHash - lowHash) >>> 1 | 1);
-        int estimate = Math.min((int) (fraction * getEntryCount(node)), getEntryCount(node) - 1);
-        return getAddress(node) + (long) estimate * ENTRY_BYTES;
+    private long allocateNode() {
+        long node = -allocator.allocate(NODE_BYTES);
+        for (int digit = 0; digit < CHILD_COUNT; digit++) {
+            setLong(getChildAddress(node, digit), NULL);
+        }
+        return node;
     }
 
-    /** Returns the node's last entry whose hash is at most partitionHash, searching from entry. */
-    private static long scanToFloor(long node, long entry, long partitionHash) {
-        long lastEntry = getLastEntry(node);
-        if (getHash(entry) > partitionHash) {
-            do {
-                entry -= ENTRY_BYTES;
-            } while (getHash(entry) > partitionHash);
-            return entry;
+    private long freeNodeIfEmpty(long node) {
+        for (int digit = 0; digit < CHILD_COUNT; digit++) {
+            if (getLong(getChildAddress(node, digit)) != NULL) {
+                return node;
+            }
         }
-        while (entry != lastEntry && getHash(entry + ENTRY_BYTES) <= partitionHash) {
-            entry += ENTRY_BYTES;
-        }
-        return entry;
+        allocator.free(-node, NODE_BYTES);
+        return NULL;
     }
 
-    private void recordPathBeforeFirstEntry() {
-        long node = root;
-        while (getHeight(node) > 0) {
-            recordPath(node, getAddress(node));
-            node = getLong(getAddress(node));
-        }
-        recordPath(node, getAddress(node) - ENTRY_BYTES);
+    private static boolean isNode(long word) {
+        return word < 0;
     }
 
-    private static long getLastEntry(long node) {
-        return getAddress(node) + (getEntryCount(node) - 1L) * ENTRY_BYTES;
+    private static long getChildAddress(long node, int digit) {
+        return (long) digit * Long.BYTES - node;
+    }
+
+    /** Inverting the sign bit turns signed order into the order of the digits. */
+    private static int getDigit(long partitionHash, int prefixBits) {
+        return (int) ((partitionHash ^ Long.MIN_VALUE) << prefixBits >>> (Long.SIZE - DIGIT_BITS));
     }
 }

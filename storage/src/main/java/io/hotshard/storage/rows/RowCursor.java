@@ -4,46 +4,46 @@ import static io.hotshard.storage.rows.NativeMemory.NULL;
 import static io.hotshard.storage.rows.NativeMemory.getLong;
 
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a partition and then a row, through two direct-mapped caches, so that interleaved accesses to several hot
- * partitions and tables descend no tree.
+ * Finds a partition and then a row. It remembers two leaves of each recently used table of a large partition, so that
+ * appends and repeated accesses descend no tree.
  *
- * <p>The caches hold addresses of tree entries, which move when their tree changes. Versions from one counter
- * invalidate them in constant time: a cached partition is valid if it is newer than the last change to the partition
- * index, and a cached leaf is valid if it has its cached partition's version.
+ * <p>A cached leaf holds addresses of tree entries, which move when their tree changes. It is valid while it has the
+ * tree's version. Trees whose hashes collide share a version.
  */
 final class RowCursor {
-    private static final int CACHE_BITS = 8;
+    private static final int CACHE_BITS = 7;
     private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-    private static final class CachedPartition {
-        long partitionHash;
-        long version;
-        long rootAddress;
-    }
-
     private static final class CachedLeaf {
-        long tag;
-        long version;
+        long partitionHash;
+        long treeVersion = -1;
         long entry;
         /** An entry that holds the leaf's exclusive upper bound, or NULL for the last leaf. */
         long successor;
         /** Only a hint, so it requires no invalidation. */
         int rowIndex;
+
+        boolean containsKey(int tableId, long firstKey, long secondKey) {
+            return !LeafIndex.startsAfter(entry, tableId, firstKey, secondKey)
+                    && (successor == NULL || LeafIndex.startsAfter(successor, tableId, firstKey, secondKey));
+        }
     }
 
     private final PartitionIndex partitionIndex;
     private final LeafIndex leafIndex;
-    private final CachedPartition[] cachedPartitions = new CachedPartition[1 << CACHE_BITS];
-    private final CachedLeaf[] cachedLeaves = new CachedLeaf[1 << CACHE_BITS];
-    private long lastVersion;
-    private long partitionIndexVersion;
-    /** An index, since storing a reference would execute a garbage collector barrier. */
-    private int partitionCacheIndex;
+    private final long[] treeVersions = new long[1 << CACHE_BITS];
+    /** The leaves in which a search ended after the last row, and those of all other searches. */
+    private final CachedLeaf[] appendedLeaves = new CachedLeaf[1 << CACHE_BITS];
 
+    private final CachedLeaf[] searchedLeaves = new CachedLeaf[1 << CACHE_BITS];
+
+    private long partitionHash;
+    private long partitionEntry = NULL;
+    private long lastTreeHash;
     private long leafWordAddress;
-
     /** Written so that the compiler keeps the prefetching loads. */
     @SuppressWarnings("UnusedVariable")
     private int prefetchSink;
@@ -51,68 +51,54 @@ final class RowCursor {
     RowCursor(PartitionIndex partitionIndex, LeafIndex leafIndex) {
         this.partitionIndex = partitionIndex;
         this.leafIndex = leafIndex;
-        Arrays.setAll(cachedPartitions, _ -> new CachedPartition());
-        Arrays.setAll(cachedLeaves, _ -> new CachedLeaf());
+        Arrays.setAll(appendedLeaves, _ -> new CachedLeaf());
+        Arrays.setAll(searchedLeaves, _ -> new CachedLeaf());
     }
 
-    /** Selects a partition and returns the address of its root word, or NULL after a failed search of the index. */
-    long seekPartition(long partitionHash) {
-        partitionCacheIndex = getCacheIndex(partitionHash);
-        CachedPartition partition = cachedPartitions[partitionCacheIndex];
-        if (isValid(partition, partitionHash)) {
-            return partition.rootAddress;
+    /** Selects a partition and returns its {@link PartitionEntry}, or NULL if it is absent. */
+    long seekPartition(long hash) {
+        if (hash != partitionHash || partitionEntry == NULL) {
+            partitionHash = hash;
+            partitionEntry = partitionIndex.findEntry(hash);
         }
-        long rootAddress = partitionIndex.findEntry(partitionHash);
-        if (rootAddress != NULL) {
-            cachePartition(rootAddress);
-            prefetchSink = Leaf.prefetchIfLeaf(getLong(rootAddress));
-        }
-        return rootAddress;
+        return partitionEntry;
     }
 
-    /** Spares a later {@link #seekPartition} the search for this entry of the partition index. */
-    void cachePartition(long entry) {
-        long partitionHash = PartitionIndex.getHash(entry);
-        CachedPartition partition = cachedPartitions[getCacheIndex(partitionHash)];
-        if (!isValid(partition, partitionHash)) {
-            partition.partitionHash = partitionHash;
-            partition.version = ++lastVersion;
-            partition.rootAddress = entry;
+    /** Like {@link #seekPartition}, but adds an absent partition. The caller must then add a row to it. */
+    long seekOrInsertPartition(long hash) {
+        if (seekPartition(hash) == NULL) {
+            partitionEntry = partitionIndex.insertPartition(hash);
+        }
+        return partitionEntry;
+    }
+
+    void removePartitionIfEmpty() {
+        if (PartitionEntry.getRootWord(partitionEntry) == PartitionEntry.NO_LEAF
+                && !PartitionEntry.hasInlineRow(partitionEntry)) {
+            partitionIndex.removePartition(partitionEntry);
+            partitionEntry = NULL;
         }
     }
 
-    /** Selects the key's leaf in the selected partition, which is not inline. Returns as {@link Leaf#findRow} does. */
+    /** Selects the key's leaf in the selected partition, if that has a leaf. Returns as {@link Leaf#findRow} does. */
     int seekRow(int tableId, long firstKey, long secondKey) {
-        CachedPartition partition = cachedPartitions[partitionCacheIndex];
-        // In a two-part key, each firstKey usually has its own active leaf.
-        long tag = partition.partitionHash + tableId + (secondKey == 0 ? 0 : firstKey << Byte.SIZE);
-        CachedLeaf cached = cachedLeaves[getCacheIndex(tag)];
-        if (cached.tag != tag) {
-            cached.tag = tag;
-            cached.rowIndex = (firstKey | secondKey) == 0 ? 0 : Integer.MAX_VALUE;
-        }
-        leafWordAddress = partition.rootAddress;
-        long rootWord = getLong(leafWordAddress);
+        long rootWord = PartitionEntry.getRootWord(partitionEntry);
         if (EntryTree.isNode(rootWord)) {
-            if (cached.version != partition.version || !containsKey(cached, tableId, firstKey, secondKey)) {
-                cached.version = partition.version;
-                cached.entry = leafIndex.findEntry(rootWord, tableId, firstKey, secondKey);
-                cached.successor = leafIndex.findSuccessor(rootWord);
-                prefetchSink = Leaf.prefetchLines(getLong(cached.entry));
-            }
-            leafWordAddress = cached.entry;
+            return seekRowInTree(rootWord, tableId, firstKey, secondKey);
         }
-        int index = Leaf.findRow(getLeaf(), cached.rowIndex, tableId, firstKey, secondKey);
-        cached.rowIndex = index < 0 ? ~index : index;
-        return index;
+        leafWordAddress = partitionEntry;
+        return rootWord == PartitionEntry.NO_LEAF
+                ? ~0
+                : Leaf.findRow(Leaf.getAddress(rootWord), Integer.MAX_VALUE, tableId, firstKey, secondKey);
     }
 
-    boolean isCached(long partitionHash) {
-        return isValid(cachedPartitions[getCacheIndex(partitionHash)], partitionHash);
+    /** Returns whether the key's leaf was used recently. Table 0 stands for any row of a partition with a tree. */
+    boolean isLeafCached(long hash, int tableId, long firstKey, long secondKey) {
+        return hash == lastTreeHash && (tableId == 0 || findCachedLeaf(hash, tableId, firstKey, secondKey) != null);
     }
 
     long getRootAddress() {
-        return cachedPartitions[partitionCacheIndex].rootAddress;
+        return partitionEntry;
     }
 
     /** Returns the address of the word that refers to the selected leaf. */
@@ -124,23 +110,60 @@ final class RowCursor {
         return Leaf.getAddress(getLong(leafWordAddress));
     }
 
-    /** Must follow each insertion into or removal from the partition index. */
-    void invalidatePartitions() {
-        partitionIndexVersion = lastVersion;
-    }
-
     /** Must follow each insertion or removal of a leaf in the selected partition. */
     void invalidateLeaves() {
-        cachedPartitions[partitionCacheIndex].version = ++lastVersion;
+        treeVersions[getCacheIndex(partitionHash)]++;
     }
 
-    private boolean isValid(CachedPartition partition, long partitionHash) {
-        return partition.partitionHash == partitionHash && partition.version > partitionIndexVersion;
+    private int seekRowInTree(long root, int tableId, long firstKey, long secondKey) {
+        lastTreeHash = partitionHash;
+        CachedLeaf cached = findCachedLeaf(partitionHash, tableId, firstKey, secondKey);
+        if (cached == null) {
+            return descendToRow(root, tableId, firstKey, secondKey);
+        }
+        leafWordAddress = cached.entry;
+        int index = Leaf.findRow(getLeaf(), cached.rowIndex, tableId, firstKey, secondKey);
+        cached.rowIndex = index < 0 ? ~index : index;
+        return index;
     }
 
-    private static boolean containsKey(CachedLeaf cached, int tableId, long firstKey, long secondKey) {
-        return !LeafIndex.startsAfter(cached.entry, tableId, firstKey, secondKey)
-                && (cached.successor == NULL || LeafIndex.startsAfter(cached.successor, tableId, firstKey, secondKey));
+    private int descendToRow(long root, int tableId, long firstKey, long secondKey) {
+        leafWordAddress = leafIndex.findEntry(root, tableId, firstKey, secondKey);
+        prefetchSink = Leaf.prefetchLines(getLong(leafWordAddress));
+        long successor = leafIndex.findSuccessor(root);
+        int rowCount = Leaf.getRowCount(getLeaf());
+        int hintIndex = successor == NULL
+                ? rowCount
+                : LeafIndex.interpolateIndex(leafWordAddress, successor, rowCount, firstKey);
+        int index = Leaf.findRow(getLeaf(), hintIndex < 0 ? rowCount : hintIndex, tableId, firstKey, secondKey);
+
+        CachedLeaf[] cache = ~index == rowCount ? appendedLeaves : searchedLeaves;
+        CachedLeaf cached = cache[getLeafCacheIndex(partitionHash, tableId, firstKey, secondKey)];
+        cached.partitionHash = partitionHash;
+        cached.treeVersion = treeVersions[getCacheIndex(partitionHash)];
+        cached.entry = leafWordAddress;
+        cached.successor = successor;
+        cached.rowIndex = index < 0 ? ~index : index;
+        return index;
+    }
+
+    private @Nullable CachedLeaf findCachedLeaf(long hash, int tableId, long firstKey, long secondKey) {
+        int cacheIndex = getLeafCacheIndex(hash, tableId, firstKey, secondKey);
+        CachedLeaf cached = appendedLeaves[cacheIndex];
+        if (isValid(cached, hash) && cached.containsKey(tableId, firstKey, secondKey)) {
+            return cached;
+        }
+        cached = searchedLeaves[cacheIndex];
+        return isValid(cached, hash) && cached.containsKey(tableId, firstKey, secondKey) ? cached : null;
+    }
+
+    private boolean isValid(CachedLeaf cached, long hash) {
+        return cached.partitionHash == hash && cached.treeVersion == treeVersions[getCacheIndex(hash)];
+    }
+
+    /** In a two-part key, each firstKey usually has its own active leaf. */
+    private static int getLeafCacheIndex(long hash, int tableId, long firstKey, long secondKey) {
+        return getCacheIndex(hash + tableId + (secondKey == 0 ? 0 : firstKey << Byte.SIZE));
     }
 
     private static int getCacheIndex(long tag) {

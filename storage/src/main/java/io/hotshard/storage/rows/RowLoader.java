@@ -11,14 +11,14 @@ public final class RowLoader {
     private final PartitionIndex partitionIndex;
     private final LeafIndex leafIndex;
     private final LeafResizer resizer;
-    /** Holds at least the previous row, once there is one. */
     private final long stagingLeaf;
 
-    private long currentHash;
-    /** The current partition's finished leaves, or NULL. */
-    private long rootWord = NULL;
-    /** The current partition's root word if its only row so far can be inline, and otherwise NULL. */
-    private long inlineWord = NULL;
+    /** The entry of the previous row's partition, or NULL, and that row's key. */
+    private long partitionEntry = NULL;
+
+    private int previousTableId;
+    private long previousFirstKey;
+    private long previousSecondKey;
 
     RowLoader(BlockAllocator allocator, PartitionIndex partitionIndex, LeafIndex leafIndex, LeafResizer resizer) {
         this.allocator = allocator;
@@ -33,66 +33,63 @@ public final class RowLoader {
             long partitionHash, int tableId, long firstKey, long secondKey, byte[] value, int offset, int length) {
         OffHeapRowStore.checkTableId(tableId);
         OffHeapRowStore.checkValue(value, offset, length);
-        boolean isFirstRow = Leaf.getRowCount(stagingLeaf) == 0;
-        if (!isFirstRow) {
-            checkOrder(partitionHash, tableId, firstKey, secondKey);
+        checkOrder(partitionHash, tableId, firstKey, secondKey);
+        if (partitionEntry == NULL || partitionHash != PartitionEntry.getHash(partitionEntry)) {
+            finishLeaf();
+            partitionEntry = partitionIndex.insertPartition(partitionHash);
         }
-        if (isFirstRow || partitionHash != currentHash) {
-            finishPartition();
-            currentHash = partitionHash;
-            if (InlineRow.canHold(firstKey, secondKey, length)) {
-                inlineWord = InlineRow.packRow(tableId, value, offset, length);
-            }
-        } else {
-            inlineWord = NULL;
-            if (Leaf.getFreeBytes(stagingLeaf) < Leaf.getRowBytes(length)) {
-                finishLeaf();
-            }
+        resizer.addToRowCount(tableId, 1);
+        if (PartitionEntry.canInline(firstKey, secondKey, length) && !PartitionEntry.hasInlineRow(partitionEntry)) {
+            PartitionEntry.setInlineRow(partitionEntry, tableId, value, offset, length);
+            return;
+        }
+        if (Leaf.getFreeBytes(stagingLeaf) < Leaf.getRowBytes(length)) {
+            finishLeaf();
         }
         long slot = Leaf.insertRow(stagingLeaf, Leaf.getRowCount(stagingLeaf), tableId, firstKey, secondKey, length);
         resizer.writeValue(stagingLeaf, slot, value, offset, length);
-        resizer.addToRowCount(tableId, 1);
     }
 
     /** Makes the store usable, and this loader unusable. */
     public void finishLoading() {
-        finishPartition();
+        finishLeaf();
         allocator.free(stagingLeaf, Leaf.MAX_BYTES);
     }
 
     private void checkOrder(long partitionHash, int tableId, long firstKey, long secondKey) {
-        long lastSlot = Leaf.getSlot(stagingLeaf, Leaf.getRowCount(stagingLeaf) - 1);
-        if (partitionHash < currentHash
-                || (partitionHash == currentHash && Leaf.compareKey(lastSlot, tableId, firstKey, secondKey) >= 0)) {
+        boolean isLaterKey = tableId != previousTableId
+                ? tableId > previousTableId
+                : firstKey != previousFirstKey ? firstKey > previousFirstKey : secondKey > previousSecondKey;
+        int hashOrder =
+                partitionEntry == NULL ? 1 : Long.compare(partitionHash, PartitionEntry.getHash(partitionEntry));
+        if (hashOrder < 0 || (hashOrder == 0 && !isLaterKey)) {
             throw new IllegalStateException("the row with partitionHash=" + partitionHash + " tableId=" + tableId
                     + " firstKey=" + firstKey + " secondKey=" + secondKey + " does not follow the previous row");
         }
-    }
-
-    private void finishPartition() {
-        if (Leaf.getRowCount(stagingLeaf) == 0) {
-            return;
-        }
-        if (inlineWord == NULL) {
-            finishLeaf();
-        } else {
-            rootWord = inlineWord;
-            Leaf.initialize(stagingLeaf, Leaf.MAX_BYTES);
-        }
-        partitionIndex.appendPartition(currentHash, rootWord);
-        rootWord = NULL;
-        inlineWord = NULL;
+        previousTableId = tableId;
+        previousFirstKey = firstKey;
+        previousSecondKey = secondKey;
     }
 
     private void finishLeaf() {
+        if (Leaf.getRowCount(stagingLeaf) == 0) {
+            return;
+        }
         long leaf = resizer.allocateLeaf(Leaf.getLiveBytes(stagingLeaf) - Leaf.HEADER_BYTES);
         Leaf.copyRows(stagingLeaf, 0, Leaf.getRowCount(stagingLeaf), leaf);
         Leaf.initialize(stagingLeaf, Leaf.MAX_BYTES);
         long reference = Leaf.packReference(leaf);
         long slot = Leaf.getSlot(leaf, 0);
-        rootWord = rootWord == NULL
-                ? reference
-                : leafIndex.insertLeaf(
-                        rootWord, reference, Leaf.getTableId(slot), Leaf.getFirstKey(slot), Leaf.getSecondKey(slot));
+        long rootWord = PartitionEntry.getRootWord(partitionEntry);
+        PartitionEntry.setRootWord(
+                partitionEntry,
+                rootWord == PartitionEntry.NO_LEAF
+                        ? reference
+                        : leafIndex.insertLeaf(
+                                rootWord,
+                                reference,
+                                Leaf.getTableId(slot),
+                                Leaf.getFirstKey(slot),
+                                Leaf.getSecondKey(slot)));
     }
 }

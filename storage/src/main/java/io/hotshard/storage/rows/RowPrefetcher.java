@@ -1,103 +1,119 @@
 package io.hotshard.storage.rows;
 
+import static io.hotshard.storage.rows.NativeMemory.NULL;
+import static io.hotshard.storage.rows.NativeMemory.getLong;
+
 import java.util.Arrays;
 
 /**
- * Loads the leaves of a group of keys into the processor's cache. Finding a cold row takes two to five dependent cache
+ * Loads the rows of a group of keys into the processor's cache. Finding a cold row takes one to five dependent cache
  * misses. Here all keys descend one level at a time, with the loads that miss in loops of their own, so the processor
  * overlaps the misses of different keys.
  */
 final class RowPrefetcher {
-    static final int MAX_KEY_COUNT = 64;
+    private static final int MAX_KEY_COUNT = 64;
 
     private final PartitionIndex partitionIndex;
-    private final RowCursor cursor;
-    /** Consecutive keys of one partition share an element. */
-    private final long[] partitionHashes = new long[MAX_KEY_COUNT];
-
-    private final long[] partitionEntries = new long[MAX_KEY_COUNT];
     private final Search[] searches = new Search[MAX_KEY_COUNT];
-    private int partitionCount;
     private int keyCount;
 
     /** Written so that the compiler keeps the prefetching loads. */
     @SuppressWarnings("UnusedVariable")
-    private int prefetchSink;
+    private long prefetchSink;
 
     private static final class Search {
-        int groupIndex;
+        long partitionHash;
         int tableId;
         long firstKey;
         long secondKey;
-        /** The node or leaf that the search has reached. */
-        long word;
+        long bucket;
+        /** The home entry, and then the node or the leaf that the search has reached. NULL once it has ended. */
+        long position;
     }
 
-    RowPrefetcher(PartitionIndex partitionIndex, RowCursor cursor) {
-        this.cursor = cursor;
+    RowPrefetcher(PartitionIndex partitionIndex) {
         this.partitionIndex = partitionIndex;
         Arrays.setAll(searches, _ -> new Search());
     }
 
     void addKey(long partitionHash, int tableId, long firstKey, long secondKey) {
-        if (partitionCount == 0 || partitionHashes[partitionCount - 1] != partitionHash) {
-            partitionHashes[partitionCount++] = partitionHash;
-        }
         Search search = searches[keyCount++];
-        search.groupIndex = partitionCount - 1;
+        search.partitionHash = partitionHash;
         search.tableId = tableId;
         search.firstKey = firstKey;
         search.secondKey = secondKey;
         if (keyCount == MAX_KEY_COUNT) {
-            loadLeaves();
+            loadRows();
         }
     }
 
-    void loadLeaves() {
+    void loadRows() {
         // A single key has no other key's misses to overlap with.
-        if (keyCount > 1 && partitionIndex.findFloors(partitionHashes, partitionCount, partitionEntries)) {
-            for (int index = 0; index < partitionCount; index++) {
-                cursor.cachePartition(partitionEntries[index]);
-            }
+        if (keyCount > 1) {
+            loadPartitionEntries();
             for (int index = 0; index < keyCount; index++) {
-                searches[index].word = NativeMemory.getLong(partitionEntries[searches[index].groupIndex]);
+                searches[index].position = findRootWord(searches[index]);
             }
-            do {
-                loadReachedBlocks();
-            } while (descendOneLevel());
+            while (loadReachedLeaves()) {
+                descendOneLevel();
+            }
         }
-        partitionCount = 0;
         keyCount = 0;
     }
 
-    private void loadReachedBlocks() {
-        int sum = 0;
-        long previousWord = 0;
+    private void loadPartitionEntries() {
         for (int index = 0; index < keyCount; index++) {
-            long word = searches[index].word;
-            if (word != previousWord) {
-                sum += EntryTree.isNode(word) ? LeafIndex.prefetchNode(word) : Leaf.prefetchIfLeaf(word);
-                previousWord = word;
+            Search search = searches[index];
+            search.position = partitionIndex.findHomeEntry(search.partitionHash);
+            search.bucket = partitionIndex.getSearchedBucket();
+        }
+        long sum = 0;
+        for (int index = 0; index < keyCount; index++) {
+            Search search = searches[index];
+            if (search.position != NULL) {
+                // A probe often continues in the next cache line.
+                long lastEntry = PartitionBucket.getEnd(search.bucket) - PartitionEntry.BYTES;
+                sum += getLong(search.position)
+                        + getLong(Math.min(search.position + 2 * PartitionEntry.BYTES, lastEntry));
             }
         }
         prefetchSink = sum;
     }
 
-    /** Drops the searches that have reached their leaf, and returns whether any remains. */
-    private boolean descendOneLevel() {
-        int remainingCount = 0;
+    private long findRootWord(Search search) {
+        if (search.position == NULL) {
+            return NULL;
+        }
+        long entry = PartitionBucket.probeEntries(search.bucket, search.position, search.partitionHash);
+        return PartitionEntry.hasInlineKey(entry, search.tableId, search.firstKey, search.secondKey)
+                ? NULL
+                : Math.max(NULL, PartitionEntry.getRootWord(entry));
+    }
+
+    /** Ends the searches that have reached their leaf, and returns whether any remains. */
+    private boolean loadReachedLeaves() {
+        boolean hasNode = false;
+        long sum = 0;
         for (int index = 0; index < keyCount; index++) {
-            Search search = searches[index];
-            if (EntryTree.isNode(search.word)) {
-                Search next = searches[remainingCount++];
-                next.word = NativeMemory.getLong(
-                        LeafIndex.findEntryInNode(search.word, search.tableId, search.firstKey, search.secondKey));
-                next.tableId = search.tableId;
-                next.firstKey = search.firstKey;
-                next.secondKey = search.secondKey;
+            long word = searches[index].position;
+            if (EntryTree.isNode(word)) {
+                hasNode = true;
+            } else if (word != NULL) {
+                sum += Leaf.prefetchLines(word);
+                searches[index].position = NULL;
             }
         }
-        keyCount = remainingCount;
-        return remainingCount > 0;
+        prefetchSink = sum;
+        return hasNode;
+    }
+
+    private void descendOneLevel() {
+        for (int index = 0; index < keyCount; index++) {
+            Search search = searches[index];
+            if (search.position != NULL) {
+                search.position = getLong(
+                        LeafIndex.findEntryInNode(search.position, search.tableId, search.firstKey, search.secondKey));
+            }
+        }
     }
 }

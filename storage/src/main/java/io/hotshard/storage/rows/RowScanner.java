@@ -11,7 +11,6 @@ final class RowScanner {
 
     private static final int BUFFER_BYTES = 256;
     private static final int MAX_BUFFER_BYTES = 64 * 1024;
-    private static final int PREFETCH_PARTITION_COUNT = 16;
     private static final byte[] NO_BUFFER = {};
 
     private final PartitionIndex partitionIndex;
@@ -28,34 +27,45 @@ final class RowScanner {
     }
 
     void scanAll(long partitionHash, int tableId, long firstKey, long secondKey, RowVisitor visitor) {
-        long entry = partitionIndex.findCeiling(partitionHash);
-        for (int partitionCount = 0; entry != NULL; partitionCount++) {
-            if (partitionCount % PREFETCH_PARTITION_COUNT == 0) {
-                prefetchPartitions(entry);
+        long[] entries = new long[PartitionBucket.MAX_ENTRY_COUNT];
+        int entryCount = partitionIndex.listEntries(partitionHash, entries);
+        while (entryCount > 0) {
+            prefetchLeaves(entries, entryCount);
+            for (int index = 0; index < entryCount; index++) {
+                boolean shouldContinue = PartitionEntry.getHash(entries[index]) == partitionHash
+                        ? scanTables(entries[index], tableId, firstKey, secondKey, MAX_TABLE_ID, visitor)
+                        : scanTables(entries[index], 0, Long.MIN_VALUE, Long.MIN_VALUE, MAX_TABLE_ID, visitor);
+                if (!shouldContinue) {
+                    return;
+                }
             }
-            long entryHash = PartitionIndex.getHash(entry);
-            boolean shouldContinue = entryHash == partitionHash
-                    ? scanTables(entry, tableId, firstKey, secondKey, MAX_TABLE_ID, visitor)
-                    : scanTables(entry, 0, Long.MIN_VALUE, Long.MIN_VALUE, MAX_TABLE_ID, visitor);
-            if (!shouldContinue) {
-                return;
-            }
-            entry = partitionIndex.findNext(entry);
+            long lastHash = PartitionEntry.getHash(entries[entryCount - 1]);
+            entryCount = lastHash == Long.MAX_VALUE ? 0 : partitionIndex.listEntries(lastHash + 1, entries);
         }
     }
 
     /** Visits one partition's rows from the key to the end of lastTableId. Returns false if the visitor does. */
-    boolean scanTables(
-            long partitionEntry, int tableId, long firstKey, long secondKey, int lastTableId, RowVisitor visitor) {
-        long partitionHash = PartitionIndex.getHash(partitionEntry);
-        long rootWord = getLong(partitionEntry);
-        if (InlineRow.isInline(rootWord)) {
-            int rowTableId = InlineRow.getTableId(rootWord);
-            boolean isInRange = rowTableId == tableId
-                    ? firstKey < 0 || (firstKey == 0 && secondKey <= 0)
-                    : rowTableId > tableId && rowTableId <= lastTableId;
-            int length = InlineRow.getLength(rootWord);
-            return !isInRange || visitRow(partitionHash, rowTableId, 0, 0, partitionEntry, length, visitor);
+    boolean scanTables(long entry, int tableId, long firstKey, long secondKey, int lastTableId, RowVisitor visitor) {
+        int inlineTableId = PartitionEntry.getInlineTableId(entry);
+        boolean includesInlineKey = inlineTableId == tableId
+                ? firstKey < 0 || (firstKey == 0 && secondKey <= 0)
+                : inlineTableId > tableId && inlineTableId <= lastTableId;
+        if (!includesInlineKey || !PartitionEntry.hasInlineRow(entry)) {
+            return scanLeaves(entry, tableId, firstKey, secondKey, lastTableId, Long.MAX_VALUE, visitor);
+        }
+        long valueAddress = PartitionEntry.getInlineValueAddress(entry);
+        int length = PartitionEntry.getInlineLength(entry);
+        return scanLeaves(entry, tableId, firstKey, secondKey, inlineTableId, 0, visitor)
+                && visitRow(PartitionEntry.getHash(entry), inlineTableId, 0, 0, valueAddress, length, visitor)
+                && scanLeaves(entry, inlineTableId, 0, 0, lastTableId, Long.MAX_VALUE, visitor);
+    }
+
+    /** Visits the rows in leaves from the key through (lastTableId, lastKey, lastKey). */
+    private boolean scanLeaves(
+            long entry, int tableId, long firstKey, long secondKey, int lastTableId, long lastKey, RowVisitor visitor) {
+        long rootWord = PartitionEntry.getRootWord(entry);
+        if (rootWord == PartitionEntry.NO_LEAF) {
+            return true;
         }
         boolean isTree = EntryTree.isNode(rootWord);
         long leaf = Leaf.getAddress(
@@ -64,10 +74,10 @@ final class RowScanner {
         int fromIndex = index < 0 ? ~index : index;
         while (true) {
             long successor = isTree ? leafIndex.findSuccessor(rootWord) : NULL;
-            if (!scanLeaf(partitionHash, leaf, fromIndex, lastTableId, visitor)) {
+            if (!scanLeaf(PartitionEntry.getHash(entry), leaf, fromIndex, lastTableId, lastKey, visitor)) {
                 return false;
             }
-            if (successor == NULL || LeafIndex.getTableId(successor) > lastTableId) {
+            if (successor == NULL || LeafIndex.startsAfter(successor, lastTableId, lastKey, lastKey)) {
                 return true;
             }
             leaf = Leaf.getAddress(getLong(leafIndex.findEntryByKeyOf(rootWord, successor)));
@@ -76,20 +86,22 @@ final class RowScanner {
     }
 
     /** Overlaps the cache misses on the leaves of consecutive small partitions. */
-    private void prefetchPartitions(long firstEntry) {
-        long entry = firstEntry;
-        for (int i = 0; i < PREFETCH_PARTITION_COUNT && entry != NULL; i++) {
-            prefetchSink += Leaf.prefetchIfLeaf(getLong(entry));
-            entry = partitionIndex.findNextInNode(entry);
+    private void prefetchLeaves(long[] entries, int entryCount) {
+        for (int index = 0; index < entryCount; index++) {
+            long rootWord = PartitionEntry.getRootWord(entries[index]);
+            if (rootWord != PartitionEntry.NO_LEAF && !EntryTree.isNode(rootWord)) {
+                prefetchSink += Leaf.prefetchLines(rootWord);
+            }
         }
     }
 
-    private boolean scanLeaf(long partitionHash, long leaf, int fromIndex, int lastTableId, RowVisitor visitor) {
+    private boolean scanLeaf(
+            long partitionHash, long leaf, int fromIndex, int lastTableId, long lastKey, RowVisitor visitor) {
         int rowCount = Leaf.getRowCount(leaf);
         for (int index = fromIndex; index < rowCount; index++) {
             long slot = Leaf.getSlot(leaf, index);
             int tableId = Leaf.getTableId(slot);
-            if (tableId > lastTableId) {
+            if (Leaf.compareKey(slot, lastTableId, lastKey, lastKey) > 0) {
                 break;
             }
             long address = Leaf.getValueAddress(leaf, slot);
