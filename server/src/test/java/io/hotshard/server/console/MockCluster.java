@@ -91,7 +91,7 @@ final class MockCluster implements AutoCloseable {
                 .map(shard -> formatReplica(shard.shardId(), nodeId))
                 .collect(Collectors.joining(","));
         return """
-                {"nodeId": %d, "partitionKinds": [], "closedShards": [], "shards": [%s]}""".formatted(nodeId, replicas);
+                {"nodeId": %d, "partitionKinds": [], "closedShards": [], "quarantines": [], "shards": [%s]}""".formatted(nodeId, replicas);
     }
 
     private String formatReplica(int shardId, int nodeId) {
