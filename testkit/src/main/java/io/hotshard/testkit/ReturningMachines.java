@@ -48,8 +48,8 @@ final class ReturningMachines {
         restoredNodeId = voterNodeIds.get(random.nextInt(voterNodeIds.size()));
     }
 
-    /** Returns once each node has one machine again, and the network is connected. */
-    void injectFault() {
+    /** Stops early if the cluster does not become healthy. Call {@link #returnMachines} directly afterwards. */
+    void replaceVoters() {
         DiskImage backup = cluster.getNodes().get(restoredNodeId).copyDisk();
         int absentCount = random.nextInt(1, voterNodeIds.size() + 1);
         runForRandomDuration();
@@ -68,6 +68,10 @@ final class ReturningMachines {
                             && machine != returningMachines.getLast())
                     .forEach(SimulatedNode::destroyMachine);
         }
+    }
+
+    /** Afterwards each node has one machine again, and the network is connected. */
+    void returnMachines() {
         returnInPartition();
         runForRandomDuration();
         mixRoutes();
@@ -179,11 +183,19 @@ final class ReturningMachines {
     /** Returns false after HEALTH_TIMEOUT_MS, since other faults are active. */
     private boolean waitUntilHealthy() {
         for (int elapsedMs = 0;
-                elapsedMs < HEALTH_TIMEOUT_MS && !cluster.isHealthy();
+                elapsedMs < HEALTH_TIMEOUT_MS && !isHealthyWithoutReturningMachines();
                 elapsedMs += HEALTH_POLL_INTERVAL_MS) {
             timeAdvancer.accept(HEALTH_POLL_INTERVAL_MS);
         }
-        return cluster.isHealthy();
+        return isHealthyWithoutReturningMachines();
+    }
+
+    /** A paused leader still reports healthy followers, so the statuses alone do not show a finished repair. */
+    private boolean isHealthyWithoutReturningMachines() {
+        return cluster.isHealthy()
+                && cluster.getShards().stream()
+                        .flatMap(shard -> shard.getHosts().stream())
+                        .noneMatch(host -> returningMachines.contains(host.getNode()));
     }
 
     private void runForRandomDuration() {

@@ -82,25 +82,17 @@ public final class Simulation {
     private Summary runPhases() {
         // After a lost disk, a restart can block a shard until the liveness phase.
         boolean damagesDisks = random.nextInt(5) < 2;
-        boolean returnsMachines = !damagesDisks && random.nextInt(3) == 0;
         startTraffic();
-        if (operator != null) {
-            if (returnsMachines) {
-                operator.disableDiskDamage();
-                operator.addSpareNodes();
-            }
-            operator.scheduleNextAction();
-        }
         int durationMs = random.nextInt(2000, 8000);
         if (cluster.getOptions().relayOptions() != null) {
             new FanInGenerator(cluster, random.split()).scheduleNextLoad();
             durationMs += random.nextBoolean() ? RELAY_SWITCH_OFF_DELAY_MS : 0;
         }
-        Predicate<Fault> filter = fault -> damagesDisks || !fault.damagesDisk();
-        if (returnsMachines) {
-            runWithFaults(filter, new ReturningMachines(cluster, random.split(), this::runWithChecks)::injectFault);
+        if (!damagesDisks && random.nextInt(3) == 0) {
+            runWithReturningMachines();
         } else {
-            runWithFaults(filter, durationMs);
+            startOperator();
+            runWithFaults(fault -> damagesDisks || !fault.damagesDisk(), durationMs);
         }
         if (operator != null) {
             operator.stopActions();
@@ -114,6 +106,32 @@ public final class Simulation {
                 cluster.getLatestState().getVersion(),
                 cluster.getRelayCounts().callFrameCount,
                 cluster.getRelayCounts().linkFrameCount);
+    }
+
+    private void runWithReturningMachines() {
+        if (operator != null) {
+            operator.disableDiskDamage();
+            operator.addSpareNodes();
+        }
+        ReturningMachines machines = new ReturningMachines(cluster, random.split(), this::runWithChecks);
+        // A restart during a replacement blocks the shard, so several replacements rarely complete among other faults.
+        boolean replacesBeforeFaults = random.nextInt(3) > 0;
+        if (replacesBeforeFaults) {
+            machines.replaceVoters();
+        }
+        startOperator();
+        runWithFaults(fault -> !fault.damagesDisk(), () -> {
+            if (!replacesBeforeFaults) {
+                machines.replaceVoters();
+            }
+            machines.returnMachines();
+        });
+    }
+
+    private void startOperator() {
+        if (operator != null) {
+            operator.scheduleNextAction();
+        }
     }
 
     /** Loads the workload's data, and submits its requests until the liveness phase. */
