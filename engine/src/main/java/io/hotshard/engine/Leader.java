@@ -29,7 +29,6 @@ import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.ExportFrame;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.replication.Replica;
-import io.hotshard.storage.rows.RowStore;
 import java.util.function.Supplier;
 
 /** One term of leadership. It holds all state that is not replicated, so stepping down drops it in one piece. */
@@ -59,7 +58,7 @@ final class Leader {
     private final Ownership ownership;
     private final Loans loans;
     private final Moves moves;
-    private final RowStore rows;
+
     private final Executor executor;
     private final AdmissionQueue.CallHandler callHandler = this::startCall;
     private long catalogVersion;
@@ -89,11 +88,11 @@ final class Leader {
         EffectWriter effects = pipeline.getEffects();
         MoveTable moveTable = new MoveTable(effects);
         WriteLimits limits = context.writeLimits();
-        this.rows = effects.getRows();
+
         this.histories = new Histories(shardId, term, context.random().nextInt(), pipeline, metadata);
         this.links = new ShardLinks(shardId, term, directory, context.network(), pipeline, histories);
         this.ownership = new Ownership(shardId, term, moveTable, context.foundingDirectory(), directory.get());
-        this.loans = new Loans(ownership, links, effects, metadata, () -> limits.getGrowthRefusal() == null);
+        this.loans = new Loans(clock, ownership, links, effects, metadata, () -> limits.getGrowthRefusal() == null);
         this.moves = new Moves(new MoveContext(
                 moveTable,
                 ownership,
@@ -168,12 +167,7 @@ final class Leader {
         if (link == null) {
             return;
         }
-        for (LinkMessage message : decoded.messages()) {
-            if (message instanceof LoanMessage.Acquire acquire) {
-                rows.queuePrefetch(acquire.keys()[0].partitionHash());
-            }
-        }
-        rows.runPrefetches();
+
         for (LinkMessage message : decoded.messages()) {
             if (message instanceof LoanMessage loanMessage) {
                 loans.handleMessage(link, loanMessage);

@@ -47,13 +47,14 @@ final class ContentionCostTest {
                 HeldFrames returns = scenario.network.holdMessages(Return.class);
                 scenario.sendCall(INCREMENT, THIRD, scenario.getCounterId(OWNER, 0))
                         .awaitCount();
+                DirectCall scan = scenario.sendCall(SCAN, OWNER);
+                scenario.cluster.runFor(5);
                 HeldFrames acquires = scenario.network.holdMessages(Acquire.class);
                 List<DirectCall> reads = scenario.getCounterIds(OWNER, 1, callCount).stream()
                         .map(counterId -> scenario.sendCall(READ, HOME, counterId))
                         .toList();
                 scenario.waitUntil(() -> scenario.getStatistics(HOME).parkedCallCount() == callCount);
 
-                DirectCall scan = scenario.sendCall(SCAN, OWNER);
                 scenario.runForRoundTrip();
                 acquires.releaseFrames();
                 acquires.releaseFrames();

@@ -3,7 +3,6 @@ package io.hotshard.testkit;
 import static io.hotshard.testkit.CounterApplication.COUNTERS;
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
 import static io.hotshard.testkit.CounterApplication.READ;
-import static io.hotshard.testkit.CounterApplication.REQUIRE_COUNTER;
 import static io.hotshard.testkit.CounterApplication.SCAN;
 import static io.hotshard.testkit.Scenario.HOME;
 import static io.hotshard.testkit.Scenario.OWNER;
@@ -328,19 +327,6 @@ final class LoanScenarioTest {
     }
 
     @Test
-    void returnsHigherRowBeforeWaitingForLowerRow() {
-        scenario.sendCall(INCREMENT, THIRD, higherCounter).awaitResult();
-        HeldFrames acquires = network.holdFrames(frame -> frame.isFromShardToShard(HOME, OWNER));
-        DirectCall increment = scenario.sendCall(REQUIRE_COUNTER, HOME, higherCounter, counter);
-        acquires.waitForFrames(1);
-        scenario.runForRoundTrip();
-        assertEquals(0, scenario.getStatistics(THIRD).lentRowCount());
-
-        acquires.releaseFrames();
-        assertEquals(List.of(2L, 1L), increment.awaitCounts());
-    }
-
-    @Test
     void returnsUnusedRowWhileAnotherOwnerIsUnreachable() {
         HeldFrames acquires = network.holdFrames(frame -> frame.isFromShardToShard(HOME, THIRD));
         DirectCall blockedIncrement = scenario.sendCall(INCREMENT, HOME, counter, higherCounter);
@@ -376,8 +362,9 @@ final class LoanScenarioTest {
         }
         returns.releaseFrames();
 
+        // The last call shares the turn of the older call of its shard.
         assertEquals(
-                List.of(1L, 2L, 3L, 4L, 5L),
+                List.of(1L, 2L, 3L, 5L, 4L),
                 calls.stream().map(DirectCall::awaitCount).toList());
     }
 

@@ -17,6 +17,7 @@ final class Wallets {
     }
 
     static Result<Empty> transferFunds(TransactionContext context, TransferFundsRequest request) {
+        context.prefetch(WALLETS, request.toFanId());
         Wallet sender = context.get(WALLETS, request.fromFanId());
         if (sender == null || sender.balanceCents() < request.amountCents()) {
             return Rejection.INSUFFICIENT_FUNDS.toResult();

@@ -12,12 +12,12 @@ import io.hotshard.api.Outcome;
 import io.hotshard.api.Priority;
 import io.hotshard.engine.LinkFrame;
 import io.hotshard.engine.batch.BatchFormat;
-import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.history.HistoryHeader;
 import io.hotshard.engine.history.HistoryPosition;
 import io.hotshard.engine.link.LinkHeader;
 import io.hotshard.engine.link.LinkMessage;
 import io.hotshard.engine.loan.LoanMessage;
+import io.hotshard.engine.loan.RowKeys;
 import io.hotshard.engine.move.Claim;
 import io.hotshard.engine.move.MoveMessage;
 import io.hotshard.protocol.CallError;
@@ -43,14 +43,18 @@ final class DecoderFuzzTest {
     private static final ShardRange RANGE = new ShardRange(-5, 5, 1);
 
     static List<LinkMessage> createLinkMessages() {
-        RowKey key = new RowKey(7, 1, -2, 3);
+        RowKeys keys = new RowKeys(2);
+        keys.addKey(7, 1, -2, 3);
+        keys.addKey(7, 2, 0, 0);
         return List.of(
-                new LoanMessage.Acquire(1, false, new RowKey[] {key, key}),
-                new LoanMessage.Grant(1, 2, 3, true, new byte[][] {VALUE, null}),
+                new LoanMessage.Acquire(1, 2, 0b101, keys),
+                new LoanMessage.Grant(1, 2, 3, true, 0b101, new byte[] {1, 2, 7, 7, 0}),
+                new LoanMessage.Contention(1, 2, 0b100, 3),
+                new LoanMessage.Return(1, new byte[] {0, 0x40, 1, (byte) 0x82, 1, 2, 7, 7}),
                 new LoanMessage.Return(1, new byte[] {1, 3, 1, 2, 7, 7, 0, 2, 0}),
                 new LoanMessage.ReturnAck(1),
-                new LoanMessage.Recall(1, 2, 3),
-                new LoanMessage.Redirect(1, 2, RANGE),
+                new LoanMessage.Recall(1, 2, 3, 0b101),
+                new LoanMessage.Redirect(1, 2, 0b100, RANGE),
                 new MoveMessage.Begin(1, RANGE),
                 new MoveMessage.Chunk(1, 2, createBatch(), RANGE),
                 new MoveMessage.ClaimReport(1, true, false, List.of(new Claim(RANGE, 2)), 3, 4, 5, 6, 7, 8),

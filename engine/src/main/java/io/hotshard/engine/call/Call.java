@@ -11,12 +11,9 @@ public abstract sealed class Call permits FunctionCall, ExportCall {
     /** Set from the first time that the call waits for a row. */
     @Nullable
     public Reservation reservation;
-    /** The shard against whose limit of parked bytes the call counts. */
-    public int blockingShardId;
+
     /** The ownership epoch in which the call started. */
     public int ownershipEpoch;
-    /** The index in {@link ParkedCalls}. */
-    public int parkedIndex;
 
     /** Returns everyone who waits for the reply. */
     public abstract List<Caller> getCallers();

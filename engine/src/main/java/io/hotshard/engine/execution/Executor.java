@@ -232,7 +232,7 @@ public final class Executor {
     }
 
     public int getParkedCallCount() {
-        return parkedCalls.getCalls().size();
+        return parkedCalls.getCallCount();
     }
 
     /** Answers every waiting call at once with error, because this leader will never execute it. */

@@ -6,14 +6,18 @@ import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.call.DueCall;
 import io.hotshard.engine.loan.Loans;
 import io.hotshard.engine.loan.Reservation;
+import io.hotshard.engine.loan.RowKeys;
 import io.hotshard.engine.transaction.LendableAccesses;
 import io.hotshard.storage.results.ResultStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalInt;
 import org.agrona.collections.Int2IntCounterMap;
+import org.jspecify.annotations.Nullable;
 
 /** The calls that wait for lendable rows. They have a limit per shard, so a dead shard delays only its own calls. */
 final class ParkedCalls {
@@ -23,12 +27,41 @@ final class ParkedCalls {
     /** Scheduled calls cannot be refused. Above this, those that are due stay in their rows. */
     private static final long MAX_DUE_CALL_BYTES = 16 * 1024 * 1024;
 
+    private static final int UNCHARGED = Integer.MIN_VALUE;
+    private static final int MAX_SPARE_SLOTS = 16 * 1024;
+
+    /** The state of one parked call. */
+    private final class Slot extends Reservation {
+        private @Nullable Call call;
+        private int index;
+        private int byteCount;
+
+        /** The shard against whose limit of parked bytes the call counts. */
+        private int awaitedShardId = UNCHARGED;
+
+        @Override
+        protected void wakeCall() {
+            awakenedCalls.add(Objects.requireNonNull(call));
+        }
+
+        /** A call that has its rows from one shard and waits for another must not use up the first one's share. */
+        @Override
+        protected void setAwaitedShardId(int shardId) {
+            if (shardId != awaitedShardId && !(call instanceof DueCall)) {
+                chargeShard(awaitedShardId, -byteCount);
+                chargeShard(shardId, byteCount);
+                awaitedShardId = shardId;
+            }
+        }
+    }
+
     private final Loans loans;
-    /** Each call is at its parkedIndex. */
-    private final List<Call> calls = new ArrayList<>();
+    /** The first callCount slots are in use, and the others are spare. */
+    private final List<Slot> slots = new ArrayList<>();
 
     private final ArrayDeque<Call> awakenedCalls = new ArrayDeque<>();
     private final Int2IntCounterMap parkedBytesByShardId = new Int2IntCounterMap(0);
+    private int callCount;
     private long parkedBytes;
     private long dueCallBytes;
 
@@ -40,8 +73,14 @@ final class ParkedCalls {
         this.loans = loans;
     }
 
+    int getCallCount() {
+        return callCount;
+    }
+
     List<Call> getCalls() {
-        return calls;
+        return slots.subList(0, callCount).stream()
+                .map(slot -> Objects.requireNonNull(slot.call))
+                .toList();
     }
 
     /** Returns a shard for which call would wait and is not allowed to. A parked call keeps the share that it has. */
@@ -49,11 +88,10 @@ final class ParkedCalls {
         if (parkedBytes < MAX_BYTES_PER_SHARD) {
             return OptionalInt.empty();
         }
-        return accesses.streamMissingKeys()
-                .mapToInt(loans::getHoldingShardId)
-                .filter(shardId -> call.reservation == null
-                        ? parkedBytes >= MAX_BYTES || isShardFull(shardId)
-                        : shardId != call.blockingShardId && isShardFull(shardId))
+        return accesses.streamAwaitedShardIds()
+                .filter(shardId -> call.reservation instanceof Slot slot
+                        ? shardId != slot.awaitedShardId && isShardFull(shardId)
+                        : parkedBytes >= MAX_BYTES || isShardFull(shardId))
                 .findFirst();
     }
 
@@ -63,25 +101,29 @@ final class ParkedCalls {
 
     /** Parks call, for the first time or again, until all rows that its execution accessed are here. */
     void parkCall(Call call, LendableAccesses accesses) {
-        parkCall(call, accesses.getSortedKeys());
+        parkCall(call, accesses.getKeys());
     }
 
     /** Parks call until the lent row with this key is here. */
     void parkCall(Call call, RowKey key) {
-        parkCall(call, new RowKey[] {key});
+        RowKeys keys = new RowKeys(1);
+        keys.addKey(key.partitionHash(), key.tableId(), key.firstKey(), key.secondKey());
+        parkCall(call, keys);
     }
 
-    private void parkCall(Call call, RowKey[] sortedKeys) {
+    private void parkCall(Call call, RowKeys keys) {
         if (call.reservation == null) {
-            call.reservation = new Reservation(() -> awakenedCalls.add(call));
-            call.parkedIndex = calls.size();
-            calls.add(call);
-            addParkedBytes(call, call.getParkedBytes());
+            if (callCount == slots.size()) {
+                slots.add(new Slot());
+            }
+            Slot slot = slots.get(callCount);
+            slot.index = callCount++;
+            slot.call = call;
+            slot.byteCount = call.getParkedBytes();
+            addParkedBytes(call, slot.byteCount);
+            call.reservation = slot;
         }
-        if (loans.reserveRows(call.reservation, sortedKeys)) {
-            throw new IllegalStateException("a missing row was reserved without a wait");
-        }
-        chargeAwaitedShard(call, call.reservation);
+        loans.reserveRows(call.reservation, keys);
     }
 
     /** Queues a call that waits for nothing but its turn. */
@@ -99,7 +141,7 @@ final class ParkedCalls {
         Iterator<Call> iterator = awakenedCalls.iterator();
         for (int index = 0; index < callCount && iterator.hasNext(); index++) {
             if (iterator.next() instanceof ClientCall call && call.reservation != null) {
-                sum += call.caller.callId() + call.ownershipEpoch + call.reservation.prefetchKeys();
+                sum += call.caller.callId() + call.ownershipEpoch;
                 results.queuePrefetch(call.partitionHash, call.requestIdHigh, call.requestIdLow);
             }
         }
@@ -113,25 +155,23 @@ final class ParkedCalls {
 
     /** Returns whether an awakened call has all its rows. If not, it waits for the next. */
     boolean acquireRows(Call call) {
-        if (call.reservation == null || loans.continueReservation(call.reservation)) {
-            return true;
-        }
-        chargeAwaitedShard(call, call.reservation);
-        return false;
+        return call.reservation == null || loans.continueReservation(call.reservation);
     }
 
     /** Releases the rows of a call that has ended, if it was ever parked. */
     void removeCall(Call call) {
-        if (call.reservation == null) {
+        if (!(call.reservation instanceof Slot slot)) {
             return;
         }
-        loans.releaseReservation(call.reservation);
+        loans.releaseReservation(slot);
+        slot.setAwaitedShardId(UNCHARGED);
+        addParkedBytes(call, -slot.byteCount);
         call.reservation = null;
-        addParkedBytes(call, -call.getParkedBytes());
-        Call lastCall = calls.removeLast();
-        if (lastCall != call) {
-            lastCall.parkedIndex = call.parkedIndex;
-            calls.set(call.parkedIndex, lastCall);
+        slot.call = null;
+        slots.get(--callCount).index = slot.index;
+        Collections.swap(slots, slot.index, callCount);
+        if (slots.size() > callCount + MAX_SPARE_SLOTS) {
+            slots.removeLast();
         }
     }
 
@@ -139,13 +179,9 @@ final class ParkedCalls {
         return parkedBytesByShardId.get(shardId) >= MAX_BYTES_PER_SHARD;
     }
 
-    /** A call that has its rows from one shard and waits for another must not use up the first one's share. */
-    private void chargeAwaitedShard(Call call, Reservation reservation) {
-        int shardId = loans.getHoldingShardId(reservation.getAwaitedKey());
-        if (shardId != call.blockingShardId) {
-            addParkedBytes(call, -call.getParkedBytes());
-            call.blockingShardId = shardId;
-            addParkedBytes(call, call.getParkedBytes());
+    private void chargeShard(int shardId, int byteCount) {
+        if (shardId != UNCHARGED) {
+            parkedBytesByShardId.addAndGet(shardId, byteCount);
         }
     }
 
@@ -154,7 +190,6 @@ final class ParkedCalls {
             dueCallBytes += byteCount;
         } else {
             parkedBytes += byteCount;
-            parkedBytesByShardId.addAndGet(call.blockingShardId, byteCount);
         }
     }
 }

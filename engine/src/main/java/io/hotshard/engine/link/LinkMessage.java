@@ -8,9 +8,4 @@ public interface LinkMessage {
     int FIRST_MOVE_TYPE = 16;
 
     void encode(ByteWriter writer);
-
-    /** Returns false if no client is likely to wait for this message, so that it can share a later packet. */
-    default boolean isUrgent() {
-        return true;
-    }
 }

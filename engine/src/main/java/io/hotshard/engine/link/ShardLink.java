@@ -24,6 +24,7 @@ public final class ShardLink {
     private final int shardId;
     private final PeerHistory history;
     private final ByteWriter unsentMessages = new ByteWriter();
+    private @Nullable Runnable flushListener;
     private boolean isFrameOpen;
     private int leaderNodeId;
     private long term;
@@ -57,6 +58,12 @@ public final class ShardLink {
         openFrame();
         message.encode(unsentMessages);
         flushIfFull();
+    }
+
+    /** Makes the next flush run listener once, so that it can add a message whose content is still being collected. */
+    public void runBeforeFlush(Runnable listener) {
+        flushListener = listener;
+        openFrame();
     }
 
     void sendEncodedMessages(ByteWriter messages) {
@@ -97,6 +104,11 @@ public final class ShardLink {
     }
 
     void flushFrame() {
+        Runnable listener = flushListener;
+        if (listener != null) {
+            flushListener = null;
+            listener.run();
+        }
         if (isFrameOpen && leaderNodeId != Frames.NO_NODE && links.canExchangeFrames() && !history.hasConflict()) {
             ByteWriter header = encodeHeader(false);
             byte[] frame = Arrays.copyOf(header.getArray(), header.getLength() + unsentMessages.getLength());

@@ -25,8 +25,8 @@ public final class ShardLinks {
         void resendToNewLeader(ShardLink link);
     }
 
-    /** This many urgent messages for one shard answer a frame of a hot shard, and not a chance cluster of calls. */
-    private static final int BURST_MESSAGE_COUNT = 5;
+    /** This many awaited rows for one shard answer a frame of a hot shard, and not a chance cluster of calls. */
+    private static final int BURST_ROW_COUNT = 10;
 
     private final int localShardId;
     private final long localTerm;
@@ -101,11 +101,16 @@ public final class ShardLinks {
         return link;
     }
 
-    /**
-     * Sends message once the open batch has committed. Batches are already paced, so an urgent one then waits no
-     * longer.
-     */
+    /** Sends message as soon as the open batch has committed. */
     public void sendAfterCommit(ShardLink link, LinkMessage message) {
+        sendAfterCommit(link, message, 1);
+    }
+
+    /**
+     * Sends message after the open batch has committed. awaitedRowCount is the number of its rows for which calls wait. If
+     * that is 0, the message can share a later packet.
+     */
+    public void sendAfterCommit(ShardLink link, LinkMessage message, int awaitedRowCount) {
         HeldMessages held = link.heldMessages;
         if (held == null || held.batchNumber != pipeline.getOpenBatchNumber() || held.isFull()) {
             held = new HeldMessages(link, pipeline.getOpenBatchNumber());
@@ -113,7 +118,8 @@ public final class ShardLinks {
             pipeline.runAfterCommit(held);
         }
         message.encode(held.bytes);
-        if (message.isUrgent() && ++held.urgentCount == BURST_MESSAGE_COUNT) {
+        held.awaitedRowCount += awaitedRowCount;
+        if (held.awaitedRowCount >= BURST_ROW_COUNT) {
             pipeline.closeBatchEarly();
         }
     }
@@ -175,7 +181,7 @@ public final class ShardLinks {
         private final ShardLink link;
         private final long batchNumber;
         private final ByteWriter bytes = new ByteWriter(256);
-        private int urgentCount;
+        private int awaitedRowCount;
 
         private HeldMessages(ShardLink link, long batchNumber) {
             this.link = link;
@@ -189,7 +195,7 @@ public final class ShardLinks {
         @Override
         public void run() {
             link.sendEncodedMessages(bytes);
-            if (urgentCount > 0) {
+            if (awaitedRowCount > 0) {
                 nextFlushNs = 0;
             }
         }

@@ -1,107 +1,55 @@
 package io.hotshard.engine.loan;
 
+import io.hotshard.api.codec.ByteReader;
 import io.hotshard.engine.batch.EffectWriter;
-import io.hotshard.engine.batch.RowKey;
+import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.SystemTables;
 import io.hotshard.engine.link.ShardLink;
 import io.hotshard.engine.link.ShardLinks;
-import io.hotshard.engine.loan.LoanMessage.Acquire;
+import io.hotshard.engine.loan.LoanMessage.Contention;
 import io.hotshard.engine.loan.LoanMessage.Grant;
+import io.hotshard.engine.loan.LoanMessage.Recall;
+import io.hotshard.engine.loan.LoanMessage.Redirect;
+import io.hotshard.protocol.Frames;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
-import org.agrona.collections.LongHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The borrower's side of loans.
+ * The borrower's side of loans. It has one request per row, however many calls need that row.
  *
- * <p>Only the {@link Outbox} is replicated. Acquires and open loans end with the leader's term, so to a later leader a
- * loan is closed, at the values that the outbox holds, or unchanged if it has none.
+ * <p>Only the {@link Outbox} is replicated. Requests and present rows end with the leader's term, so to a later leader a
+ * row is returned, with the value that the outbox holds, or unchanged if it has none.
  */
 final class Borrower {
     private static final long RESEND_INTERVAL_NS = 250_000_000;
-    private static final int RECENT_ACQUIRE_SLOTS = 512;
-
-    /** What this shard has requested from and holds of one owner. */
-    final class Owner {
-        final ShardLink link;
-        final Outbox outbox;
-
-        /** The pending and the open loans. */
-        private final SequenceMap<BorrowedLoan> loansByAcquireNumber = new SequenceMap<>();
-
-        /** The loans that the owner wants back. They are looked up together, since that takes a pass over all loans. */
-        private final LongHashSet recalledLoanIds = new LongHashSet();
-
-        private int pendingLoanCount;
-        private boolean isFlushQueued;
-
-        private Owner(ShardLink link) {
-            this.link = link;
-            this.outbox = new Outbox(links, link, effects);
-        }
-
-        void closeLoan(BorrowedLoan loan) {
-            loansByAcquireNumber.removeValue(loan.acquireNumber);
-            borrowedRowCount -= loan.getRowCount();
-            outbox.addClosedLoan(loan);
-            queueFlush();
-        }
-
-        private void recallLoan(long loanId) {
-            recalledLoanIds.add(loanId);
-            queueFlush();
-        }
-
-        private void queueFlush() {
-            if (!isFlushQueued) {
-                isFlushQueued = true;
-                unflushedOwners.add(this);
-            }
-        }
-
-        private void flushReturns() {
-            isFlushQueued = false;
-            outbox.flushClosedLoans();
-            if (!recalledLoanIds.isEmpty()) {
-                // An open loan is left alone: the pin timeout bounds how long it stays open.
-                recalledLoanIds.removeAll(findOpenLoanIds());
-                outbox.returnUnusedLoans(recalledLoanIds);
-                recalledLoanIds.clear();
-            }
-        }
-
-        private LongHashSet findOpenLoanIds() {
-            LongHashSet loanIds = new LongHashSet();
-            for (BorrowedLoan loan : loansByAcquireNumber.listValues()) {
-                if (!loan.isPending()) {
-                    loanIds.add(loan.loanId);
-                }
-            }
-            return loanIds;
-        }
-    }
+    private static final int MAX_UNLOGGED_BYTES = 64 * 1024;
 
     private final ShardLinks links;
     private final EffectWriter effects;
-    private final Int2ObjectHashMap<Owner> ownersByShardId = new Int2ObjectHashMap<>();
-    private final List<Owner> unflushedOwners = new ArrayList<>();
+    private final ShardMetadata metadata;
+    private final CallTimestamps timestamps;
+    private final RowTable<BorrowedRow> rows = new RowTable<>(() -> new BorrowedRow(this));
+    private final Int2ObjectHashMap<RemoteOwner> ownersByShardId = new Int2ObjectHashMap<>();
+    private final List<RemoteOwner> unflushedOwners = new ArrayList<>();
 
-    /** Recent pending loans, direct-mapped by their first key. A collision only keeps a loan from being shared. */
-    private final @Nullable BorrowedLoan[] recentAcquires = new BorrowedLoan[RECENT_ACQUIRE_SLOTS];
+    /** The rows changed since the last {@link #logPresentRows}. Most have been returned, and so logged, by then. */
+    private final List<BorrowedRow> changedRows = new ArrayList<>();
 
-    private int borrowedRowCount;
-    private long nextOutboxSweepNs;
+    private int changedBytes;
+    private int presentRowCount;
+    private long nextSweepNs;
     private long nowNs;
 
     /** Returns what earlier leaders left in the outbox. */
-    Borrower(ShardLinks links, EffectWriter effects) {
+    Borrower(ShardLinks links, EffectWriter effects, ShardMetadata metadata, CallTimestamps timestamps) {
         this.links = links;
         this.effects = effects;
+        this.metadata = metadata;
+        this.timestamps = timestamps;
         IntHashSet ownerShardIds = new IntHashSet();
         scanOutbox((_, _, ownerShardId, _, _, _) -> {
             ownerShardIds.add((int) ownerShardId);
@@ -114,8 +62,8 @@ final class Borrower {
         nowNs = newNowNs;
     }
 
-    int getBorrowedRowCount() {
-        return borrowedRowCount;
+    int getPresentRowCount() {
+        return presentRowCount;
     }
 
     int countOutboxRows() {
@@ -124,127 +72,198 @@ final class Borrower {
         return rowCount[0];
     }
 
-    /** Makes reservation wait for its keys from firstIndex to endIndex, which all belong to ownerShardId. */
-    void waitForRows(int ownerShardId, Reservation reservation, int firstIndex, int endIndex) {
-        RowKey[] keys = reservation.getKeys();
-        int slot = keys[firstIndex].hashCode() & (RECENT_ACQUIRE_SLOTS - 1);
-        BorrowedLoan loan = recentAcquires[slot];
-        if (loan != null && !loan.keys[0].equals(keys[firstIndex])) {
-            loan = null;
+    @Nullable
+    BorrowedRow findPresentRow(long partitionHash, int tableId, long firstKey, long secondKey) {
+        BorrowedRow row = presentRowCount == 0 ? null : rows.findRow(partitionHash, tableId, firstKey, secondKey);
+        return row != null && row.isPresent() ? row : null;
+    }
+
+    /**
+     * Returns the row with the key at index, present or requested with at most timestamp. The caller must claim it.
+     * Returns null if it is not present and ownerShardId is NO_SHARD.
+     */
+    @Nullable
+    BorrowedRow requestRow(RowKeys keys, int index, int ownerShardId, long timestamp) {
+        long partitionHash = keys.getPartitionHash(index);
+        int tableId = keys.getTableId(index);
+        BorrowedRow row = rows.findRow(partitionHash, tableId, keys.getFirstKey(index), keys.getSecondKey(index));
+        if (row != null && row.isPresent()) {
+            return row;
         }
-        if (loan == null || !loan.canServe(keys, firstIndex)) {
-            // A contended row is requested alone, so that every later call can share its loan.
-            int keyCount = loan == null ? endIndex - firstIndex : 1;
-            loan = new BorrowedLoan(
-                    getOwner(ownerShardId),
-                    keyCount == keys.length ? keys : Arrays.copyOfRange(keys, firstIndex, firstIndex + keyCount),
-                    reservation.holdsRowOfTable(keys[firstIndex]));
-            loan.recentSlot = slot;
-            recentAcquires[slot] = loan;
-            loan.owner.pendingLoanCount++;
-            startAcquire(loan);
+        if (ownerShardId == Frames.NO_SHARD) {
+            return null;
         }
-        loan.addWaiter(reservation);
+        if (row == null) {
+            row = rows.addRow(partitionHash, tableId, keys.getFirstKey(index), keys.getSecondKey(index));
+            getOwner(ownerShardId).requestRow(row, timestamp, nowNs);
+        } else if (timestamp < row.getGroup().timestamp || ownerShardId != row.getOwnerShardId()) {
+            replaceRequest(row, getOwner(ownerShardId), Math.min(timestamp, row.getGroup().timestamp));
+        }
+        return row;
+    }
+
+    /** Returns a present row that is not retained, and requests it again if calls still need it. */
+    void releaseUnlessRetained(BorrowedRow row) {
+        if (row.isPresent() ? row.isRetained() : row.hasClaims()) {
+            return;
+        }
+        RemoteOwner owner = row.getGroup().owner;
+        if (row.isPresent()) {
+            owner.outbox.returnRow(row);
+            row.isUnlogged = false;
+            presentRowCount--;
+            queueFlush(owner);
+        }
+        if (row.hasClaims()) {
+            replaceRequest(row, owner, row.findOldestClaimTimestamp());
+        } else {
+            owner.removeRow(row);
+            row.setGroup(null);
+            rows.removeRow(row);
+        }
     }
 
     void handleGrant(ShardLink link, Grant grant) {
-        Owner owner = getOwner(link.getShardId());
-        BorrowedLoan loan = findPendingLoan(owner, grant.borrowerTerm(), grant.acquireNumber());
-        if (loan == null) {
-            owner.recallLoan(grant.loanId());
-            return;
+        RemoteOwner owner = getOwner(link.getShardId());
+        RowGroup group = findGroup(link, grant.borrowerTerm(), grant.acquireNumber());
+        long acceptedRowMask = group == null ? 0 : acceptGrant(group, grant);
+        if (acceptedRowMask != grant.rowMask()) {
+            owner.recallRows(grant.loanId(), grant.rowMask() & ~acceptedRowMask);
+            queueFlush(owner);
         }
-        endAcquire(loan);
-        loan.acceptGrant(grant);
-        borrowedRowCount += loan.getRowCount();
     }
 
-    void handleRecall(ShardLink link, LoanMessage.Recall recall) {
-        Owner owner = getOwner(link.getShardId());
-        BorrowedLoan loan = findPendingLoan(owner, recall.borrowerTerm(), recall.acquireNumber());
-        if (loan != null) {
-            // The grant may still arrive, and must not match once the loan is returned.
-            owner.loansByAcquireNumber.removeValue(loan.acquireNumber);
-            startAcquire(loan);
-        }
-        owner.recallLoan(recall.loanId());
-    }
-
-    /** Ends the acquire that redirect refuses, and returns the calls that waited for it. */
-    List<Reservation> handleRedirect(ShardLink link, LoanMessage.Redirect redirect) {
-        Owner owner = getOwner(link.getShardId());
-        BorrowedLoan loan = findPendingLoan(owner, redirect.borrowerTerm(), redirect.acquireNumber());
-        List<Reservation> waiters = new ArrayList<>();
-        if (loan != null) {
-            endAcquire(loan);
-            owner.loansByAcquireNumber.removeValue(loan.acquireNumber);
-            for (Reservation waiter = loan.firstWaiter; waiter != null; waiter = waiter.nextWaiter) {
-                waiters.add(waiter);
+    /** Returns the mask of the grant's rows that were pending. */
+    private long acceptGrant(RowGroup group, Grant grant) {
+        long acceptedRowMask = group.owner.acceptRows(group, grant.rowMask());
+        presentRowCount += Long.bitCount(acceptedRowMask);
+        ByteReader values = new ByteReader(grant.values());
+        for (long mask = grant.rowMask(); mask != 0; mask &= mask - 1) {
+            if ((Long.lowestOneBit(mask) & acceptedRowMask) == 0) {
+                LoanMessage.skipValue(values);
+            } else {
+                BorrowedRow row = group.getFirstRow(mask);
+                // Later calls can use the row, but a stream of them must not keep it here.
+                row.limitRetention(timestamps.getCurrentTimestamp() + 1);
+                row.acceptGrant(grant, values);
             }
         }
-        return waiters;
+        for (long mask = acceptedRowMask; mask != 0; mask &= mask - 1) {
+            releaseUnlessRetained(group.getFirstRow(mask));
+        }
+        return acceptedRowMask;
+    }
+
+    void handleContention(ShardLink link, Contention contention) {
+        RowGroup group = findGroup(link, contention.borrowerTerm(), contention.acquireNumber());
+        if (group == null) {
+            return;
+        }
+        // The message can overtake the grant.
+        for (long mask = contention.rowMask() & (group.pendingRowMask | group.presentRowMask);
+                mask != 0;
+                mask &= mask - 1) {
+            BorrowedRow row = group.getFirstRow(mask);
+
+            row.limitRetention(contention.timestamp());
+            releaseUnlessRetained(row);
+        }
+    }
+
+    void handleRecall(ShardLink link, Recall recall) {
+        RemoteOwner owner = getOwner(link.getShardId());
+        RowGroup group = findGroup(link, recall.borrowerTerm(), recall.acquireNumber());
+        if (group != null) {
+            // The grant may still arrive, and must not match once the rows are returned.
+            for (long mask = recall.rowMask() & group.pendingRowMask; mask != 0; mask &= mask - 1) {
+                replaceRequest(group.getFirstRow(mask), owner, group.timestamp);
+            }
+        }
+        owner.recallRows(recall.loanId(), recall.rowMask());
+        queueFlush(owner);
+    }
+
+    /** Returns a call that waits for a row which redirect refuses, or null. The request ends with its last claim. */
+    @Nullable
+    Reservation findRedirectedCall(ShardLink link, Redirect redirect) {
+        RowGroup group = findGroup(link, redirect.borrowerTerm(), redirect.acquireNumber());
+        return group == null || (redirect.rowMask() & group.pendingRowMask) == 0
+                ? null
+                : group.getFirstRow(redirect.rowMask() & group.pendingRowMask).getFirstClaimant();
     }
 
     void handleReturnAck(ShardLink link, long outboxKey) {
         getOwner(link.getShardId()).outbox.deleteRow(outboxKey);
     }
 
-    /** Adds the returns of closed and recalled loans to the open batch. */
+    void addUnloggedRow(BorrowedRow row) {
+        changedBytes += row.getValueLength() + Long.BYTES;
+        if (!row.isUnlogged) {
+            row.isUnlogged = true;
+            changedRows.add(row);
+        }
+    }
+
+    void limitUnloggedBytes() {
+        if (changedBytes > MAX_UNLOGGED_BYTES) {
+            logPresentRows();
+        }
+    }
+
+    /** Adds all changes of borrowed rows, and the returns of released and recalled rows, to the open batch. */
     void flushReturns() {
-        unflushedOwners.forEach(Owner::flushReturns);
+        logPresentRows();
+        for (RemoteOwner owner : unflushedOwners) {
+            owner.isFlushQueued = false;
+            owner.flushReturns();
+        }
         unflushedOwners.clear();
     }
 
     /** Repeats everything that the owner's former leader has not answered. */
     void resendToNewLeader(ShardLink link) {
-        resendMessages(getOwner(link.getShardId()), false);
+        getOwner(link.getShardId()).resendMessages(false, nowNs);
     }
 
     void resendLateMessages() {
-        boolean sweepDue = nowNs >= nextOutboxSweepNs;
+        boolean sweepDue = nowNs >= nextSweepNs;
         if (sweepDue) {
-            nextOutboxSweepNs = nowNs + RESEND_INTERVAL_NS;
+            nextSweepNs = nowNs + RESEND_INTERVAL_NS;
         }
-        for (Owner owner : ownersByShardId.values()) {
-            if (owner.pendingLoanCount > 0) {
-                owner.link.expectReply(nowNs);
-            }
+        for (RemoteOwner owner : ownersByShardId.values()) {
+            owner.expectGrants(nowNs);
             if (sweepDue) {
-                resendMessages(owner, true);
+                owner.resendMessages(true, nowNs);
             }
         }
     }
 
-    private void resendMessages(Owner owner, boolean onlyLateMessages) {
-        owner.outbox.resendReturns(onlyLateMessages, owner.findOpenLoanIds(), nowNs);
-        for (BorrowedLoan loan : owner.loansByAcquireNumber.listValues()) {
-            if (loan.isPending() && (!onlyLateMessages || loan.nextResendNs <= nowNs)) {
-                sendAcquire(loan);
+    private void logPresentRows() {
+        for (BorrowedRow row : changedRows) {
+            if (row.isUnlogged) {
+                row.isUnlogged = false;
+                row.getGroup().owner.outbox.logPresentRow(row);
             }
         }
+        changedRows.clear();
+        changedBytes = 0;
     }
 
-    private @Nullable BorrowedLoan findPendingLoan(Owner owner, long borrowerTerm, long acquireNumber) {
-        BorrowedLoan loan =
-                borrowerTerm == links.getLocalTerm() ? owner.loansByAcquireNumber.findValue(acquireNumber) : null;
-        return loan != null && loan.isPending() ? loan : null;
+    private void replaceRequest(BorrowedRow row, RemoteOwner owner, long timestamp) {
+        row.getGroup().owner.removeRow(row);
+        owner.requestRow(row, timestamp, nowNs);
     }
 
-    private void startAcquire(BorrowedLoan loan) {
-        loan.acquireNumber = loan.owner.loansByAcquireNumber.addValue(loan);
-        sendAcquire(loan);
+    private @Nullable RowGroup findGroup(ShardLink link, long borrowerTerm, long acquireNumber) {
+        return borrowerTerm == links.getLocalTerm()
+                ? getOwner(link.getShardId()).findGroup(acquireNumber)
+                : null;
     }
 
-    private void sendAcquire(BorrowedLoan loan) {
-        loan.owner.link.sendMessage(new Acquire(loan.acquireNumber, loan.holdsRowOfTable, loan.keys));
-        loan.owner.link.expectReply(nowNs);
-        loan.nextResendNs = nowNs + RESEND_INTERVAL_NS;
-    }
-
-    private void endAcquire(BorrowedLoan loan) {
-        loan.owner.pendingLoanCount--;
-        if (recentAcquires[loan.recentSlot] == loan) {
-            recentAcquires[loan.recentSlot] = null;
+    private void queueFlush(RemoteOwner owner) {
+        if (!owner.isFlushQueued) {
+            owner.isFlushQueued = true;
+            unflushedOwners.add(owner);
         }
     }
 
@@ -252,10 +271,11 @@ final class Borrower {
         effects.getRows().scanPartition(SystemTables.PARTITION_HASH, SystemTables.OUTBOX, 0, 0, visitor);
     }
 
-    private Owner getOwner(int shardId) {
-        Owner owner = ownersByShardId.get(shardId);
+    private RemoteOwner getOwner(int shardId) {
+        RemoteOwner owner = ownersByShardId.get(shardId);
         if (owner == null) {
-            owner = new Owner(links.getLink(shardId));
+            ShardLink link = links.getLink(shardId);
+            owner = new RemoteOwner(link, new Outbox(links, link, effects, metadata));
             ownersByShardId.put(shardId, owner);
         }
         return owner;

@@ -3,25 +3,23 @@ package io.hotshard.engine.loan;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.EffectWriter;
-import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.SystemTables;
 import io.hotshard.engine.link.ShardLink;
 import io.hotshard.engine.link.ShardLinks;
 import io.hotshard.engine.loan.LoanMessage.Acquire;
+import io.hotshard.engine.loan.LoanMessage.Contention;
 import io.hotshard.engine.loan.LoanMessage.Grant;
 import io.hotshard.engine.loan.LoanMessage.Recall;
+import io.hotshard.engine.loan.LoanMessage.Redirect;
 import io.hotshard.engine.loan.LoanMessage.Return;
 import io.hotshard.engine.loan.LoanMessage.ReturnAck;
-import io.hotshard.engine.loan.OwnedRow.AcquireId;
-import io.hotshard.engine.loan.OwnedRow.LocalWaiter;
-import io.hotshard.engine.loan.OwnedRow.RemoteWaiter;
+import io.hotshard.engine.loan.OwnedRow.Waiter;
 import io.hotshard.engine.move.Ownership;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.rows.RowStore;
-import java.util.Arrays;
-import java.util.HashSet;
-import java.util.Set;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -29,12 +27,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The owner's side of loans. It serves the waiters on a row, local and remote, in arrival order. It never reclaims a
- * row by itself, because the borrower may have committed a change: a late loan is recalled until it is returned.
+ * The owner's side of loans. It grants the free rows of an acquire at once, as one loan. Each other row goes to its
+ * oldest waiter, local or remote, when it is free. The owner never reclaims a row by itself, because the borrower may
+ * have committed a change: a late loan is recalled until it is returned.
  *
- * <p>A parked scan pins the start key of its table. No row of that table and partition is lent meanwhile, because the
- * scan would starve if a new row left before each lent one returned. A call that already holds one is
- * exempt, since it would wait for a lower key than it holds.
+ * <p>A parked scan claims the start key of its table. No row of that table and partition is lent to a younger call
+ * meanwhile, because the scan would starve if a new row left before each lent one returned.
  */
 final class Lender {
     private static final Logger LOGGER = LoggerFactory.getLogger(Lender.class);
@@ -43,13 +41,20 @@ final class Lender {
     private final ShardLinks links;
     private final Ownership ownership;
     private final EffectWriter effects;
+    private final RowStore rows;
     private final ShardMetadata metadata;
     private final BooleanSupplier canGrow;
     private final long lastIdOfEarlierTerms;
-    private final OwnedRows ownedRows = new OwnedRows();
+    private final OwnedRows ownedRows = new OwnedRows(this);
     private final Long2ObjectHashMap<Loan> loansById = new Long2ObjectHashMap<>();
-    private final Set<AcquireId> waitingAcquireIds = new HashSet<>();
+    private final List<OwnedRow> returnedRows = new ArrayList<>();
+    private final RowKeys scratchKeys = new RowKeys(2);
     private final ByteWriter scratch = new ByteWriter();
+    private final ByteWriter grantedValues = new ByteWriter();
+
+    /** Collects rows until {@link #sendGrant}, which ends each operation that can lend one. */
+    private @Nullable Loan unsentLoan;
+
     private long nowNs;
 
     /** Loads the loans of earlier terms. Their grants may be lost, so they are due for a recall. */
@@ -62,15 +67,14 @@ final class Lender {
         this.links = links;
         this.ownership = ownership;
         this.effects = effects;
+        this.rows = effects.getRows();
         this.metadata = metadata;
         this.canGrow = canGrow;
         this.lastIdOfEarlierTerms = metadata.getLastId();
-        effects.getRows()
-                .scanPartition(
-                        SystemTables.PARTITION_HASH, SystemTables.LOANS, 0, 0, (_, _, loanId, _, value, length) -> {
-                            addLoan(Loan.decode(loanId, new ByteReader(value, 0, length)));
-                            return true;
-                        });
+        rows.scanPartition(SystemTables.PARTITION_HASH, SystemTables.LOANS, 0, 0, (_, _, loanId, _, value, length) -> {
+            loansById.put(loanId, Loan.decode(loanId, new ByteReader(value, 0, length), ownedRows));
+            return true;
+        });
     }
 
     void setTime(long newNowNs) {
@@ -78,8 +82,8 @@ final class Lender {
     }
 
     @Nullable
-    Loan findLoan(RowKey key) {
-        OwnedRow row = ownedRows.findRow(key);
+    Loan findLoan(long partitionHash, int tableId, long firstKey, long secondKey) {
+        OwnedRow row = ownedRows.findRow(partitionHash, tableId, firstKey, secondKey);
         return row == null ? null : row.loan;
     }
 
@@ -87,119 +91,160 @@ final class Lender {
         return ownedRows;
     }
 
-    /** Pins the row for reservation if that needs no wait, and returns whether it did. */
-    boolean tryPin(RowKey key, Reservation reservation) {
-        OwnedRow row = getOrAddRow(key);
-        if (row.loan != null || !row.waiters.isEmpty()) {
-            return false;
-        }
-        row.pinCount++;
-        reservation.addPin(row);
-        return true;
+    int countLentRows() {
+        return loansById.values().stream()
+                .mapToInt(loan -> Long.bitCount(loan.getRowMask()))
+                .sum();
     }
 
-    void waitForRow(RowKey key, Reservation reservation) {
-        getOrAddRow(key).waiters.add(new LocalWaiter(reservation));
+    /** Returns the row with the key at index, for a local call with timestamp. The caller must claim it. */
+    OwnedRow requestRow(RowKeys keys, int index, long timestamp) {
+        OwnedRow row = ownedRows.getOrAddRow(keys, index);
+        reportContention(row, timestamp);
+        return row;
     }
 
     void handleAcquire(ShardLink link, Acquire acquire) {
-        OwnedRow row = ownedRows.findRow(acquire.keys()[0]);
-        if (row == null) {
-            grantLoan(link, acquire);
-        } else {
-            addRemoteWaiter(row, link, acquire);
+        RowKeys keys = acquire.keys();
+        for (int index = 0; index < keys.getKeyCount(); index++) {
+            rows.queuePrefetch(
+                    keys.getPartitionHash(index),
+                    keys.getTableId(index),
+                    keys.getFirstKey(index),
+                    keys.getSecondKey(index));
         }
+        rows.runPrefetches();
+        long mask = acquire.rowMask();
+        for (int index = 0; mask != 0; index++, mask &= mask - 1) {
+            OwnedRow row = ownedRows.getOrAddRow(keys, index);
+            int rowIndex = Long.numberOfTrailingZeros(mask);
+            if (row.loan == null && !row.hasClaims() && !row.hasWaiters() && !isHeldByScan(row, acquire.timestamp())) {
+                lendRow(row, link, acquire.acquireNumber(), rowIndex);
+            } else if (!isRepetition(row.loan, link, acquire)) {
+                row.addWaiter(new Waiter(link, link.getTerm(), acquire.acquireNumber(), rowIndex, acquire.timestamp()));
+                // A borrower requests a row again only after it has released it.
+                if (row.loan != null && row.loan.borrowerShardId != link.getShardId()) {
+                    reportContention(row, acquire.timestamp());
+                }
+            }
+            serveWaiters(row);
+        }
+        sendGrant();
     }
 
-    /** Ignores the repetition of an acquire that is waiting, or for which the row is lent. */
-    private void addRemoteWaiter(OwnedRow row, ShardLink link, Acquire acquire) {
-        RemoteWaiter waiter = new RemoteWaiter(link, link.getTerm(), acquire);
-        AcquireId acquireId = waiter.getAcquireId();
-        if ((row.loan == null || !row.loan.getAcquireId().equals(acquireId)) && waitingAcquireIds.add(acquireId)) {
-            row.waiters.add(waiter);
-        }
+    private static boolean isRepetition(@Nullable Loan loan, ShardLink link, Acquire acquire) {
+        return loan != null
+                && loan.borrowerShardId == link.getShardId()
+                && loan.borrowerTerm == link.getTerm()
+                && loan.acquireNumber >= acquire.acquireNumber();
     }
 
     void handleReturn(ShardLink link, Return loanReturn) {
-        RowStore rows = effects.getRows();
-        for (ReturnedLoans returned = new ReturnedLoans(loanReturn.loans()); returned.readNextLoan(); ) {
-            Loan loan = loansById.get(returned.getLoanId());
+        if (!prefetchReturnedLoans(link, loanReturn)) {
+            return;
+        }
+        ReturnedRows returned = new ReturnedRows(loanReturn.rows());
+        for (boolean hasEntry = returned.readNextEntry(); hasEntry; ) {
+            long loanId = returned.getLoanId();
+            Loan loan = loansById.get(loanId);
+            for (; hasEntry && returned.getLoanId() == loanId; hasEntry = returned.readNextEntry()) {
+                if (loan != null) {
+                    applyEntry(loan, returned);
+                }
+            }
+            if (loan != null) {
+                logLoan(loan);
+            }
+        }
+        returnedRows.forEach(this::serveWaiters);
+        returnedRows.clear();
+        sendGrant();
+        if (loanReturn.outboxKey() != Return.NO_OUTBOX_KEY) {
+            links.sendAfterCommit(link, new ReturnAck(loanReturn.outboxKey()), 0);
+        }
+    }
+
+    /** Returns false if loanReturn must be ignored. */
+    private boolean prefetchReturnedLoans(ShardLink link, Return loanReturn) {
+        long lastLoanId = 0;
+        for (ReturnedRows returned = new ReturnedRows(loanReturn.rows()); returned.readNextEntry(); ) {
+            Loan loan = returned.getLoanId() == lastLoanId ? null : loansById.get(returned.getLoanId());
+            lastLoanId = returned.getLoanId();
             if (loan == null) {
                 continue;
             }
-            if (loan.borrowerShardId != link.getShardId() || returned.getMinRowCount() > loan.keys.length) {
-                // A later leader gave this ID to another loan. This one is deposed, and nothing that it does will
-                // commit.
+            if (loan.borrowerShardId != link.getShardId()) {
+                // A later leader gave this ID to another loan. This one is deposed, and can commit nothing.
                 LOGGER.warn(
-                        "ignoring a return from shardId={}: this leader lent loanId={} with rowCount={} to shardId={}",
+                        "ignoring a return from shardId={}: this leader lent loanId={} to shardId={}",
                         link.getShardId(),
                         loan.loanId,
-                        loan.keys.length,
                         loan.borrowerShardId);
-                return;
+                return false;
             }
-            rows.queuePrefetch(loan.keys[0].partitionHash());
-        }
-        rows.runPrefetches();
-        for (ReturnedLoans returned = new ReturnedLoans(loanReturn.loans()); returned.readNextLoan(); ) {
-            Loan loan = loansById.remove(returned.getLoanId());
-            if (loan != null) {
-                returned.applyChanges(loan.keys, effects);
-                endLoan(loan);
+            for (long mask = loan.getRowMask(); mask != 0; mask &= mask - 1) {
+                OwnedRow row = loan.getFirstRow(mask);
+                rows.queuePrefetch(row.partitionHash, row.tableId, row.firstKey, row.secondKey);
             }
+            rows.runPrefetches();
         }
-        if (loanReturn.outboxKey() != Return.NO_OUTBOX_KEY) {
-            links.sendAfterCommit(link, new ReturnAck(loanReturn.outboxKey()));
-        }
+        return true;
     }
 
-    private void endLoan(Loan loan) {
-        effects.deleteSystemRow(SystemTables.LOANS, loan.loanId, 0);
-        // From the highest key down, so that a waiter on the lowest finds the others free.
-        for (int index = loan.keys.length - 1; index >= 0; index--) {
-            OwnedRow row = getOrAddRow(loan.keys[index]);
+    /** Ignores the rows that were returned before. */
+    private void applyEntry(Loan loan, ReturnedRows returned) {
+        for (long mask = returned.getRowMask() & loan.getRowMask(); mask != 0; mask &= mask - 1) {
+            OwnedRow row = loan.getFirstRow(mask);
+            returned.applyChange(row, effects);
             row.loan = null;
+            returnedRows.add(row);
+        }
+        loan.removeRows(returned.getRowMask());
+    }
+
+    void handleReleasedClaim(OwnedRow row) {
+        if (row.firstKey == Long.MIN_VALUE && row.secondKey == Long.MIN_VALUE) {
+            ownedRows.listRowsOfTable(row.partitionHash, row.tableId).forEach(this::serveWaiters);
+        } else {
             serveWaiters(row);
         }
+        sendGrant();
     }
 
-    void serveWaiters(OwnedRow row) {
-        while (row.loan == null && !row.waiters.isEmpty()) {
-            switch (row.waiters.getFirst()) {
-                case LocalWaiter local -> {
-                    row.pinCount++;
-                    local.reservation().acceptPin(row);
-                }
-                case RemoteWaiter remote -> {
-                    if (row.pinCount > 0) {
-                        return;
-                    }
-                    waitingAcquireIds.remove(remote.getAcquireId());
-                    if (remote.borrowerTerm() == remote.link().getTerm()) {
-                        resumeAcquire(row, remote);
-                    }
-                }
+    /** Gives a row that is not lent to its oldest waiter, or stops tracking it if no call needs it. */
+    private void serveWaiters(OwnedRow row) {
+        while (row.loan == null
+                && row.hasWaiters()
+                && !row.isRetained()
+                && !isHeldByScan(row, row.getContenderTimestamp())) {
+            Waiter waiter = row.takeOldestWaiter();
+            if (waiter.borrowerTerm() == waiter.link().getTerm()) {
+                lendRow(row, waiter.link(), waiter.acquireNumber(), waiter.rowIndex());
+                reportContention(row, Math.min(row.getContenderTimestamp(), row.findOldestClaimTimestamp()));
             }
-            row.waiters.removeFirst();
         }
-        if (row.loan == null && row.pinCount == 0) {
-            ownedRows.removeRow(row);
-        }
-    }
-
-    private void resumeAcquire(OwnedRow awaitedRow, RemoteWaiter waiter) {
-        if (waiter.acquire().keys()[0].equals(awaitedRow.key)) {
-            grantLoan(waiter.link(), waiter.acquire());
-        } else {
-            // It waited for a scan, and has yet to ask for its row.
-            handleAcquire(waiter.link(), waiter.acquire());
+        if (row.loan == null) {
+            row.setPresent(true);
+            if (!row.hasClaims() && !row.hasWaiters()) {
+                ownedRows.removeRow(row);
+            }
         }
     }
 
-    /** Returns the start row of key's table if a scan pins it, or null. */
-    private @Nullable OwnedRow findScanPin(RowKey key) {
-        OwnedRow row = ownedRows.hasRows(key.partitionHash()) ? ownedRows.findRow(key.getTableStart()) : null;
-        return row != null && row.pinCount > 0 ? row : null;
+    /** Returns whether a parked scan of the row's table and partition is older than timestamp. */
+    private boolean isHeldByScan(OwnedRow row, long timestamp) {
+        OwnedRow startRow = ownedRows.findRow(row.partitionHash, row.tableId, Long.MIN_VALUE, Long.MIN_VALUE);
+        return startRow != null && startRow.findOldestClaimTimestamp() < timestamp;
+    }
+
+    /** Tells the borrower, if the row is lent, that a call with timestamp waits for it. */
+    private void reportContention(OwnedRow row, long timestamp) {
+        Loan loan = row.loan;
+        if (loan != null && timestamp < row.reportedTimestamp) {
+            row.reportedTimestamp = timestamp;
+            links.getLink(loan.borrowerShardId)
+                    .sendMessage(new Contention(loan.acquireNumber, loan.borrowerTerm, 1L << row.rowIndex, timestamp));
+        }
     }
 
     /** Recalls the loans to the link's shard that an earlier leader of either shard acquired or granted. */
@@ -222,70 +267,63 @@ final class Lender {
 
     private void recallLoan(Loan loan) {
         ShardLink link = links.getLink(loan.borrowerShardId);
-        links.sendAfterCommit(link, new Recall(loan.loanId, loan.borrowerTerm, loan.acquireNumber));
+        links.sendAfterCommit(link, new Recall(loan.loanId, loan.borrowerTerm, loan.acquireNumber, loan.getRowMask()));
         link.expectReply(nowNs);
         loan.nextRecallNs = nowNs + RECALL_INTERVAL_NS;
     }
 
-    /** Lends the acquire's first row, which is free, and the free rows that directly follow it. */
-    private void grantLoan(ShardLink link, Acquire acquire) {
-        RowKey[] keys = acquire.keys();
-        if (!ownership.isServed(keys[0].partitionHash())) {
-            ShardRange range = ownership.findRedirect(keys[0].partitionHash());
-            links.sendAfterCommit(link, new LoanMessage.Redirect(acquire.acquireNumber(), link.getTerm(), range));
+    /** Adds a free row to the unsent loan, or redirects the request if this shard does not serve the row. */
+    private void lendRow(OwnedRow row, ShardLink link, long acquireNumber, int rowIndex) {
+        if (!ownership.isServed(row.partitionHash)) {
+            ShardRange range = ownership.findRedirect(row.partitionHash);
+            links.sendAfterCommit(link, new Redirect(acquireNumber, link.getTerm(), 1L << rowIndex, range));
             return;
         }
-        OwnedRow scanPin = acquire.holdsRowOfTable() ? null : findScanPin(keys[0]);
-        if (scanPin != null) {
-            addRemoteWaiter(scanPin, link, acquire);
+        Loan loan = unsentLoan;
+        if (loan == null || loan.acquireNumber != acquireNumber || loan.borrowerShardId != link.getShardId()) {
+            sendGrant();
+            loan = new Loan(metadata.allocateId(), link.getShardId(), link.getTerm(), acquireNumber);
+            loan.nextRecallNs = nowNs + RECALL_INTERVAL_NS;
+            loansById.put(loan.loanId, loan);
+            unsentLoan = loan;
+        }
+        loan.addRow(rowIndex, row);
+    }
+
+    /** Logs the unsent loan, if there is one, and grants it once the open batch has committed. */
+    private void sendGrant() {
+        Loan loan = unsentLoan;
+        if (loan == null) {
             return;
         }
-        int freeCount = 1;
-        while (freeCount < keys.length
-                && ownedRows.findRow(keys[freeCount]) == null
-                && findScanPin(keys[freeCount]) == null
-                && ownership.isServed(keys[freeCount].partitionHash())) {
-            freeCount++;
+        unsentLoan = null;
+        grantedValues.clear();
+        for (long mask = loan.getRowMask(); mask != 0; mask &= mask - 1) {
+            OwnedRow row = loan.getFirstRow(mask);
+            scratch.clear();
+            int length = rows.get(row.partitionHash, row.tableId, row.firstKey, row.secondKey, scratch);
+            LoanMessage.writeValue(grantedValues, scratch.getArray(), 0, length);
         }
-        Loan loan = new Loan(
-                metadata.allocateId(),
-                link.getShardId(),
-                link.getTerm(),
-                acquire.acquireNumber(),
-                freeCount == keys.length ? keys : Arrays.copyOf(keys, freeCount));
-        loan.nextRecallNs = nowNs + RECALL_INTERVAL_NS;
-        addLoan(loan);
-        byte[] @Nullable [] values = new byte[freeCount][];
-        for (int index = 0; index < freeCount; index++) {
-            values[index] = readRow(keys[index]);
-        }
-        scratch.clear();
-        loan.encode(scratch);
-        effects.putSystemRow(SystemTables.LOANS, loan.loanId, 0, scratch);
-        links.sendAfterCommit(
-                link, new Grant(loan.loanId, loan.borrowerTerm, loan.acquireNumber, canGrow.getAsBoolean(), values));
+        logLoan(loan);
+        Grant grant = new Grant(
+                loan.loanId,
+                loan.borrowerTerm,
+                loan.acquireNumber,
+                canGrow.getAsBoolean(),
+                loan.getRowMask(),
+                grantedValues.toByteArray());
+        links.sendAfterCommit(links.getLink(loan.borrowerShardId), grant, Long.bitCount(loan.getRowMask()));
     }
 
-    private byte @Nullable [] readRow(RowKey key) {
-        scratch.clear();
-        int length =
-                effects.getRows().get(key.partitionHash(), key.tableId(), key.firstKey(), key.secondKey(), scratch);
-        return length == RowStore.ABSENT ? null : scratch.toByteArray();
-    }
-
-    private void addLoan(Loan loan) {
-        loansById.put(loan.loanId, loan);
-        for (RowKey key : loan.keys) {
-            getOrAddRow(key).loan = loan;
+    /** Logs which of the loan's rows are lent, and ends the loan if none is. */
+    private void logLoan(Loan loan) {
+        if (loan.getRowMask() == 0) {
+            loansById.remove(loan.loanId);
+            effects.deleteSystemRow(SystemTables.LOANS, loan.loanId, 0);
+        } else {
+            scratch.clear();
+            loan.encode(scratch, scratchKeys);
+            effects.putSystemRow(SystemTables.LOANS, loan.loanId, 0, scratch);
         }
-    }
-
-    private OwnedRow getOrAddRow(RowKey key) {
-        OwnedRow row = ownedRows.findRow(key);
-        if (row == null) {
-            row = new OwnedRow(this, key);
-            ownedRows.addRow(row);
-        }
-        return row;
     }
 }

@@ -3,14 +3,14 @@ package io.hotshard.engine.loan;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
-import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.link.LinkMessage;
 import io.hotshard.protocol.ShardRange;
-import org.jspecify.annotations.Nullable;
+import io.hotshard.storage.rows.RowStore;
+import java.util.Arrays;
 
 /**
- * The messages of loans. Every message but {@link Acquire} is sent only after the state
- * that it reflects has committed.
+ * The messages of loans. Every message but {@link Acquire} and {@link Contention}, which only ask for rows, is sent
+ * after the state that it reflects has committed. A rowMask has a bit for each row's index in its acquire.
  */
 public sealed interface LoanMessage extends LinkMessage {
     int ACQUIRE = 0;
@@ -19,28 +19,40 @@ public sealed interface LoanMessage extends LinkMessage {
     int RETURN_ACK = 3;
     int RECALL = 4;
     int REDIRECT = 5;
+    int CONTENTION = 6;
+
+    int MAX_ROW_COUNT = Long.SIZE;
+    long ALL_ROWS = -1;
 
     /**
-     * Borrower to owner: lend keys[0] once it is free, with as many of the following keys as are free then.
+     * Borrower to owner: lend each of these rows once it is free and no older call waits for it.
      *
-     * @param holdsRowOfTable whether the call has a row of that key's table already, for which a scan may be waiting
+     * @param keys one for each bit of rowMask, from the lowest on
      */
-    record Acquire(long acquireNumber, boolean holdsRowOfTable, RowKey[] keys) implements LoanMessage {
+    record Acquire(long acquireNumber, long timestamp, long rowMask, RowKeys keys) implements LoanMessage {
         @Override
         public void encode(ByteWriter writer) {
             writer.writeByte(ACQUIRE);
             writer.writeVarLong(acquireNumber);
-            writer.writeBoolean(holdsRowOfTable);
-            writeKeys(writer, keys);
+            writer.writeLong(timestamp);
+            writer.writeVarLong(rowMask);
+            keys.encode(writer);
+        }
+
+        private static Acquire decode(long acquireNumber, ByteReader reader) {
+            long timestamp = readTimestamp(reader);
+            long rowMask = reader.readVarLong();
+            return new Acquire(acquireNumber, timestamp, rowMask, RowKeys.decode(reader, Long.bitCount(rowMask)));
         }
     }
 
     /**
-     * Owner to borrower: the values of a prefix of the acquire's keys. An absent row is null.
+     * Owner to borrower: some of an acquire's rows.
      *
      * @param canGrow whether the owner has memory for larger rows; it cannot refuse a return
+     * @param values one for each bit of rowMask, from the lowest on; see {@link #writeValue}
      */
-    record Grant(long loanId, long borrowerTerm, long acquireNumber, boolean canGrow, byte[] @Nullable [] values)
+    record Grant(long loanId, long borrowerTerm, long acquireNumber, boolean canGrow, long rowMask, byte[] values)
             implements LoanMessage {
         @Override
         public void encode(ByteWriter writer) {
@@ -49,41 +61,61 @@ public sealed interface LoanMessage extends LinkMessage {
             writer.writeVarLong(borrowerTerm);
             writer.writeVarLong(acquireNumber);
             writer.writeBoolean(canGrow);
-            writer.writeVarLong(values.length);
-            for (byte[] value : values) {
-                writeValue(writer, value);
+            writer.writeVarLong(rowMask);
+            writer.writeBytes(values);
+        }
+
+        private static Grant decode(long loanId, ByteReader reader) {
+            long borrowerTerm = reader.readVarLong();
+            long acquireNumber = reader.readVarLong();
+            boolean canGrow = reader.readBoolean();
+            long rowMask = reader.readVarLong();
+            int offset = reader.getPosition();
+            for (int count = Long.bitCount(rowMask); count > 0; count--) {
+                skipValue(reader);
             }
+            byte[] values = Arrays.copyOfRange(reader.getArray(), offset, reader.getPosition());
+            return new Grant(loanId, borrowerTerm, acquireNumber, canGrow, rowMask, values);
+        }
+    }
+
+    /** Owner to borrower: a call with timestamp waits for these lent rows, so no younger call may hold them. */
+    record Contention(long acquireNumber, long borrowerTerm, long rowMask, long timestamp) implements LoanMessage {
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeByte(CONTENTION);
+            writer.writeVarLong(acquireNumber);
+            writer.writeVarLong(borrowerTerm);
+            writer.writeVarLong(rowMask);
+            writer.writeLong(timestamp);
         }
     }
 
     /**
-     * Borrower to owner: these loans have ended.
+     * Borrower to owner: the loan of these rows has ended.
      *
-     * @param outboxKey the key of the outbox row that holds loans, or NO_OUTBOX_KEY if they changed nothing
-     * @param loans see {@link ReturnedLoans}
+     * @param outboxKey the key of the outbox row that holds rows, or NO_OUTBOX_KEY if none has changed
+     * @param rows see {@link ReturnedRows}
      */
-    record Return(long outboxKey, byte[] loans) implements LoanMessage {
+    record Return(long outboxKey, byte[] rows) implements LoanMessage {
         static final long NO_OUTBOX_KEY = 0;
-
-        @Override
-        public boolean isUrgent() {
-            return false;
-        }
 
         @Override
         public void encode(ByteWriter writer) {
             writer.writeByte(RETURN);
             writer.writeVarLong(outboxKey);
-            writer.writeSizedBytes(loans);
+            writer.writeSizedBytes(rows);
+        }
+
+        private static Return decode(long outboxKey, ByteReader reader) {
+            byte[] rows = reader.readSizedBytes();
+            ReturnedRows.validateRows(rows);
+            return new Return(outboxKey, rows);
         }
     }
 
     /** Owner to borrower: the returned changes are applied, so the outbox row can go. */
     record ReturnAck(long outboxKey) implements LoanMessage {
-        @Override
-        public boolean isUrgent() {
-            return false;
-        }
 
         @Override
         public void encode(ByteWriter writer) {
@@ -92,24 +124,26 @@ public sealed interface LoanMessage extends LinkMessage {
         }
     }
 
-    /** Owner to borrower: return this loan unless it is in use, and do not accept its grant any more. */
-    record Recall(long loanId, long borrowerTerm, long acquireNumber) implements LoanMessage {
+    /** Owner to borrower: return these rows unless they are in use, and do not accept their grant any more. */
+    record Recall(long loanId, long borrowerTerm, long acquireNumber, long rowMask) implements LoanMessage {
         @Override
         public void encode(ByteWriter writer) {
             writer.writeByte(RECALL);
             writer.writeVarLong(loanId);
             writer.writeVarLong(borrowerTerm);
             writer.writeVarLong(acquireNumber);
+            writer.writeVarLong(rowMask);
         }
     }
 
-    /** Former owner to borrower: this acquire will not be granted; ask the shard that range names. */
-    record Redirect(long acquireNumber, long borrowerTerm, ShardRange range) implements LoanMessage {
+    /** Former owner to borrower: these rows will not be granted; ask the shard that range names. */
+    record Redirect(long acquireNumber, long borrowerTerm, long rowMask, ShardRange range) implements LoanMessage {
         @Override
         public void encode(ByteWriter writer) {
             writer.writeByte(REDIRECT);
             writer.writeVarLong(acquireNumber);
             writer.writeVarLong(borrowerTerm);
+            writer.writeVarLong(rowMask);
             range.encode(writer);
         }
     }
@@ -117,68 +151,40 @@ public sealed interface LoanMessage extends LinkMessage {
     static LoanMessage decode(int type, ByteReader reader) {
         long id = reader.readVarLong();
         return switch (type) {
-            case ACQUIRE -> new Acquire(id, reader.readBoolean(), readKeys(reader));
-            case GRANT ->
-                new Grant(id, reader.readVarLong(), reader.readVarLong(), reader.readBoolean(), readValues(reader));
-            case RETURN -> new Return(id, readReturnedLoans(reader));
+            case ACQUIRE -> Acquire.decode(id, reader);
+            case GRANT -> Grant.decode(id, reader);
+            case CONTENTION -> new Contention(id, reader.readVarLong(), reader.readVarLong(), readTimestamp(reader));
+            case RETURN -> Return.decode(id, reader);
             case RETURN_ACK -> new ReturnAck(id);
-            case RECALL -> new Recall(id, reader.readVarLong(), reader.readVarLong());
-            case REDIRECT -> new Redirect(id, reader.readVarLong(), ShardRange.decode(reader));
+            case RECALL -> new Recall(id, reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
+            case REDIRECT -> new Redirect(id, reader.readVarLong(), reader.readVarLong(), ShardRange.decode(reader));
             default -> throw new MalformedDataException("unknown loan message type=" + type);
         };
     }
 
-    static void writeKeys(ByteWriter writer, RowKey[] keys) {
-        writer.writeVarLong(keys.length);
-        for (RowKey key : keys) {
-            key.encode(writer);
+    /** Writes a row's value, or with a negative length, its absence. */
+    static void writeValue(ByteWriter writer, byte[] value, int offset, int length) {
+        writer.writeBoolean(length >= 0);
+        if (length >= 0) {
+            writer.writeSizedBytes(value, offset, length);
         }
     }
 
-    static RowKey[] readKeys(ByteReader reader) {
-        RowKey[] keys = new RowKey[readRowCount(reader)];
-        for (int index = 0; index < keys.length; index++) {
-            keys[index] = RowKey.decode(reader);
+    /** Moves reader to the end of a value's bytes. Returns their length, or RowStore.ABSENT. */
+    static int skipValue(ByteReader reader) {
+        if (!reader.readBoolean()) {
+            return RowStore.ABSENT;
         }
-        return keys;
+        int length = reader.readLength();
+        reader.skipBytes(length);
+        return length;
     }
 
-    static void writeValue(ByteWriter writer, byte @Nullable [] value) {
-        writer.writeBoolean(value != null);
-        if (value != null) {
-            writer.writeSizedBytes(value);
+    private static long readTimestamp(ByteReader reader) {
+        long timestamp = reader.readLong();
+        if (timestamp == CallTimestamps.NONE) {
+            throw new MalformedDataException("a loan message has the reserved timestamp=" + timestamp);
         }
-    }
-
-    static byte @Nullable [] readValue(ByteReader reader) {
-        return reader.readBoolean() ? reader.readSizedBytes() : null;
-    }
-
-    private static byte[] @Nullable [] readValues(ByteReader reader) {
-        byte[] @Nullable [] values = new byte[readRowCount(reader)][];
-        for (int index = 0; index < values.length; index++) {
-            values[index] = readValue(reader);
-        }
-        return values;
-    }
-
-    private static byte[] readReturnedLoans(ByteReader reader) {
-        byte[] bytes = reader.readSizedBytes();
-        ReturnedLoans.validateLoans(bytes);
-        return bytes;
-    }
-
-    static void skipValue(ByteReader reader) {
-        if (reader.readBoolean()) {
-            reader.skipBytes(reader.readLength());
-        }
-    }
-
-    private static int readRowCount(ByteReader reader) {
-        int rowCount = reader.readLength();
-        if (rowCount == 0) {
-            throw new MalformedDataException("a loan message has rowCount=0");
-        }
-        return rowCount;
+        return timestamp;
     }
 }

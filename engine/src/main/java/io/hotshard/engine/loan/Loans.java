@@ -6,43 +6,46 @@ import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.link.ShardLink;
 import io.hotshard.engine.link.ShardLinks;
 import io.hotshard.engine.move.Ownership;
+import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ShardRange;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Brings the lendable rows that a call needs to its home shard, for one term of one leader.
  *
- * <p>A call takes its rows in key order and never waits for a key while it pins a higher one, so no cycle of waits
- * can form. Local rows take part in that order: a pin keeps one from being lent.
+ * <p>A call requests all its rows at once, and claims them, local ones included. While it waits for one, it yields the
+ * others to any older call of another shard (wound-wait), so no cycle of waits can form. It keeps its timestamp, and so
+ * eventually is the oldest.
  */
 public final class Loans implements ShardLinks.LeaderListener {
     private final Ownership ownership;
+    private final CallTimestamps timestamps;
     private final Lender lender;
     private final Borrower borrower;
-    /** The reservations that pin some rows while they wait for another. */
-    private final Map<Reservation, Long> pinDeadlinesNs = new LinkedHashMap<>();
-    /** The reservations whose next row is between two owners. */
+    /** The reservations that have waited for rows since the last timer tick. */
+    private final List<Reservation> timedReservations = new ArrayList<>();
+    /** The reservations that need a row which is between two owners. */
     private final List<Reservation> unroutedReservations = new ArrayList<>();
 
     private long nowNs;
 
     /** canGrow returns whether this shard has memory for larger rows. */
     public Loans(
+            Clock clock,
             Ownership ownership,
             ShardLinks links,
             EffectWriter effects,
             ShardMetadata metadata,
             BooleanSupplier canGrow) {
         this.ownership = ownership;
+        this.timestamps = new CallTimestamps(links.getLocalShardId(), clock);
         this.lender = new Lender(links, ownership, effects, metadata, canGrow);
-        this.borrower = new Borrower(links, effects);
+        this.borrower = new Borrower(links, effects, metadata, timestamps);
     }
 
     public void setTime(long newNowNs) {
@@ -56,121 +59,137 @@ public final class Loans implements ShardLinks.LeaderListener {
     }
 
     public boolean isLent(long partitionHash, int tableId, long firstKey, long secondKey) {
-        return lender.findLoan(new RowKey(partitionHash, tableId, firstKey, secondKey)) != null;
+        return lender.findLoan(partitionHash, tableId, firstKey, secondKey) != null;
+    }
+
+    /** Returns the row of another shard if it is here. Any call can use it, until the next release or message. */
+    public @Nullable BorrowedRow findBorrowedRow(long partitionHash, int tableId, long firstKey, long secondKey) {
+        return borrower.findPresentRow(partitionHash, tableId, firstKey, secondKey);
+    }
+
+    /** Returns the other shard that has the missing row with the key at index. */
+    public int getHoldingShardId(RowKeys keys, int index) {
+        long partitionHash = keys.getPartitionHash(index);
+        Loan loan = lender.findLoan(
+                partitionHash, keys.getTableId(index), keys.getFirstKey(index), keys.getSecondKey(index));
+        return loan != null ? loan.borrowerShardId : ownership.findRemoteShardId(partitionHash);
     }
 
     public boolean hasLentRows(ShardRange range) {
-        return lender.getOwnedRows()
-                .streamRows()
-                .anyMatch(row -> row.loan != null && range.containsHash(row.key.partitionHash()));
+        return streamLentKeys(lender.getOwnedRows().listRows())
+                .anyMatch(key -> range.containsHash(key.partitionHash()));
     }
 
-    /** Returns the other shard that has a row which is missing here. */
-    public int getHoldingShardId(RowKey missingKey) {
-        Loan loan = lender.findLoan(missingKey);
-        return loan != null ? loan.borrowerShardId : ownership.findRemoteShardId(missingKey.partitionHash());
-    }
-
-    /** Returns whether a row of key's table and partition, absent ones included, is lent, pinned or waited for. */
+    /** Returns whether a row of key's table and partition, absent ones included, is lent, claimed or waited for. */
     public boolean isTableContended(RowKey key) {
         return !lender.getOwnedRows()
-                .getRange(key.getTableStart(), key.getTableEnd())
+                .listRowsOfTable(key.partitionHash(), key.tableId())
                 .isEmpty();
     }
 
-    /** Returns the highest lent key from firstKey through lastKey, which are in one partition. */
+    /** Returns the highest lent key from firstKey through lastKey, which are in one table and partition. */
     public @Nullable RowKey findLastLentKey(RowKey firstKey, RowKey lastKey) {
-        for (OwnedRow row :
-                lender.getOwnedRows().getRange(firstKey, lastKey).reversed().values()) {
-            if (row.loan != null) {
-                return row.key;
-            }
-        }
-        return null;
+        return streamLentKeys(lender.getOwnedRows().listRowsOfTable(firstKey.partitionHash(), firstKey.tableId()))
+                .filter(key -> key.compareTo(firstKey) >= 0 && key.compareTo(lastKey) <= 0)
+                .max(RowKey::compareTo)
+                .orElse(null);
     }
 
     /** Returns the lowest lent key of startKey's table, in any partition, from startKey on. */
     public @Nullable RowKey findFirstLentKey(RowKey startKey) {
-        return lender.getOwnedRows()
-                .streamRows()
-                .filter(row -> row.loan != null && row.key.tableId() == startKey.tableId())
-                .map(row -> row.key)
-                .filter(key -> key.compareTo(startKey) >= 0)
+        return streamLentKeys(lender.getOwnedRows().listRows())
+                .filter(key -> key.tableId() == startKey.tableId() && key.compareTo(startKey) >= 0)
                 .min(RowKey::compareTo)
                 .orElse(null);
     }
 
-    /** Logs the loans that have closed. It must precede the end of each batch, since their changes commit with it. */
+    private static Stream<RowKey> streamLentKeys(List<OwnedRow> rows) {
+        return rows.stream().filter(row -> row.loan != null).map(OwnedRow::getKey);
+    }
+
+    /** Logs the changes of borrowed rows. It must precede the end of each batch, since they commit with it. */
     public void flushReturns() {
         borrower.flushReturns();
     }
 
-    /** Sets the rows that reservation needs. Returns true if it holds them all, and otherwise starts a wait. */
-    public boolean reserveRows(Reservation reservation, RowKey[] sortedKeys) {
-        reservation.setKeys(sortedKeys);
-        return continueReservation(reservation);
+    /** Logs large changes of borrowed rows early, so that they count toward the size of the open batch. */
+    public void limitUnloggedBytes() {
+        borrower.limitUnloggedBytes();
     }
 
-    /** Takes reservation's next rows after a wait. Returns true if it holds them all, and otherwise starts a wait. */
+    /** Starts a wait for keys, of which at least one is missing. They replace the reservation's earlier keys. */
+    public void reserveRows(Reservation reservation, RowKeys keys) {
+        if (reservation.timestamp == CallTimestamps.NONE) {
+            timestamps.assignTimestamp(reservation, nowNs);
+        }
+        reservation.releaseClaimsExcept(keys);
+        if (claimRows(reservation, keys)) {
+            throw new IllegalStateException("no row is missing among keyCount=" + keys.getKeyCount());
+        }
+    }
+
+    /** Returns true if a woken call has all its rows, and otherwise starts another wait. */
     public boolean continueReservation(Reservation reservation) {
-        cancelPinTimeout(reservation);
-        RowKey[] keys = reservation.getKeys();
-        for (int index = 0; index < keys.length; index++) {
-            RowKey key = keys[index];
-            if (reservation.holdsKey(key) || (isOwned(key.partitionHash()) && lender.tryPin(key, reservation))) {
-                continue;
-            }
-            if (reservation.releasePinsAbove(key)) {
-                // A released loan may have covered lower keys too.
-                return continueReservation(reservation);
-            }
-            waitForKey(reservation, index);
-            return false;
-        }
-        return true;
+        RowKeys deferredKeys = reservation.takeDeferredKeys();
+        return deferredKeys == null || claimRows(reservation, deferredKeys);
     }
 
-    /** Returns whether reservation has yet to borrow one of its rows. */
+    /** Returns whether a woken call has yet to borrow one of its rows. */
     public boolean needsLoan(Reservation reservation) {
-        return Arrays.stream(reservation.getKeys())
-                .anyMatch(key -> !reservation.holdsKey(key) && !isOwned(key.partitionHash()));
-    }
-
-    public void releaseReservation(Reservation reservation) {
-        cancelPinTimeout(reservation);
-        reservation.releaseAllPins();
-    }
-
-    private void cancelPinTimeout(Reservation reservation) {
-        if (!pinDeadlinesNs.isEmpty()) {
-            pinDeadlinesNs.remove(reservation);
-        }
-    }
-
-    private void waitForKey(Reservation reservation, int index) {
-        reservation.setAwaitedIndex(index);
-        RowKey[] keys = reservation.getKeys();
-        int ownerShardId = ownership.findRemoteShardId(keys[index].partitionHash());
-        if (isOwned(keys[index].partitionHash())) {
-            lender.waitForRow(keys[index], reservation);
-        } else if (ownerShardId == Frames.NO_SHARD) {
-            waitForRoute(reservation);
-        } else {
-            int endIndex = index + 1;
-            while (endIndex < keys.length
-                    && ownership.findRemoteShardId(keys[endIndex].partitionHash()) == ownerShardId) {
-                endIndex++;
+        RowKeys keys = reservation.getDeferredKeys();
+        for (int index = 0; keys != null && index < keys.getKeyCount(); index++) {
+            if (!isOwned(keys.getPartitionHash(index))) {
+                return true;
             }
-            borrower.waitForRows(ownerShardId, reservation, index, endIndex);
         }
-        if (reservation.hasPins()) {
-            pinDeadlinesNs.put(reservation, nowNs + reservation.getPinTimeoutNs());
+        return false;
+    }
+
+    /** Ends the reservation of a woken call. */
+    public void releaseReservation(Reservation reservation) {
+        timestamps.recordWait(reservation, nowNs);
+        reservation.reset();
+    }
+
+    /** Returns true if all claimed rows are present, and otherwise starts a wait. */
+    private boolean claimRows(Reservation reservation, RowKeys keys) {
+        for (int index = 0; index < keys.getKeyCount(); index++) {
+            long partitionHash = keys.getPartitionHash(index);
+            TrackedRow row = isOwned(partitionHash)
+                    ? lender.requestRow(keys, index, reservation.timestamp)
+                    : borrower.requestRow(
+                            keys, index, ownership.findRemoteShardId(partitionHash), reservation.timestamp);
+            if (row != null) {
+                reservation.claimRow(row);
+            } else {
+                reservation.deferKey(
+                        partitionHash, keys.getTableId(index), keys.getFirstKey(index), keys.getSecondKey(index));
+            }
+        }
+        if (reservation.getDeferredKeys() != null) {
+            waitForRoute(reservation);
+        } else if (reservation.isWaitingForRows()) {
+            waitForRows(reservation);
+        } else {
+            return true;
+        }
+        return false;
+    }
+
+    private void waitForRows(Reservation reservation) {
+        reservation.startWait(nowNs);
+        reservation.setAwaitedShardId(reservation.findMissingRow().getAwaitedShardId());
+        if (!reservation.isTimed) {
+            reservation.isTimed = true;
+            timedReservations.add(reservation);
         }
     }
 
     /** A frozen range waits for its lent rows, so a call that waits for that range must hold none. */
     private void waitForRoute(Reservation reservation) {
-        releaseReservation(reservation);
+        reservation.deferClaims(_ -> true);
+        reservation.startWait(nowNs);
+        reservation.setAwaitedShardId(Frames.NO_SHARD);
         unroutedReservations.add(reservation);
     }
 
@@ -186,38 +205,52 @@ public final class Loans implements ShardLinks.LeaderListener {
 
     public void handleMessage(ShardLink link, LoanMessage message) {
         switch (message) {
-            case LoanMessage.Acquire acquire -> lender.handleAcquire(link, acquire);
+            case LoanMessage.Acquire acquire -> {
+                timestamps.observeTimestamp(acquire.timestamp());
+                lender.handleAcquire(link, acquire);
+            }
             case LoanMessage.Grant grant -> borrower.handleGrant(link, grant);
+            case LoanMessage.Contention contention -> {
+                timestamps.observeTimestamp(contention.timestamp());
+                borrower.handleContention(link, contention);
+            }
             case LoanMessage.Return loanReturn -> lender.handleReturn(link, loanReturn);
             case LoanMessage.ReturnAck ack -> borrower.handleReturnAck(link, ack.outboxKey());
             case LoanMessage.Recall recall -> borrower.handleRecall(link, recall);
-            case LoanMessage.Redirect redirect -> {
-                ownership.followRedirect(redirect.range());
-                borrower.handleRedirect(link, redirect).forEach(this::waitForRoute);
-            }
+            case LoanMessage.Redirect redirect -> handleRedirect(link, redirect);
+        }
+    }
+
+    private void handleRedirect(ShardLink link, LoanMessage.Redirect redirect) {
+        ownership.followRedirect(redirect.range());
+        Reservation reservation;
+        while ((reservation = borrower.findRedirectedCall(link, redirect)) != null) {
+            waitForRoute(reservation);
         }
     }
 
     /** Repeats late messages, and frees the rows of calls that wait for an unavailable shard. */
     public void runTimers() {
-        unroutedReservations.forEach(Reservation::retry);
+        unroutedReservations.forEach(Reservation::endWait);
         unroutedReservations.clear();
         lender.recallLateLoans();
         borrower.resendLateMessages();
-        List<Reservation> expired = new ArrayList<>();
-        pinDeadlinesNs.entrySet().removeIf(entry -> entry.getValue() <= nowNs && expired.add(entry.getKey()));
-        expired.forEach(Reservation::expirePins);
+        for (Reservation reservation : timedReservations) {
+            reservation.isTimed = reservation.isWaitingForRows();
+            if (reservation.isTimed) {
+                reservation.checkHoldTimeout(nowNs);
+                reservation.setAwaitedShardId(reservation.findMissingRow().getAwaitedShardId());
+            }
+        }
+        timedReservations.removeIf(reservation -> !reservation.isTimed);
     }
 
     public int countLentRows() {
-        return (int) lender.getOwnedRows()
-                .streamRows()
-                .filter(row -> row.loan != null)
-                .count();
+        return lender.countLentRows();
     }
 
     public int countBorrowedRows() {
-        return borrower.getBorrowedRowCount();
+        return borrower.getPresentRowCount();
     }
 
     public int countUnacknowledgedReturns() {

@@ -1,105 +1,122 @@
 package io.hotshard.engine.loan;
 
-import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.EffectWriter;
+import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.SystemTables;
 import io.hotshard.engine.link.ShardLink;
 import io.hotshard.engine.link.ShardLinks;
 import io.hotshard.engine.loan.LoanMessage.Return;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.function.BiConsumer;
 import org.agrona.collections.LongHashSet;
 
 /**
  * The replicated changes to one owner's rows that the owner has not acknowledged.
  *
- * <p>The loans that close in one batch share a row, a return and an acknowledgement. A loan that is changed and
- * stays open has a row of its own until it closes. A row's key is the ID of one of its loans.
+ * <p>The rows that are returned in one batch share an outbox row, a message and an acknowledgement. A changed row that
+ * stays here has an outbox row of its own, which only a later leader sends.
  */
 final class Outbox {
     private static final int FULL_ROW_BYTES = 4096;
 
+    /** Keeps the keys above those of system schema 1, which are the owner's loan IDs. */
+    private static final long FIRST_KEY = 1L << 60;
+
     private final ShardLinks links;
     private final ShardLink link;
     private final EffectWriter effects;
+    private final ShardMetadata metadata;
 
-    /** The loans that have closed since the last {@link #flushClosedLoans}. */
-    private final ByteWriter closedLoans = new ByteWriter();
+    /** The rows that have been returned since the last {@link #flushReturnedRows}. */
+    private final ReturnedRows.Writer returnedRows = new ReturnedRows.Writer();
 
-    private long closedLoansKey = Return.NO_OUTBOX_KEY;
+    private final LongHashSet keysOfPresentRows = new LongHashSet();
+    private boolean hasChangedRow;
 
     /** Rows through this key were there at the previous sweep, so their acknowledgement is late. */
     private long lateKey;
 
     /** The rows of earlier terms are late from the start. */
-    Outbox(ShardLinks links, ShardLink link, EffectWriter effects) {
+    Outbox(ShardLinks links, ShardLink link, EffectWriter effects, ShardMetadata metadata) {
         this.links = links;
         this.link = link;
         this.effects = effects;
+        this.metadata = metadata;
         forEachRow((key, _) -> lateKey = key);
     }
 
-    void writeOpenLoan(BorrowedLoan loan) {
-        ByteWriter row = new ByteWriter();
-        loan.encodeReturn(row);
-        effects.putSystemRow(SystemTables.OUTBOX, link.getShardId(), loan.loanId, row);
-        loan.hasOutboxRow = true;
-        loan.isOutboxStale = false;
+    /** Logs the value of a changed row that stays here. */
+    void logPresentRow(BorrowedRow row) {
+        if (row.outboxKey == Return.NO_OUTBOX_KEY) {
+            row.outboxKey = allocateKey();
+            keysOfPresentRows.add(row.outboxKey);
+        }
+        ReturnedRows.Writer writer = new ReturnedRows.Writer();
+        writer.writeRow(row);
+        effects.putSystemRow(SystemTables.OUTBOX, link.getShardId(), row.outboxKey, writer.bytes);
     }
 
-    /** {@link #flushClosedLoans} must follow in the same batch. */
-    void addClosedLoan(BorrowedLoan loan) {
-        if (loan.hasOutboxRow) {
-            deleteRow(loan.loanId);
+    /** {@link #flushReturnedRows} must follow in the same batch. */
+    void returnRow(BorrowedRow row) {
+        if (row.outboxKey != Return.NO_OUTBOX_KEY) {
+            deleteRow(row.outboxKey);
+            keysOfPresentRows.remove(row.outboxKey);
+            row.outboxKey = Return.NO_OUTBOX_KEY;
         }
-        if (loan.isChanged()) {
-            closedLoansKey = loan.loanId;
-        }
-        loan.encodeReturn(closedLoans);
-        if (closedLoans.getLength() >= FULL_ROW_BYTES) {
-            flushClosedLoans();
+        hasChangedRow |= row.isChanged;
+
+        returnedRows.writeRow(row);
+        if (returnedRows.bytes.getLength() >= FULL_ROW_BYTES) {
+            flushReturnedRows();
         }
     }
 
-    /** Logs the closed loans, unless all are unchanged, and returns them once the open batch has committed. */
-    void flushClosedLoans() {
-        if (closedLoans.getLength() == 0) {
+    /** Logs the returned rows, unless all are unchanged, and sends them once the open batch has committed. */
+    void flushReturnedRows() {
+        if (returnedRows.bytes.getLength() == 0) {
             return;
         }
-        if (closedLoansKey != Return.NO_OUTBOX_KEY) {
-            effects.putSystemRow(SystemTables.OUTBOX, link.getShardId(), closedLoansKey, closedLoans);
+        long key = Return.NO_OUTBOX_KEY;
+        if (hasChangedRow) {
+            key = allocateKey();
+            effects.putSystemRow(SystemTables.OUTBOX, link.getShardId(), key, returnedRows.bytes);
         }
-        links.sendAfterCommit(link, new Return(closedLoansKey, closedLoans.toByteArray()));
-        closedLoans.clear();
-        closedLoansKey = Return.NO_OUTBOX_KEY;
+        links.sendAfterCommit(link, new Return(key, returnedRows.bytes.toByteArray()), 0);
+        returnedRows.clear();
+        hasChangedRow = false;
     }
 
-    /** Returns as unchanged those of loanIds that no row has. None of them may be open. */
-    void returnUnusedLoans(LongHashSet loanIds) {
-        flushClosedLoans();
+    /** Returns as unchanged those of the rows that the outbox lacks. None may be present. Modifies rowMasksByLoanId. */
+    void returnUnusedRows(Map<Long, Long> rowMasksByLoanId) {
         forEachRow((_, row) -> {
-            for (ReturnedLoans loans = new ReturnedLoans(row); loans.readNextLoan(); ) {
-                loanIds.remove(loans.getLoanId());
+            ReturnedRows logged = new ReturnedRows(row);
+            while (logged.readNextEntry()) {
+                rowMasksByLoanId.computeIfPresent(logged.getLoanId(), (_, rowMask) -> rowMask & ~logged.getRowMask());
             }
         });
-        loanIds.forEachLong(loanId -> ReturnedLoans.writeUnchangedLoan(closedLoans, loanId));
-        flushClosedLoans();
+        rowMasksByLoanId.forEach(returnedRows::writeUnchangedRows);
+        flushReturnedRows();
     }
 
     void deleteRow(long key) {
         effects.deleteSystemRow(SystemTables.OUTBOX, link.getShardId(), key);
     }
 
-    /** Repeats the returns of the late rows, or of all rows, but not of open loans. */
-    void resendReturns(boolean onlyLateRows, LongHashSet openLoanIds, long nowNs) {
+    /** Repeats the late returns, or all returns. */
+    void resendReturns(boolean onlyLateRows, long nowNs) {
         long maxKey = onlyLateRows ? lateKey : Long.MAX_VALUE;
         forEachRow((key, row) -> {
-            if (key <= maxKey && !openLoanIds.contains(key)) {
-                links.sendAfterCommit(link, new Return(key, row));
+            if (key <= maxKey && !keysOfPresentRows.contains(key)) {
+                links.sendAfterCommit(link, new Return(key, row), 0);
                 link.expectReply(nowNs);
             }
             lateKey = Math.max(lateKey, key);
         });
+    }
+
+    private long allocateKey() {
+        return FIRST_KEY + metadata.allocateId();
     }
 
     private void forEachRow(BiConsumer<Long, byte[]> action) {

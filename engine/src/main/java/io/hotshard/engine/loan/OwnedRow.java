@@ -1,52 +1,73 @@
 package io.hotshard.engine.loan;
 
-import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.link.ShardLink;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A row of this shard that is lent, pinned or waited for. Other rows have no such object. */
-final class OwnedRow implements Pin {
-    sealed interface Waiter {}
-
-    record LocalWaiter(Reservation reservation) implements Waiter {}
-
-    record RemoteWaiter(ShardLink link, long borrowerTerm, LoanMessage.Acquire acquire) implements Waiter {
-        AcquireId getAcquireId() {
-            return new AcquireId(link.getShardId(), borrowerTerm, acquire.acquireNumber());
-        }
-    }
-
-    /** Identifies an acquire and its repetitions. */
-    record AcquireId(int borrowerShardId, long borrowerTerm, long acquireNumber) {}
-
-    final RowKey key;
-    final ArrayDeque<Waiter> waiters = new ArrayDeque<>(0);
-    private final Lender lender;
+/** A row of this shard that is lent, claimed or waited for. Other rows have no such object. */
+final class OwnedRow extends TrackedRow {
+    /** Another shard's request for the row, which is at rowIndex of its acquire. */
+    record Waiter(ShardLink link, long borrowerTerm, long acquireNumber, int rowIndex, long timestamp) {}
 
     @Nullable
     Loan loan;
 
-    int pinCount;
+    /** The borrower need not hear of a waiter with this timestamp or a later one. */
+    long reportedTimestamp;
 
-    OwnedRow(Lender lender, RowKey key) {
+    /** The neighbors in {@link OwnedRows}' index by partition and table. */
+    @Nullable
+    OwnedRow previousOfTable;
+
+    @Nullable
+    OwnedRow nextOfTable;
+
+    private final Lender lender;
+
+    /** Oldest first, and at most one for each shard. */
+    private final List<Waiter> waiters = new ArrayList<>();
+
+    OwnedRow(Lender lender) {
         this.lender = lender;
-        this.key = key;
     }
 
     @Override
-    public boolean coversKey(RowKey otherKey) {
-        return key.equals(otherKey);
+    int getAwaitedShardId() {
+        return Objects.requireNonNull(loan).borrowerShardId;
     }
 
     @Override
-    public RowKey getHighestKey() {
-        return key;
+    void releaseUnlessRetained() {
+        lender.handleReleasedClaim(this);
     }
 
-    @Override
-    public void release() {
-        pinCount--;
-        lender.serveWaiters(this);
+    boolean hasWaiters() {
+        return getContenderTimestamp() != CallTimestamps.NONE;
+    }
+
+    /** Replaces an earlier request of the same shard, which has withdrawn it, and ignores a repeated or late one. */
+    void addWaiter(Waiter waiter) {
+        for (Waiter other : waiters) {
+            if (other.link == waiter.link
+                    && other.borrowerTerm == waiter.borrowerTerm
+                    && other.acquireNumber >= waiter.acquireNumber) {
+                return;
+            }
+        }
+        waiters.removeIf(other -> other.link == waiter.link);
+        int index = waiters.size();
+        while (index > 0 && waiters.get(index - 1).timestamp > waiter.timestamp) {
+            index--;
+        }
+        waiters.add(index, waiter);
+        setContenderTimestamp(waiters.getFirst().timestamp);
+    }
+
+    Waiter takeOldestWaiter() {
+        Waiter waiter = waiters.removeFirst();
+        setContenderTimestamp(waiters.isEmpty() ? CallTimestamps.NONE : waiters.getFirst().timestamp);
+        return waiter;
     }
 }

@@ -1,138 +1,171 @@
 package io.hotshard.engine.loan;
 
-import io.hotshard.engine.batch.RowKey;
 import java.util.Arrays;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The lendable rows that one parked call needs, and the pins that it holds on them so far. */
-public final class Reservation {
-    private static final long INITIAL_PIN_TIMEOUT_NS = 50_000_000;
-    private static final RowKey[] NO_KEYS = {};
+/** The claims of one parked call on the lendable rows that it needs. Reusable after {@link Loans#releaseReservation}. */
+public abstract class Reservation {
+    private static final long INITIAL_HOLD_TIMEOUT_NS = 50_000_000;
 
-    /** The next call that waits for the same {@link BorrowedLoan}. */
-    @Nullable
-    Reservation nextWaiter;
+    long timestamp = CallTimestamps.NONE;
+    long timestampIssuedNs;
 
-    private final Runnable onRowArrived;
-    private Pin[] pins = new Pin[2];
-    private int pinCount;
-    private RowKey[] keys = NO_KEYS;
-    private long pinTimeoutNs = INITIAL_PIN_TIMEOUT_NS;
-    private int awaitedIndex;
+    /** Whether {@link Loans} checks this reservation on each timer tick. */
+    boolean isTimed;
 
-    /** onRowArrived must only queue the call; the executor later passes this to {@link Loans#continueReservation}. */
-    public Reservation(Runnable onRowArrived) {
-        this.onRowArrived = onRowArrived;
+    /** The elements from claimCount on are spare. */
+    private RowClaim[] claims = new RowClaim[2];
+
+    private int claimCount;
+    private int missingRowCount;
+    private boolean isReady;
+
+    /** The keys that the call needs but does not claim, until the rows that it does claim have arrived. */
+    private @Nullable RowKeys deferredKeys;
+
+    private long holdTimeoutNs = INITIAL_HOLD_TIMEOUT_NS;
+    private long holdStartNs;
+
+    /** Must only queue the call. The executor later passes this to {@link Loans#continueReservation}. */
+    protected abstract void wakeCall();
+
+    /** Reports a shard from which the call awaits a row, at the start of a wait and periodically during it. */
+    protected abstract void setAwaitedShardId(int shardId);
+
+    /** Returns whether the call has been woken. All claimed rows then stay present until it has executed. */
+    final boolean isReady() {
+        return isReady;
     }
 
-    /** Returns the key of the current wait. */
-    public RowKey getAwaitedKey() {
-        return keys[awaitedIndex];
+    final boolean isWaitingForRows() {
+        return missingRowCount > 0;
     }
 
-    void setAwaitedIndex(int index) {
-        awaitedIndex = index;
+    /** The call must be waiting for rows. */
+    final TrackedRow findMissingRow() {
+        int index = 0;
+        while (claims[index].row.isPresent()) {
+            index++;
+        }
+        return claims[index].row;
     }
 
-    /** Returns the keys in ascending order. */
-    RowKey[] getKeys() {
+    /** Does nothing if row is already claimed. */
+    final void claimRow(TrackedRow row) {
+        for (int index = 0; index < claimCount; index++) {
+            if (claims[index].row == row) {
+                return;
+            }
+        }
+        if (claimCount == claims.length) {
+            claims = Arrays.copyOf(claims, 2 * claimCount);
+        }
+        if (claims[claimCount] == null) {
+            claims[claimCount] = new RowClaim(this, row);
+        }
+        RowClaim claim = claims[claimCount++];
+        claim.row = row;
+        row.addClaim(claim);
+        missingRowCount += row.isPresent() ? 0 : 1;
+    }
+
+    final void addMissingRows(int rowCount) {
+        missingRowCount += rowCount;
+        if (missingRowCount == 0) {
+            endWait();
+        }
+    }
+
+    final void startWait(long nowNs) {
+        holdStartNs = nowNs;
+        if (isReady) {
+            setReady(false);
+            for (int index = 0; index < claimCount; index++) {
+                claims[index].row.releaseUnlessRetained();
+            }
+        }
+    }
+
+    final void endWait() {
+        setReady(true);
+        wakeCall();
+    }
+
+    /** Defers the present rows of a call that has held them too long. The timeout doubles, so a slow call finishes. */
+    final void checkHoldTimeout(long nowNs) {
+        if (missingRowCount == claimCount) {
+            holdStartNs = nowNs;
+        } else if (nowNs - holdStartNs >= holdTimeoutNs) {
+            holdStartNs = nowNs;
+            holdTimeoutNs *= 2;
+            deferClaims(TrackedRow::isPresent);
+        }
+    }
+
+    /** Releases the claims on the rows that match condition, and keeps their keys. */
+    final void deferClaims(Predicate<TrackedRow> condition) {
+        for (int index = claimCount - 1; index >= 0; index--) {
+            TrackedRow row = claims[index].row;
+            if (condition.test(row)) {
+                deferKey(row.partitionHash, row.tableId, row.firstKey, row.secondKey);
+                releaseClaim(index);
+            }
+        }
+    }
+
+    final void deferKey(long partitionHash, int tableId, long firstKey, long secondKey) {
+        if (deferredKeys == null) {
+            deferredKeys = new RowKeys(1);
+        }
+        deferredKeys.addKey(partitionHash, tableId, firstKey, secondKey);
+    }
+
+    final @Nullable RowKeys getDeferredKeys() {
+        return deferredKeys;
+    }
+
+    final @Nullable RowKeys takeDeferredKeys() {
+        RowKeys keys = deferredKeys;
+        deferredKeys = null;
         return keys;
     }
 
-    void setKeys(RowKey[] sortedKeys) {
-        keys = sortedKeys;
-        if (hasPins()) {
-            releasePins(pin -> Arrays.stream(keys).noneMatch(pin::coversKey));
-        }
-    }
-
-    /** Loads this object and its keys into the processor's cache. The caller must store the meaningless result. */
-    public long prefetchKeys() {
-        return keys[0].firstKey() + keys[keys.length - 1].secondKey() + pins.length;
-    }
-
-    boolean hasPins() {
-        return pinCount > 0;
-    }
-
-    boolean holdsKey(RowKey key) {
-        for (int index = 0; index < pinCount; index++) {
-            if (pins[index].coversKey(key)) {
-                return true;
+    final void releaseClaimsExcept(RowKeys keys) {
+        for (int index = claimCount - 1; index >= 0; index--) {
+            TrackedRow row = claims[index].row;
+            if (keys.findKey(row.partitionHash, row.tableId, row.firstKey, row.secondKey) < 0) {
+                releaseClaim(index);
             }
         }
-        return false;
     }
 
-    /** Returns the one of this call's loans that has the row, or null. */
-    public @Nullable BorrowedLoan findLoan(RowKey key) {
-        for (int index = 0; index < pinCount; index++) {
-            if (pins[index] instanceof BorrowedLoan loan && loan.coversKey(key)) {
-                return loan;
-            }
+    /** Releases all claims, and restores the initial state. */
+    final void reset() {
+        while (claimCount > 0) {
+            releaseClaim(claimCount - 1);
         }
-        return null;
+        timestamp = CallTimestamps.NONE;
+        isReady = false;
+        deferredKeys = null;
+        holdTimeoutNs = INITIAL_HOLD_TIMEOUT_NS;
     }
 
-    /** Returns whether a pin covers a row of awaitedKey's table and partition. No pin is above awaitedKey. */
-    boolean holdsRowOfTable(RowKey awaitedKey) {
-        for (int index = 0; index < pinCount; index++) {
-            if (pins[index].getHighestKey().isInTable(awaitedKey.partitionHash(), awaitedKey.tableId())) {
-                return true;
-            }
+    private void releaseClaim(int index) {
+        RowClaim claim = claims[index];
+        if (index < --claimCount) {
+            claims[index] = claims[claimCount];
+            claims[claimCount] = claim;
         }
-        return false;
+        missingRowCount -= claim.row.isPresent() ? 0 : 1;
+        claim.row.removeClaim(claim);
+        claim.row.releaseUnlessRetained();
     }
 
-    void addPin(Pin pin) {
-        if (pinCount == pins.length) {
-            pins = Arrays.copyOf(pins, 2 * pinCount);
+    private void setReady(boolean newIsReady) {
+        isReady = newIsReady;
+        for (int index = 0; index < claimCount; index++) {
+            claims[index].row.addReadyClaims(newIsReady ? 1 : -1);
         }
-        pins[pinCount++] = pin;
-    }
-
-    /** Ends a wait. */
-    void acceptPin(Pin pin) {
-        addPin(pin);
-        onRowArrived.run();
-    }
-
-    /** Ends a wait without a row, so that the call looks for it again. */
-    void retry() {
-        onRowArrived.run();
-    }
-
-    /** Returns whether any pin was released. */
-    boolean releasePinsAbove(RowKey key) {
-        return hasPins() && releasePins(pin -> pin.getHighestKey().compareTo(key) > 0);
-    }
-
-    void releaseAllPins() {
-        while (pinCount > 0) {
-            pins[--pinCount].release();
-        }
-    }
-
-    long getPinTimeoutNs() {
-        return pinTimeoutNs;
-    }
-
-    /** Releases the pins of a call that has waited too long. The timeout doubles, so a slow call still finishes. */
-    void expirePins() {
-        releaseAllPins();
-        pinTimeoutNs *= 2;
-    }
-
-    private boolean releasePins(Predicate<Pin> condition) {
-        int initialCount = pinCount;
-        for (int index = initialCount - 1; index >= 0; index--) {
-            if (condition.test(pins[index])) {
-                Pin pin = pins[index];
-                System.arraycopy(pins, index + 1, pins, index, --pinCount - index);
-                pin.release();
-            }
-        }
-        return pinCount < initialCount;
     }
 }

@@ -54,7 +54,7 @@ public final class Transaction extends AbstractTransactionContext {
         call = newCall;
         writeSet.clear();
         unknownFields.clear();
-        lendableAccesses.reset(newCall.reservation);
+        lendableAccesses.reset();
         scannedRowCount = 0;
     }
 

@@ -1,0 +1,114 @@
+package io.hotshard.engine.loan;
+
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.loan.LoanMessage.Grant;
+import io.hotshard.engine.loan.LoanMessage.Return;
+import io.hotshard.storage.rows.RowStore;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A row of another shard. It is pending from its request until its grant, and then present until its return. */
+public final class BorrowedRow extends TrackedRow {
+    private static final int SMALL_VALUE_BYTES = 48;
+
+    long loanId;
+    boolean isChanged;
+
+    /** Whether the open batch lacks a change. */
+    boolean isUnlogged;
+
+    /** The key of the row's own outbox row, if it was changed and stayed here. */
+    long outboxKey = Return.NO_OUTBOX_KEY;
+
+    private final Borrower borrower;
+    private final byte[] smallValue = new byte[SMALL_VALUE_BYTES];
+    private @Nullable RowGroup group;
+    private boolean canGrow;
+
+    /** The grant's bytes, until a change does not fit there. */
+    private byte[] valueArray = smallValue;
+
+    private int valueOffset;
+    private int valueLength;
+
+    BorrowedRow(Borrower borrower) {
+        this.borrower = borrower;
+    }
+
+    public int getOwnerShardId() {
+        return getGroup().owner.getShardId();
+    }
+
+    /** Returns false if the owner was out of memory when it lent the row. */
+    public boolean canGrow() {
+        return canGrow;
+    }
+
+    /** Returns RowStore.ABSENT if the row does not exist. */
+    public int getValueLength() {
+        return valueLength;
+    }
+
+    /** Points reader at the value and returns it, or returns null if the row does not exist. */
+    public @Nullable ByteReader readValue(ByteReader reader) {
+        return valueLength == RowStore.ABSENT ? null : reader.wrap(valueArray, valueOffset, valueLength);
+    }
+
+    /** Copies the new value, or deletes the row if length is negative. */
+    public void writeValue(byte[] value, int offset, int length) {
+        if (length > Math.max(valueLength, 0)) {
+            valueArray = length <= SMALL_VALUE_BYTES ? smallValue : new byte[length];
+            valueOffset = 0;
+        }
+        if (length > 0) {
+            System.arraycopy(value, offset, valueArray, valueOffset, length);
+        }
+        valueLength = length < 0 ? RowStore.ABSENT : length;
+        isChanged = true;
+        borrower.addUnloggedRow(this);
+    }
+
+    RowGroup getGroup() {
+        return Objects.requireNonNull(group);
+    }
+
+    /** Makes the row pending in newGroup, or with null, unused. */
+    void setGroup(@Nullable RowGroup newGroup) {
+        group = newGroup;
+        valueArray = smallValue;
+        isChanged = false;
+
+        setContenderTimestamp(CallTimestamps.NONE);
+        setPresent(false);
+    }
+
+    /** Takes the next value from values, which reads the grant's bytes. */
+    void acceptGrant(Grant grant, ByteReader values) {
+        loanId = grant.loanId();
+        canGrow = grant.canGrow();
+        valueArray = grant.values();
+        valueLength = LoanMessage.skipValue(values);
+        valueOffset = values.getPosition() - Math.max(valueLength, 0);
+        setPresent(true);
+    }
+
+    /** From now on, only calls older than timestamp can hold the row while they wait for another. */
+    void limitRetention(long timestamp) {
+        setContenderTimestamp(Math.min(getContenderTimestamp(), timestamp));
+    }
+
+    void encodeValue(ByteWriter writer) {
+        LoanMessage.writeValue(writer, valueArray, valueOffset, valueLength);
+    }
+
+    @Override
+    int getAwaitedShardId() {
+        return getOwnerShardId();
+    }
+
+    @Override
+    void releaseUnlessRetained() {
+        borrower.releaseUnlessRetained(this);
+    }
+}

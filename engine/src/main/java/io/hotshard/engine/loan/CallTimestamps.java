@@ -1,0 +1,58 @@
+package io.hotshard.engine.loan;
+
+import io.hotshard.protocol.Clock;
+
+/**
+ * Issues the timestamps that order the parked calls of all shards: a hybrid logical clock in milliseconds, followed by
+ * the shard ID. They decide only who waits, so a wrong clock cannot cause a wrong result.
+ *
+ * <p>A shard's calls share a timestamp for most of the time that recent calls had to wait. Busy rows then reach each
+ * shard together, and serve all its calls in one visit. See journal/busy-rows.md.
+ */
+final class CallTimestamps {
+    /** Later than every call. */
+    static final long NONE = Long.MAX_VALUE;
+
+    private static final int SHARD_ID_BITS = 20;
+    private static final long MAX_SHARING_NS = 40_000_000;
+
+    private final int shardId;
+    private final Clock clock;
+    private long latestTimeMs;
+    private long currentTimestamp;
+    private long sharingStartNs;
+    private long sharingEndNs = -1;
+    private long longestWaitNs;
+
+    CallTimestamps(int shardId, Clock clock) {
+        this.shardId = shardId;
+        this.clock = clock;
+    }
+
+    /** Returns the timestamp of the call that was parked last. */
+    long getCurrentTimestamp() {
+        return currentTimestamp;
+    }
+
+    /** Makes new timestamps later than another shard's timestamp, even if that shard's clock is ahead. */
+    void observeTimestamp(long timestamp) {
+        latestTimeMs = Math.max(latestTimeMs, timestamp >> SHARD_ID_BITS);
+    }
+
+    void assignTimestamp(Reservation reservation, long nowNs) {
+        if (nowNs > sharingEndNs) {
+            latestTimeMs = Math.max(latestTimeMs + 1, clock.getWallTimeMs());
+            currentTimestamp = (latestTimeMs << SHARD_ID_BITS) + shardId;
+            sharingStartNs = nowNs;
+            sharingEndNs = nowNs + Math.min(MAX_SHARING_NS, longestWaitNs * 3 / 4);
+            longestWaitNs = 0;
+        }
+        reservation.timestamp = currentTimestamp;
+        reservation.timestampIssuedNs = sharingStartNs;
+    }
+
+    /** Notes that the call of reservation has ended. */
+    void recordWait(Reservation reservation, long nowNs) {
+        longestWaitNs = Math.max(longestWaitNs, nowNs - reservation.timestampIssuedNs);
+    }
+}

@@ -1,0 +1,135 @@
+package io.hotshard.engine.loan;
+
+import io.hotshard.engine.link.ShardLink;
+import java.util.Map;
+import java.util.TreeMap;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** What this shard has requested from one other shard, holds of it, and has yet to return to it. */
+final class RemoteOwner {
+    final Outbox outbox;
+
+    /** Whether {@link Borrower} will call {@link #flushReturns} in this batch. */
+    boolean isFlushQueued;
+
+    private final ShardLink link;
+    private final Long2ObjectHashMap<RowGroup> groupsByAcquireNumber = new Long2ObjectHashMap<>();
+
+    /** Recalls are answered together, since that takes a pass over all groups and outbox rows. */
+    private final Map<Long, Long> recalledRowMasksByLoanId = new TreeMap<>();
+
+    private final RowKeys scratchKeys = new RowKeys(2);
+    private final Runnable unsentGroupSender = this::sendUnsentGroup;
+
+    /** Collects rows until the link sends its next frame. */
+    private @Nullable RowGroup unsentGroup;
+
+    private long lastAcquireNumber;
+
+    /** Groups through this number were there at the previous sweep, so their grant is late. */
+    private long lateAcquireNumber;
+
+    private int pendingRowCount;
+
+    RemoteOwner(ShardLink link, Outbox outbox) {
+        this.link = link;
+        this.outbox = outbox;
+    }
+
+    int getShardId() {
+        return link.getShardId();
+    }
+
+    @Nullable
+    RowGroup findGroup(long acquireNumber) {
+        return groupsByAcquireNumber.get(acquireNumber);
+    }
+
+    void requestRow(BorrowedRow row, long timestamp, long nowNs) {
+        RowGroup group = unsentGroup;
+        if (group == null || group.isFull() || group.timestamp != timestamp) {
+            sendUnsentGroup();
+            group = new RowGroup(this, ++lastAcquireNumber, timestamp);
+            groupsByAcquireNumber.put(group.acquireNumber, group);
+            unsentGroup = group;
+            link.runBeforeFlush(unsentGroupSender);
+            link.expectReply(nowNs);
+        }
+        group.addRow(row);
+        pendingRowCount++;
+    }
+
+    /** Marks the pending rows of rowMask as present, and returns their mask. */
+    long acceptRows(RowGroup group, long rowMask) {
+        long acceptedRowMask = rowMask & group.pendingRowMask;
+        group.pendingRowMask &= ~acceptedRowMask;
+        group.presentRowMask |= acceptedRowMask;
+        pendingRowCount -= Long.bitCount(acceptedRowMask);
+        return acceptedRowMask;
+    }
+
+    /** Takes row out of its group, so that no grant matches its request any more. */
+    void removeRow(BorrowedRow row) {
+        RowGroup group = row.getGroup();
+        pendingRowCount -= row.isPresent() ? 0 : 1;
+        group.pendingRowMask &= ~(1L << row.rowIndex);
+        group.presentRowMask &= ~(1L << row.rowIndex);
+        if ((group.pendingRowMask | group.presentRowMask) == 0) {
+            groupsByAcquireNumber.remove(group.acquireNumber);
+            if (group == unsentGroup) {
+                unsentGroup = null;
+            }
+        }
+    }
+
+    /** {@link #flushReturns} must follow. */
+    void recallRows(long loanId, long rowMask) {
+        recalledRowMasksByLoanId.merge(loanId, rowMask, (first, second) -> first | second);
+    }
+
+    void flushReturns() {
+        outbox.flushReturnedRows();
+        if (!recalledRowMasksByLoanId.isEmpty()) {
+            // A present row is left alone: the hold timeout bounds how long it stays.
+            groupsByAcquireNumber.values().forEach(this::exemptPresentRows);
+            outbox.returnUnusedRows(recalledRowMasksByLoanId);
+            recalledRowMasksByLoanId.clear();
+        }
+    }
+
+    void expectGrants(long nowNs) {
+        if (pendingRowCount > 0) {
+            link.expectReply(nowNs);
+        }
+    }
+
+    /** Repeats the acquires and returns that were unanswered at the previous call too, or else all unanswered ones. */
+    void resendMessages(boolean onlyLateMessages, long nowNs) {
+        outbox.resendReturns(onlyLateMessages, nowNs);
+        for (RowGroup group : groupsByAcquireNumber.values()) {
+            if (group.pendingRowMask != 0
+                    && group != unsentGroup
+                    && (!onlyLateMessages || group.acquireNumber <= lateAcquireNumber)) {
+                link.sendMessage(group.createAcquire(scratchKeys));
+                link.expectReply(nowNs);
+            }
+        }
+        lateAcquireNumber = lastAcquireNumber;
+    }
+
+    private void exemptPresentRows(RowGroup group) {
+        for (long mask = group.presentRowMask; mask != 0; mask &= mask - 1) {
+            BorrowedRow row = group.getFirstRow(mask);
+            recalledRowMasksByLoanId.computeIfPresent(row.loanId, (_, rowMask) -> rowMask & ~(1L << row.rowIndex));
+        }
+    }
+
+    private void sendUnsentGroup() {
+        RowGroup group = unsentGroup;
+        if (group != null) {
+            unsentGroup = null;
+            link.sendMessage(group.createAcquire(scratchKeys));
+        }
+    }
+}

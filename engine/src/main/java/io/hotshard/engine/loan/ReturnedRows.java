@@ -1,0 +1,153 @@
+package io.hotshard.engine.loan;
+
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.batch.EffectWriter;
+
+/**
+ * Writes and iterates the content of an outbox row or a return.
+ *
+ * <pre>
+ * 0:1 { flagsAndRowIndex:1 [loanId:var] [value] }*      loanId if it differs from the last; value if it has changed
+ * </pre>
+ *
+ * An outbox row of system schema 1 starts with a loan ID, which is never 0, and returns whole loans:
+ *
+ * <pre>
+ * { loanId:var changedRowMask:var value* }*             one value for each bit of the mask, from the lowest on
+ * </pre>
+ */
+final class ReturnedRows {
+    private static final int ROW_INDEX_MASK = LoanMessage.MAX_ROW_COUNT - 1;
+    private static final int HAS_LOAN_ID = 0x40;
+    private static final int HAS_VALUE = 0x80;
+
+    /** Reusable. */
+    static final class Writer {
+        final ByteWriter bytes = new ByteWriter();
+        private long lastLoanId;
+
+        void clear() {
+            bytes.clear();
+            lastLoanId = 0;
+        }
+
+        void writeRow(BorrowedRow row) {
+            writeHeader(row.loanId, row.rowIndex | (row.isChanged ? HAS_VALUE : 0));
+            if (row.isChanged) {
+                row.encodeValue(bytes);
+            }
+        }
+
+        void writeUnchangedRows(long loanId, long rowMask) {
+            for (long mask = rowMask; mask != 0; mask &= mask - 1) {
+                writeHeader(loanId, Long.numberOfTrailingZeros(mask));
+            }
+        }
+
+        private void writeHeader(long loanId, int flagsAndRowIndex) {
+            if (loanId == lastLoanId) {
+                bytes.writeByte(flagsAndRowIndex);
+                return;
+            }
+            if (bytes.getLength() == 0) {
+                bytes.writeByte(0);
+            }
+            bytes.writeByte(flagsAndRowIndex | HAS_LOAN_ID);
+            bytes.writeVarLong(loanId);
+            lastLoanId = loanId;
+        }
+    }
+
+    private final ByteReader reader;
+    private final boolean hasWholeLoans;
+    private long loanId;
+    private long rowMask = LoanMessage.ALL_ROWS;
+    private boolean isChanged;
+    private int valueLength;
+
+    /** The changed rows of the current whole loan that have yet to be read. */
+    private long unreadRowMask;
+
+    ReturnedRows(byte[] bytes) {
+        hasWholeLoans = bytes.length == 0 || bytes[0] != 0;
+        reader = new ByteReader(bytes);
+        reader.skipBytes(hasWholeLoans ? 0 : 1);
+    }
+
+    /** Throws MalformedDataException unless all of bytes can be read. */
+    static void validateRows(byte[] bytes) {
+        ReturnedRows rows = new ReturnedRows(bytes);
+        boolean hasEntry = true;
+        while (hasEntry) {
+            hasEntry = rows.readNextEntry();
+        }
+    }
+
+    /** Moves to the next changed row or set of unchanged rows, or returns false at the end. */
+    boolean readNextEntry() {
+        if (hasWholeLoans) {
+            return readEntryOfWholeLoan();
+        }
+        if (!reader.hasRemaining()) {
+            return false;
+        }
+        int flagsAndRowIndex = reader.readByte();
+        if ((flagsAndRowIndex & HAS_LOAN_ID) != 0) {
+            loanId = reader.readVarLong();
+        }
+        rowMask = 1L << (flagsAndRowIndex & ROW_INDEX_MASK);
+        readValue((flagsAndRowIndex & HAS_VALUE) != 0);
+        return true;
+    }
+
+    /** Yields each changed row of a loan, and then all its rows as unchanged. */
+    private boolean readEntryOfWholeLoan() {
+        if (rowMask == LoanMessage.ALL_ROWS) {
+            if (!reader.hasRemaining()) {
+                return false;
+            }
+            loanId = reader.readVarLong();
+            unreadRowMask = reader.readVarLong();
+        }
+        readValue(unreadRowMask != 0);
+        rowMask = isChanged ? Long.lowestOneBit(unreadRowMask) : LoanMessage.ALL_ROWS;
+        unreadRowMask &= ~rowMask;
+        return true;
+    }
+
+    private void readValue(boolean hasValue) {
+        isChanged = hasValue;
+        if (hasValue) {
+            valueLength = LoanMessage.skipValue(reader);
+        }
+    }
+
+    long getLoanId() {
+        return loanId;
+    }
+
+    long getRowMask() {
+        return rowMask;
+    }
+
+    /** Writes the entry's value, if it has one, to row. */
+    void applyChange(OwnedRow row, EffectWriter effects) {
+        if (!isChanged) {
+            return;
+        }
+        if (valueLength < 0) {
+            effects.deleteRow(row.partitionHash, row.tableId, row.firstKey, row.secondKey);
+        } else {
+            int offset = reader.getPosition() - valueLength;
+            effects.putRow(
+                    row.partitionHash,
+                    row.tableId,
+                    row.firstKey,
+                    row.secondKey,
+                    reader.getArray(),
+                    offset,
+                    valueLength);
+        }
+    }
+}

@@ -1,0 +1,94 @@
+package io.hotshard.engine.loan;
+
+import io.hotshard.engine.batch.RowKey;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A hash table of {@link TrackedRow}s by key. The rows are its nodes, and are pooled, so it allocates only to grow. */
+final class RowTable<R extends TrackedRow> {
+    private static final int MAX_SPARE_ROWS = 32 * 1024;
+
+    private final Supplier<R> rowFactory;
+    private final ArrayDeque<R> spareRows = new ArrayDeque<>();
+    private @Nullable TrackedRow[] buckets = new TrackedRow[64];
+    private int rowCount;
+
+    RowTable(Supplier<R> rowFactory) {
+        this.rowFactory = rowFactory;
+    }
+
+    int getRowCount() {
+        return rowCount;
+    }
+
+    @SuppressWarnings("unchecked")
+    @Nullable
+    R findRow(long partitionHash, int tableId, long firstKey, long secondKey) {
+        if (rowCount == 0) {
+            return null;
+        }
+        TrackedRow row = buckets[getBucket(RowKey.hashKey(partitionHash, tableId, firstKey, secondKey))];
+        while (row != null && !row.hasKey(partitionHash, tableId, firstKey, secondKey)) {
+            row = row.nextInBucket;
+        }
+        return (R) row;
+    }
+
+    /** The key must be absent. The row's other fields are as they were at its last {@link #removeRow}. */
+    R addRow(long partitionHash, int tableId, long firstKey, long secondKey) {
+        if (4 * rowCount == buckets.length) {
+            List<R> rows = listRows();
+            buckets = new TrackedRow[2 * buckets.length];
+            rows.forEach(this::linkRow);
+        }
+        R row = spareRows.isEmpty() ? rowFactory.get() : spareRows.pop();
+        row.partitionHash = partitionHash;
+        row.tableId = tableId;
+        row.firstKey = firstKey;
+        row.secondKey = secondKey;
+        row.keyHash = RowKey.hashKey(partitionHash, tableId, firstKey, secondKey);
+        linkRow(row);
+        rowCount++;
+        return row;
+    }
+
+    void removeRow(R row) {
+        TrackedRow previous = Objects.requireNonNull(buckets[getBucket(row.keyHash)]);
+        if (previous == row) {
+            buckets[getBucket(row.keyHash)] = row.nextInBucket;
+        } else {
+            while (previous.nextInBucket != row) {
+                previous = Objects.requireNonNull(previous.nextInBucket);
+            }
+            previous.nextInBucket = row.nextInBucket;
+        }
+        rowCount--;
+        if (spareRows.size() < MAX_SPARE_ROWS) {
+            spareRows.push(row);
+        }
+    }
+
+    @SuppressWarnings("unchecked")
+    List<R> listRows() {
+        List<R> rows = new ArrayList<>(rowCount);
+        for (int bucket = 0; rows.size() < rowCount; bucket++) {
+            for (TrackedRow row = buckets[bucket]; row != null; row = row.nextInBucket) {
+                rows.add((R) row);
+            }
+        }
+        return rows;
+    }
+
+    private void linkRow(R row) {
+        row.nextInBucket = buckets[getBucket(row.keyHash)];
+        buckets[getBucket(row.keyHash)] = row;
+    }
+
+    private int getBucket(int keyHash) {
+        return keyHash & (buckets.length - 1);
+    }
+}
