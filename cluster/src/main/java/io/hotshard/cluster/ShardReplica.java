@@ -226,6 +226,11 @@ public final class ShardReplica implements AutoCloseable {
         replica.forceVerification();
     }
 
+    /** See {@link Replica#adoptFoundingVoters}. */
+    public void adoptFoundingVoters(List<Integer> voterNodeIds) {
+        replica.adoptFoundingVoters(voterNodeIds);
+    }
+
     /** Makes the shard elect a leader that continues without the lost history on which other shards depend. */
     public void acceptDataLoss() {
         engine.acceptDataLoss();

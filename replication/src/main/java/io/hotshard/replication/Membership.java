@@ -15,7 +15,7 @@ final class Membership {
     private final int nodeId;
     private final Log log;
     private final CheckpointTransfer checkpoints;
-    private final Configuration foundingConfiguration;
+    private Configuration foundingConfiguration;
 
     private Configuration configuration = Configuration.NONE;
     private List<Integer> memberNodeIds = List.of();
@@ -28,6 +28,12 @@ final class Membership {
         this.log = log;
         this.checkpoints = checkpoints;
         this.foundingConfiguration = foundingConfiguration;
+        reloadConfiguration();
+    }
+
+    /** Not stored: like a forced verification, it ends with the process unless a leader has logged the voters. */
+    void setFoundingConfiguration(Configuration newConfiguration) {
+        foundingConfiguration = newConfiguration;
         reloadConfiguration();
     }
 

@@ -397,6 +397,12 @@ public final class RaftReplica implements Replica {
     }
 
     @Override
+    public void adoptFoundingVoters(List<Integer> voterNodeIds) {
+        prepareForInput();
+        context.adoptFoundingVoters(voterNodeIds);
+    }
+
+    @Override
     public void startRecoveryEpoch(long lostTerm) {
         prepareForInput();
         transitionToFollower(Terms.getNextRecoveryTerm(Math.max(lostTerm, context.getTerm())));

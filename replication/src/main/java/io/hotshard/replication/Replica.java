@@ -106,6 +106,9 @@ public interface Replica {
     /** Lets this replica count as verified without proof. Acknowledged batches can be lost. */
     void forceVerification();
 
+    /** Gives a replica without a configuration these voters, so that a shard that has lost all its data can be forced. */
+    void adoptFoundingVoters(List<Integer> voterNodeIds);
+
     /** Causes an election in a recovery epoch above this replica's and that of lostTerm. See {@link Terms}. */
     void startRecoveryEpoch(long lostTerm);
 

@@ -6,6 +6,7 @@ import io.hotshard.replication.Message.Header;
 import io.hotshard.storage.checkpoint.CheckpointTransfer;
 import io.hotshard.storage.log.Log;
 import io.hotshard.storage.log.LogPosition;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -186,6 +187,12 @@ final class ReplicaContext {
             log.saveHardState(
                     hardState.encodeBytes(),
                     () -> identity = new Identity(incarnation, registration.directoryId(), true));
+        }
+    }
+
+    void adoptFoundingVoters(List<Integer> voterNodeIds) {
+        if (membership.getMemberNodeIds().isEmpty()) {
+            membership.setFoundingConfiguration(Configuration.createFounding(voterNodeIds));
         }
     }
 

@@ -3,6 +3,7 @@ package io.hotshard.server;
 import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.protocol.json.RecordJson;
 import io.hotshard.server.admin.AdminPaths;
 import io.hotshard.server.admin.NodeStatus;
@@ -59,6 +60,7 @@ final class OperatorRoutes {
         router.addRoute(HttpMethod.POST, AdminPaths.PARTITION_NODE, Access.ADMIN, this::partitionNode);
         router.addRoute(HttpMethod.POST, AdminPaths.SLOW_DISK, Access.ADMIN, this::slowDisk);
         router.addRoute(HttpMethod.POST, AdminPaths.FORCE_VERIFICATION, Access.ADMIN, this::forceVerification);
+        router.addRoute(HttpMethod.POST, AdminPaths.ADOPT_VOTERS, Access.ADMIN, this::adoptVoters);
         router.addRoute(HttpMethod.POST, AdminPaths.ACCEPT_DATA_LOSS, Access.ADMIN, this::acceptDataLoss);
     }
 
@@ -112,6 +114,15 @@ final class OperatorRoutes {
 
     private CompletionStage<ApiResponse> forceVerification(ApiRequest request) {
         return runCommand(request, "force verification", ShardReplica::forceVerification);
+    }
+
+    private CompletionStage<ApiResponse> adoptVoters(ApiRequest request) {
+        int shardId = getIntParameter(request, "shardId", Integer.MAX_VALUE);
+        ShardRecord shard = node.getClusterState().findShard(shardId);
+        if (shard == null) {
+            throw new InvalidArgumentException("shardId=" + shardId + " is not in the directory");
+        }
+        return runCommand(request, "adopt voters", replica -> replica.adoptFoundingVoters(shard.getVoterNodeIds()));
     }
 
     private CompletionStage<ApiResponse> acceptDataLoss(ApiRequest request) {

@@ -114,6 +114,14 @@ final class SimulatedShard {
 
     /** Does what 'recover --accept-data-loss' does: trusts the intact replicas, and rejoining ones up to a majority. */
     void forceRecovery() {
+        List<ShardStatus> statuses = collectStatuses();
+        if (statuses.size() == hosts.size()
+                && statuses.stream()
+                        .allMatch(status ->
+                                status.replica().membership().voterNodeIds().isEmpty())) {
+            List<Integer> nodeIds = statuses.stream().map(ShardStatus::nodeId).toList();
+            hosts.forEach(host -> host.deliverInput(replica -> replica.adoptFoundingVoters(nodeIds)));
+        }
         List<ReplicaHost> trustedHosts = new ArrayList<>(selectHosts(role -> role != Role.REJOINING));
         selectHosts(role -> role == Role.REJOINING).stream()
                 .limit(Math.max(0, hosts.size() / 2 + 1 - trustedHosts.size()))

@@ -9,6 +9,7 @@ import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.ShardRecord;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -71,6 +72,17 @@ final class DirectoryRecoveryTest {
         test.recoverUntilSettled();
         isolatePartition(1);
         assertEquals(List.of(1, 2), List.of(getOwner(0).shardId(), getOwner(1).shardId()));
+    }
+
+    @Test
+    void replacesVersionThatOnlyClientsHave() {
+        List<DiskImage> backup = test.copyDisks();
+        isolatePartition(0);
+        IntStream.range(0, 10).forEach(_ -> test.incrementCounter(0, 0));
+
+        IntStream.range(0, backup.size()).forEach(nodeId -> test.restoreNode(nodeId, backup.get(nodeId)));
+
+        assertEquals(1, test.incrementCounter(0, 0));
     }
 
     private void addReservedNodes() {

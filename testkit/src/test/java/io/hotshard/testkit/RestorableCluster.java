@@ -4,6 +4,7 @@ import static io.hotshard.testkit.CounterApplication.INCREMENT;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardReplica;
@@ -14,14 +15,17 @@ import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.directory.StateDelta;
 import io.hotshard.protocol.ShardRange;
+import io.hotshard.replication.MembershipStatus;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** A simulated cluster with agents, whose operator restores data directories and recovers shards. */
 final class RestorableCluster implements AutoCloseable {
@@ -54,8 +58,12 @@ final class RestorableCluster implements AutoCloseable {
         return CounterApplication.PARTITION.getName() + ":" + partitionId;
     }
 
+    /** Returns the newest state that a node still has. */
     ClusterState getState() {
-        return cluster.getLatestState();
+        return getRunningNodes().stream()
+                .map(SimulatedNode::getState)
+                .max(Comparator.comparingLong(ClusterState::getVersion))
+                .orElseThrow();
     }
 
     /** Returns a list to which the command's error message is added, or an empty string once it has succeeded. */
@@ -80,12 +88,10 @@ final class RestorableCluster implements AutoCloseable {
     long incrementCounter(long homeId, long partitionId) {
         Requests requests = cluster.getRequests();
         var command = new CounterApplication.Command(homeId, List.of(new CounterId(partitionId, 0)), "");
-        return requests.submitCall(INCREMENT, command, requests.createRequestId(INCREMENT))
-                .get()
-                .requireResult()
-                .getValue()
-                .values()
-                .getFirst();
+        var outcome = requests.submitCall(INCREMENT, command, requests.createRequestId(INCREMENT))
+                .get();
+        assertNull(outcome.error(), () -> command + cluster.describeShards());
+        return outcome.requireResult().getValue().values().getFirst();
     }
 
     List<DiskImage> copyDisks() {
@@ -108,9 +114,12 @@ final class RestorableCluster implements AutoCloseable {
                 continue;
             }
             if (leader == null) {
-                cluster.getShard(shard.shardId()).forceRecovery();
+                forceRecovery(shard);
             } else if (needsRecovery(leader.findStatus())) {
                 leader.deliverInput(ShardReplica::acceptDataLoss);
+            } else {
+                getHosts(shard.shardId(), leader.findStatus().replica().conflictingNodeIds())
+                        .forEach(RestorableCluster::emptyReplica);
             }
         }
     }
@@ -161,10 +170,59 @@ final class RestorableCluster implements AutoCloseable {
         cluster.close();
     }
 
+    private void forceRecovery(ShardRecord shard) {
+        SimulatedShard view = createView(shard);
+        view.getHosts().forEach(host -> emptyIfVotersHaveLeft(host, shard));
+        // The logged voters elect the leader, and they can be older than those of the directory.
+        view.getHosts().stream()
+                .flatMap(host -> Stream.ofNullable(host.findStatus()))
+                .map(status -> status.replica().membership())
+                .filter(membership -> !membership.voterNodeIds().isEmpty())
+                .max(Comparator.comparingLong(MembershipStatus::index))
+                .filter(membership -> membership.outgoingVoterNodeIds().isEmpty())
+                .ifPresent(membership -> view.setHosts(getHosts(shard.shardId(), membership.voterNodeIds())));
+        view.forceRecovery();
+    }
+
+    private List<ReplicaHost> getHosts(int shardId, List<Integer> nodeIds) {
+        return nodeIds.stream()
+                .map(nodeId -> cluster.getNodes().get(nodeId).getHost(shardId))
+                .toList();
+    }
+
+    private SimulatedShard createView(ShardRecord shard) {
+        SimulatedShard view = new SimulatedShard();
+        view.setHosts(getHosts(shard.shardId(), shard.replicas().getNodeIds()));
+        return view;
+    }
+
+    /** Follows the manual for a copy of whose voters no majority hosts the shard any longer. */
+    private static void emptyIfVotersHaveLeft(ReplicaHost host, ShardRecord shard) {
+        ShardStatus status = host.findStatus();
+        if (status == null) {
+            return;
+        }
+        MembershipStatus membership = status.replica().membership();
+        if (Stream.of(membership.voterNodeIds(), membership.outgoingVoterNodeIds())
+                .anyMatch(voters -> !voters.isEmpty()
+                        && voters.stream()
+                                        .filter(shard.replicas().getNodeIds()::contains)
+                                        .count()
+                                <= voters.size() / 2)) {
+            emptyReplica(host);
+        }
+    }
+
+    private static void emptyReplica(ReplicaHost host) {
+        host.closeReplica();
+        host.restoreFiles(DiskImage.ReplicaImage.EMPTY);
+        host.openReplica();
+    }
+
     private boolean isSettled() {
         return isStateSpread()
                 && getState().getShards().stream().noneMatch(ShardRecord::hasOperation)
-                && cluster.getShards().stream().allMatch(SimulatedShard::isIdle)
+                && getState().getShards().stream().map(this::createView).allMatch(SimulatedShard::isIdle)
                 && getDataLeaders().stream()
                         .noneMatch(leader ->
                                 needsRecovery(leader) || leader.ranges().recovering());

@@ -9,7 +9,6 @@ import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.controller.Controller;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.DirectoryShard;
-import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.directory.StateDelta;
@@ -195,7 +194,8 @@ public final class NodeAgent {
         if (!shard.isDirectory()) {
             replica.updateDirectory(directory);
         }
-        if (shard.replicas().phase() == ReplicaSet.Phase.CHANGING) {
+        // A finished change is repeated too, since a restored shard can have lost it.
+        if (shard.replicas().version() > 0) {
             replica.changeMembership(shard.replicas().version(), shard.getVoterNodeIds());
         }
         if (shard.outgoingMove() != null) {

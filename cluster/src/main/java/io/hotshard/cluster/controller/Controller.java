@@ -49,6 +49,7 @@ public final class Controller {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Controller.class);
     private static final int MAX_PENDING_COMMANDS = 64;
+    private static final long FOUNDING_TERM = 1;
 
     private final Host host;
     private final ClusterState foundingState;
@@ -190,9 +191,13 @@ public final class Controller {
         Plan plan = epochStarted
                 ? new Plan(state)
                 : new Plan(state, Versions.getNextEpochVersion(state.getVersion(), nowMs + shardTimeOffsetMs));
+        if (!epochStarted && host.getDirectoryTerm() > FOUNDING_TERM) {
+            // After a restore, a client can have a version that all nodes have lost. It accepts only a later one.
+            plan.advanceVersion();
+        }
         restoreLostRecords(plan);
         long recoveryEpoch = Terms.getRecoveryEpoch(host.getDirectoryTerm());
-        view.setRecovering(recoveryEpoch != storedRecoveryEpoch && !advanceRecovery(plan));
+        view.setRecovering(recoveryEpoch != storedRecoveryEpoch && !tryFinishRecovery(plan));
         List<PendingCommand> acceptedCommands = applyNextCommand(plan);
         policies.forEach(policy -> policy.planChanges(view, plan));
         boolean changed = plan.getState().getVersion() > state.getVersion();
@@ -209,12 +214,11 @@ public final class Controller {
      * Returns whether all active nodes have accepted a version of this controller, which each does only if that lacks
      * none of its cached records.
      */
-    private boolean advanceRecovery(Plan plan) {
-        if (!view.findSilentNodeIds(plan.getState()).isEmpty()) {
-            return false;
-        }
-        boolean finished = epochStarted && view.isVersionKnown(plan.getState().getVersion());
-        if (finished || !epochStarted) {
+    private boolean tryFinishRecovery(Plan plan) {
+        boolean finished = epochStarted
+                && view.findSilentNodeIds(plan.getState()).isEmpty()
+                && view.isVersionKnown(plan.getState().getVersion());
+        if (finished) {
             plan.advanceVersion();
         }
         return finished;

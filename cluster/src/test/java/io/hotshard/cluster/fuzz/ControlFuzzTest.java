@@ -80,6 +80,8 @@ final class ControlFuzzTest {
                         List.of(changedShard),
                         List.of(new SettingRecord("name", 2, VALUE, false)))),
                 new ControlMessage.UpdateRequest(0),
+                new ControlMessage.LostRecords(
+                        false, new StateDelta(1, 2, List.of(), List.of(changedShard), List.of())),
                 new ControlMessage.CommandRequest(1, new Command.RemoveNode(1).encodeBytes()),
                 new ControlMessage.CommandReply(1, 2, "refused"));
     }

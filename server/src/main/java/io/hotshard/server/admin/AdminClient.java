@@ -143,6 +143,11 @@ public final class AdminClient {
         postCommand(nodeId, AdminPaths.FORCE_VERIFICATION + "?shardId=" + shardId);
     }
 
+    /** Gives the empty replica of shardId on nodeId the voters that the directory lists. */
+    public void adoptVoters(int nodeId, int shardId) throws IOException {
+        postCommand(nodeId, AdminPaths.ADOPT_VOTERS + "?shardId=" + shardId);
+    }
+
     /** Makes shardId, which nodeId leads, continue without the lost history on which other shards depend. */
     public void acceptDataLoss(int nodeId, int shardId) throws IOException {
         postCommand(nodeId, AdminPaths.ACCEPT_DATA_LOSS + "?shardId=" + shardId);

@@ -11,6 +11,7 @@ public final class AdminPaths {
     public static final String PARTITION_NODE = "/v1/admin/partition-node";
     public static final String SLOW_DISK = "/v1/admin/slow-disk";
     public static final String FORCE_VERIFICATION = "/v1/admin/force-verification";
+    public static final String ADOPT_VOTERS = "/v1/admin/adopt-voters";
     public static final String ACCEPT_DATA_LOSS = "/v1/admin/accept-data-loss";
 
     private AdminPaths() {}

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -33,7 +34,8 @@ final class RecoverCommand extends ClusterCommand {
     @Override
     public Integer call() throws IOException {
         AdminClient admin = new AdminClient(readClusterFile());
-        ClusterStatus status = admin.getClusterStatus();
+        ClusterSurvey initialSurvey = admin.surveyCluster();
+        ClusterStatus status = initialSurvey.status();
         List<ShardSummary> shards = Stream.concat(
                         Stream.ofNullable(status.directory()).filter(RecoverCommand::needsAndAllowsRecovery),
                         Stream.of(getRecoverableShard(status)))
@@ -41,6 +43,9 @@ final class RecoverCommand extends ClusterCommand {
                 .toList();
         for (ShardSummary shard : shards) {
             getErrorOutput().print(describeRisk(shard));
+            if (hasOnlyEmptyReplicas(shard, initialSurvey) && shard.shardId() != DirectoryShard.SHARD_ID) {
+                getErrorOutput().println("No replica has data, so the shard resumes WITHOUT ANY ROWS.");
+            }
         }
         if (!dataLossAccepted) {
             getErrorOutput().println("Nothing was changed. To proceed, repeat the command with --accept-data-loss.");
@@ -48,7 +53,7 @@ final class RecoverCommand extends ClusterCommand {
         }
         getErrorOutput().flush();
         for (ShardSummary shard : shards) {
-            recoverShard(admin, shard);
+            recoverShard(admin, shard, hasOnlyEmptyReplicas(shard, initialSurvey));
         }
         ClusterSurvey survey = admin.waitForSurvey(
                 current -> hasRecoveredRanges(current)
@@ -87,7 +92,7 @@ final class RecoverCommand extends ClusterCommand {
                 .noneMatch(report -> nodeIds.contains(report.nodeId()) && report.directoryVersion() < latestVersion);
     }
 
-    private static void recoverShard(AdminClient admin, ShardSummary shard) throws IOException {
+    private static void recoverShard(AdminClient admin, ShardSummary shard, boolean isEmpty) throws IOException {
         if (shard.shardId() != DirectoryShard.SHARD_ID) {
             admin.waitForSurvey(survey -> hasLatestDirectory(shard, survey), ELECTION_TIMEOUT);
         }
@@ -95,6 +100,9 @@ final class RecoverCommand extends ClusterCommand {
             admin.acceptDataLoss(shard.leaderNodeId(), shard.shardId());
         } else {
             for (int nodeId : selectTrustedNodeIds(shard)) {
+                if (isEmpty) {
+                    admin.adoptVoters(nodeId, shard.shardId());
+                }
                 admin.forceVerification(nodeId, shard.shardId());
             }
         }
@@ -102,6 +110,17 @@ final class RecoverCommand extends ClusterCommand {
                 status -> status.listAllShards().stream()
                         .anyMatch(current -> current.shardId() == shard.shardId() && current.leaderNodeId() != null),
                 ELECTION_TIMEOUT);
+    }
+
+    /** Every replica must be running, since a stopped one could have the shard's only data. */
+    private static boolean hasOnlyEmptyReplicas(ShardSummary shard, ClusterSurvey survey) {
+        return shard.replicas().stream()
+                .allMatch(replica -> Optional.ofNullable(
+                                survey.reportsByNodeId().get(replica.nodeId()))
+                        .flatMap(report -> report.findShard(shard.shardId()))
+                        .filter(status ->
+                                status.replica().membership().voterNodeIds().isEmpty())
+                        .isPresent());
     }
 
     /** The event that stops a data shard often stops the directory too, whose content the nodes' caches restore. */
