@@ -15,19 +15,22 @@ import io.hotshard.testkit.CounterApplication.Rejection;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A table whose rows the engine can cache, and a function that runs a list of operations on it. */
+/** A table whose rows the engine can cache, and a function that runs a list of operations on it. The function overwrites every array that it has read or written, which must have no effect. */
 final class Cells {
-    /** counts has one element. Its class decides whether the row is immutable. */
-    record Cell(@PartitionId long partitionId, @Key long key, List<Long> counts) {}
+    /** counts has one element. */
+    record Cell(@PartitionId long partitionId, @Key long key, String label, long[] counts) {}
 
     enum Operation {
         GET,
         INCREMENT,
-        /** Writes a mutable row, and changes it after the put. */
-        INCREMENT_MUTABLE,
+        /** Writes a label that changes when it is encoded, so that the cache cannot hold the row. */
+        INCREMENT_UNCACHEABLE,
         DELETE,
         SCAN,
-        REJECT;
+        REJECT,
+        THROW,
+        /** Reads key 0 of the partition that the step's key names. */
+        GET_FROM_PARTITION;
 
         /** Encodes this operation as an element of a command. */
         CounterId onKey(long key) {
@@ -50,21 +53,18 @@ final class Cells {
             long key = step.key();
             switch (Operation.values()[(int) step.partitionId()]) {
                 case GET -> output.add(readCount(context, homeId, key));
-                case INCREMENT ->
-                    context.put(CELLS, new Cell(homeId, key, List.of(readCount(context, homeId, key) + 1)));
-                case INCREMENT_MUTABLE -> {
-                    List<Long> counts = new ArrayList<>(List.of(readCount(context, homeId, key) + 1));
-                    context.put(CELLS, new Cell(homeId, key, counts));
-                    counts.set(0, -1L);
-                }
+                case INCREMENT -> incrementCount(context, homeId, key, "label");
+                case INCREMENT_UNCACHEABLE ->
+                    incrementCount(context, homeId, key, String.valueOf(Character.MIN_SURROGATE));
                 case DELETE -> context.delete(CELLS, homeId, key);
                 case SCAN ->
                     context.scan(CELLS, homeId, key, SCAN_LIMIT)
-                            .forEach(cell -> output.addAll(
-                                    List.of(cell.key(), cell.counts().getFirst())));
+                            .forEach(cell -> output.addAll(List.of(cell.key(), takeCount(cell))));
                 case REJECT -> {
                     return Result.reject(Rejection.ABSENT);
                 }
+                case THROW -> throw new IllegalStateException("operation=THROW");
+                case GET_FROM_PARTITION -> output.add(readCount(context, key, 0));
             }
         }
         return Result.ok(new Counts(output));
@@ -72,6 +72,18 @@ final class Cells {
 
     private static long readCount(TransactionContext context, long homeId, long key) {
         Cell cell = context.get(CELLS, homeId, key);
-        return cell == null ? 0 : cell.counts().getFirst();
+        return cell == null ? 0 : takeCount(cell);
+    }
+
+    private static void incrementCount(TransactionContext context, long homeId, long key, String label) {
+        Cell cell = new Cell(homeId, key, label, new long[] {readCount(context, homeId, key) + 1});
+        context.put(CELLS, cell);
+        takeCount(cell);
+    }
+
+    private static long takeCount(Cell cell) {
+        long count = cell.counts()[0];
+        cell.counts()[0] = -1;
+        return count;
     }
 }

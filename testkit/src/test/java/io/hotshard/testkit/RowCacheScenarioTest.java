@@ -3,13 +3,16 @@ package io.hotshard.testkit;
 import static io.hotshard.testkit.Cells.EDIT_CELLS;
 import static io.hotshard.testkit.Cells.Operation.GET;
 import static io.hotshard.testkit.Cells.Operation.INCREMENT;
+import static io.hotshard.testkit.CounterApplication.PARTITION;
 import static io.hotshard.testkit.Scenario.HOME;
 import static io.hotshard.testkit.Scenario.THIRD;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Result;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.testkit.Cells.Operation;
+import io.hotshard.testkit.CounterApplication.Command;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.CounterApplication.Counts;
 import io.hotshard.testkit.CounterApplication.Rejection;
@@ -17,14 +20,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /** The leader's cache of decoded rows must not be observable. */
 final class RowCacheScenarioTest {
-    /** Keys this far apart share a slot of the cache. */
-    private static final int COLLIDING_KEY_DISTANCE = 1024;
+    /** After this many reads, a row is cached. */
+    private static final int HOT_READ_COUNT = 5;
 
     @AutoClose
     private final Scenario scenario = Scenario.startCluster();
@@ -54,18 +58,17 @@ final class RowCacheScenarioTest {
 
     @Test
     void replicatesCachedRowsWithTheirBatch() {
-        for (int count = 0; count < 3; count++) {
-            scenario.sendCall(EDIT_CELLS, HOME, INCREMENT.onKey(0)).awaitResult();
-        }
+        createHotCell();
         scenario.crashLeader(HOME);
 
-        assertEquals(3, scenario.sendCall(EDIT_CELLS, HOME, GET.onKey(0)).awaitCount());
+        assertEquals(
+                HOT_READ_COUNT,
+                scenario.sendCall(EDIT_CELLS, HOME, GET.onKey(0)).awaitCount());
     }
 
     @Test
     void readsRowThatChangedWhileItsPartitionWasElsewhere() {
-        scenario.sendCall(EDIT_CELLS, HOME, INCREMENT.onKey(0)).awaitResult();
-        assertEquals(1, scenario.sendCall(EDIT_CELLS, HOME, GET.onKey(0)).awaitCount());
+        createHotCell();
         ShardRange range =
                 scenario.getLeader(HOME).findStatus().ranges().owned().getFirst();
         moveRange(HOME, range.withShardId(THIRD));
@@ -74,7 +77,41 @@ final class RowCacheScenarioTest {
                 .awaitResult();
         moveRange(THIRD, range);
 
-        assertEquals(2, scenario.sendCall(EDIT_CELLS, HOME, GET.onKey(0)).awaitCount());
+        assertEquals(
+                HOT_READ_COUNT + 1,
+                scenario.sendCall(EDIT_CELLS, HOME, GET.onKey(0)).awaitCount());
+    }
+
+    @Test
+    void discardsChangesOfFunctionThatThrows() {
+        createHotCell();
+        DirectCall call = scenario.sendCall(EDIT_CELLS, HOME, INCREMENT.onKey(0), Operation.THROW.onKey(0));
+
+        assertEquals(ErrorCode.FUNCTION_FAILED, call.awaitError().code());
+        assertEquals(
+                HOT_READ_COUNT,
+                scenario.sendCall(EDIT_CELLS, HOME, GET.onKey(0)).awaitCount());
+    }
+
+    @Test
+    void refusesCachedRowOfAnotherPartition() {
+        createHotCell();
+        long hotId = scenario.getCounterId(HOME, 0).partitionId();
+        long otherId = LongStream.iterate(hotId + 1, id -> id + 1)
+                .filter(id -> scenario.cluster.getDirectory().findShardId(PARTITION.hashPartition(id)) == HOME)
+                .findFirst()
+                .orElseThrow();
+        Command command = new Command(otherId, List.of(Operation.GET_FROM_PARTITION.onKey(hotId)), "");
+        DirectCall call = new DirectCall(scenario.cluster, EDIT_CELLS, command, scenario.createRequestId(0))
+                .sendTo(scenario.getLeader(HOME));
+
+        assertEquals(ErrorCode.FUNCTION_FAILED, call.awaitError().code());
+    }
+
+    private void createHotCell() {
+        for (int count = 0; count < HOT_READ_COUNT; count++) {
+            scenario.sendCall(EDIT_CELLS, HOME, INCREMENT.onKey(0)).awaitResult();
+        }
     }
 
     private void moveRange(int sourceShardId, ShardRange range) {
@@ -91,7 +128,7 @@ final class RowCacheScenarioTest {
     private CounterId createRandomStep() {
         Operation operation =
                 random.nextBoolean() ? INCREMENT : Operation.values()[random.nextInt(Operation.REJECT.ordinal())];
-        long key = random.nextInt(10) + (long) random.nextInt(2) * COLLIDING_KEY_DISTANCE;
+        long key = random.nextInt(20);
         return (random.nextInt(100) == 0 ? Operation.REJECT : operation).onKey(key);
     }
 
@@ -101,7 +138,7 @@ final class RowCacheScenarioTest {
         for (CounterId step : steps) {
             switch (Operation.values()[(int) step.partitionId()]) {
                 case GET -> output.add(counts.getOrDefault(step.key(), 0L));
-                case INCREMENT, INCREMENT_MUTABLE -> counts.merge(step.key(), 1L, Long::sum);
+                case INCREMENT, INCREMENT_UNCACHEABLE -> counts.merge(step.key(), 1L, Long::sum);
                 case DELETE -> counts.remove(step.key());
                 case SCAN ->
                     counts.tailMap(step.key()).entrySet().stream()
@@ -110,6 +147,7 @@ final class RowCacheScenarioTest {
                 case REJECT -> {
                     return Result.reject(Rejection.ABSENT);
                 }
+                default -> throw new IllegalArgumentException("the model lacks step=" + step);
             }
         }
         modelCounts = counts;

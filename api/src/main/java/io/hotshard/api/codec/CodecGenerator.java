@@ -53,6 +53,7 @@ final class CodecGenerator {
                 V17, ACC_PUBLIC | ACC_FINAL, recordName.concat("Codec"), null, superclassName, interfaceNames);
         generateConstructor();
         generateMeasurer();
+        generateCopier();
     }
 
     /** Returns the (RecordSchema, Mode) constructor of a {@link Codec}. */
@@ -104,16 +105,42 @@ final class CodecGenerator {
     }
 
     private void generateMeasurer() {
-        MethodVisitor code = beginMethod("measureImmutableBytes", long.class, Object.class);
+        MethodVisitor code = beginMethod("measureMaxBytes", long.class, Object.class);
         code.visitLdcInsn((long) schema.components().size() * ByteWriter.MAX_VAR_LONG_BYTES);
         for (int index = 0; index < schema.components().size(); index++) {
             if (!schema.components().get(index).type().javaType().isPrimitive()) {
                 emitCodecAndValue(code, index);
-                emitCall(code, Codec.class, "measureImmutableBytes", long.class, Object.class);
+                emitCall(code, Codec.class, "measureMaxBytes", long.class, Object.class);
                 code.visitInsn(LADD);
             }
         }
         endMethod(code, LRETURN);
+    }
+
+    private void generateCopier() {
+        MethodVisitor code = beginMethod("copyValue", Object.class, Object.class);
+        if (schema.isMutable()) {
+            code.visitTypeInsn(NEW, recordName);
+            code.visitInsn(DUP);
+            for (int index = 0; index < schema.components().size(); index++) {
+                emitComponentCopy(code, index);
+            }
+            emitCall(code, schema.recordType(), "<init>", void.class, schema.getComponentTypes());
+        } else {
+            code.visitVarInsn(ALOAD, 1);
+        }
+        endMethod(code, ARETURN);
+    }
+
+    private void emitComponentCopy(MethodVisitor code, int index) {
+        Component component = schema.components().get(index);
+        if (component.type().isMutable()) {
+            emitCodecAndValue(code, index);
+            emitCall(code, Codec.class, "copyValue", Object.class, Object.class);
+            code.visitTypeInsn(CHECKCAST, Type.getInternalName(component.type().javaType()));
+        } else {
+            emitFieldRead(code, component);
+        }
     }
 
     private void generateEncoder(String methodName) {

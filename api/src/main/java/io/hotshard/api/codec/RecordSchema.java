@@ -60,6 +60,15 @@ public record RecordSchema(Class<?> recordType, List<Component> components) {
         return types;
     }
 
+    boolean isMutable() {
+        for (Component component : components) {
+            if (component.type().isMutable()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private static RecordSchema inspectRecord(Class<?> recordType, List<Class<?>> enclosingTypes) {
         if (!recordType.isRecord()) {
             throw new IllegalArgumentException(recordType.getName() + " is not a record");

@@ -5,8 +5,11 @@ package io.hotshard.api.codec;
  * because its call sites see every table's codec, and a virtual call is cheaper than an interface call.
  */
 public abstract class RowCodec<R> extends GeneratedCodec {
+    private final boolean mutable;
+
     protected RowCodec(RecordSchema schema, Mode mode) {
         super(schema, mode);
+        mutable = schema.isMutable();
     }
 
     public abstract long getPartitionId(R row);
@@ -21,6 +24,13 @@ public abstract class RowCodec<R> extends GeneratedCodec {
     /** Decodes one row, whose value extends to the end of reader. */
     public abstract R decodeRow(long partitionId, long firstKey, long secondKey, ByteReader reader);
 
-    /** Returns what {@link Codec#measureImmutableBytes} does. */
-    public abstract long measureImmutableBytes(R row);
+    /** Returns what {@link Codec#measureMaxBytes} does. */
+    public abstract long measureMaxBytes(R row);
+
+    /** Returns what {@link Codec#copyValue} does. */
+    public final R copyRow(R row) {
+        return mutable ? copyValue(row) : row;
+    }
+
+    protected abstract R copyValue(R row);
 }

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The codecs of components that are objects. Each reads exactly the bytes that it wrote, and at least one. */
 final class ValueCodecs {
+    private static final int MAX_VAR_INT_BYTES = 5;
+    private static final int MAX_CODE_POINT_BYTES = 4;
+
     private ValueCodecs() {}
 
     /** Returns the codec of type, which is that of component or of its elements. */
@@ -52,17 +55,37 @@ final class ValueCodecs {
             };
         }
 
-        /** A string does not qualify, because UTF-8 replaces an unpaired surrogate. */
         @Override
-        public long measureImmutableBytes(Object value) {
-            boolean isImmutable = switch (kind) {
-                case BOOLEAN -> value instanceof Boolean;
-                case INT -> value instanceof Integer;
-                case LONG -> value instanceof Long;
-                case DOUBLE -> value instanceof Double;
-                default -> false;
-            };
-            return isImmutable ? ByteWriter.MAX_VAR_LONG_BYTES : MUTABLE;
+        public long measureMaxBytes(Object value) {
+            return ByteWriter.MAX_VAR_LONG_BYTES
+                    + switch (kind) {
+                        case BOOLEAN -> value instanceof Boolean ? 0 : UNMEASURABLE;
+                        case INT -> value instanceof Integer ? 0 : UNMEASURABLE;
+                        case LONG -> value instanceof Long ? 0 : UNMEASURABLE;
+                        case DOUBLE -> value instanceof Double ? 0 : UNMEASURABLE;
+                        case STRING -> measureString((String) value);
+                        case BYTE_ARRAY -> ((byte[]) value).length;
+                        default -> throw new IllegalStateException("kind=" + kind + " is not scalar");
+                    };
+        }
+
+        @Override
+        public Object copyValue(Object value) {
+            return value instanceof byte[] bytes ? bytes.clone() : value;
+        }
+
+        /** UTF-8 replaces an unpaired surrogate. */
+        private static long measureString(String text) {
+            long byteCount = 0;
+            for (int index = 0; index < text.length(); ) {
+                int codePoint = text.codePointAt(index);
+                if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
+                    return UNMEASURABLE;
+                }
+                byteCount += codePoint <= Byte.MAX_VALUE ? 1 : MAX_CODE_POINT_BYTES;
+                index += Character.charCount(codePoint);
+            }
+            return byteCount;
         }
     }
 
@@ -82,6 +105,16 @@ final class ValueCodecs {
                 values[i] = reader.readSignedVarInt();
             }
             return values;
+        }
+
+        @Override
+        public long measureMaxBytes(int[] values) {
+            return ByteWriter.MAX_VAR_LONG_BYTES + (long) values.length * MAX_VAR_INT_BYTES;
+        }
+
+        @Override
+        public int[] copyValue(int[] values) {
+            return values.clone();
         }
     }
 
@@ -103,6 +136,16 @@ final class ValueCodecs {
             }
             return values;
         }
+
+        @Override
+        public long measureMaxBytes(long[] values) {
+            return ByteWriter.MAX_VAR_LONG_BYTES + (long) values.length * Long.BYTES;
+        }
+
+        @Override
+        public long[] copyValue(long[] values) {
+            return values.clone();
+        }
     }
 
     private record EnumCodec(Enum<?>[] constants) implements Codec<Enum<?>> {
@@ -117,7 +160,7 @@ final class ValueCodecs {
         }
 
         @Override
-        public long measureImmutableBytes(Enum<?> value) {
+        public long measureMaxBytes(Enum<?> value) {
             return ByteWriter.MAX_VAR_LONG_BYTES;
         }
     }
@@ -130,11 +173,13 @@ final class ValueCodecs {
 
         private final Codec<Object> elementCodec;
         private final boolean elementsOptional;
+        private final boolean elementsMutable;
         private final Component component;
 
         ListCodec(ValueType elementType, Component component) {
             this.elementCodec = createCodec(elementType, component);
             this.elementsOptional = elementType.optional();
+            this.elementsMutable = elementType.isMutable();
             this.component = component;
         }
 
@@ -142,10 +187,7 @@ final class ValueCodecs {
         public void encode(List<?> elements, ByteWriter writer) {
             writer.writeVarLong(elements.size());
             for (Object element : elements) {
-                if (element == null && !elementsOptional) {
-                    throw RecordSchema.createError(component.declaration(), "has a null element");
-                }
-                elementCodec.encode(element, writer);
+                elementCodec.encode(checkElement(element), writer);
             }
         }
 
@@ -156,21 +198,49 @@ final class ValueCodecs {
             for (int i = 0; i < elementCount; i++) {
                 elements[i] = elementCodec.decode(reader);
             }
-            return elementsOptional ? Arrays.stream(elements).toList() : List.of(elements);
+            return createList(elements);
         }
 
         @Override
-        public long measureImmutableBytes(List<?> elements) {
-            if (elements.getClass() != SHORT_IMMUTABLE_LIST && elements.getClass() != IMMUTABLE_LIST) {
-                return MUTABLE;
+        public long measureMaxBytes(List<?> elements) {
+            if (!isImmutable(elements)) {
+                return UNMEASURABLE;
             }
             long byteCount = ByteWriter.MAX_VAR_LONG_BYTES;
-            for (int i = 0; i < elements.size() && byteCount < MUTABLE; i++) {
+            for (int i = 0; i < elements.size() && byteCount < UNMEASURABLE; i++) {
                 Object element = elements.get(i);
                 byteCount +=
-                        element == null && !elementsOptional ? MUTABLE : elementCodec.measureImmutableBytes(element);
+                        element == null && !elementsOptional ? UNMEASURABLE : elementCodec.measureMaxBytes(element);
             }
             return byteCount;
+        }
+
+        @Override
+        public List<?> copyValue(List<?> elements) {
+            if (!elementsMutable && isImmutable(elements)) {
+                return elements;
+            }
+            Object[] copies = new Object[elements.size()];
+            int index = 0;
+            for (Object element : elements) {
+                copies[index++] = elementCodec.copyValue(checkElement(element));
+            }
+            return createList(copies);
+        }
+
+        private Object checkElement(Object element) {
+            if (element == null && !elementsOptional) {
+                throw RecordSchema.createError(component.declaration(), "has a null element");
+            }
+            return element;
+        }
+
+        private List<?> createList(Object[] elements) {
+            return elementsOptional ? Arrays.stream(elements).toList() : List.of(elements);
+        }
+
+        private static boolean isImmutable(List<?> elements) {
+            return elements.getClass() == SHORT_IMMUTABLE_LIST || elements.getClass() == IMMUTABLE_LIST;
         }
     }
 
@@ -191,8 +261,13 @@ final class ValueCodecs {
         }
 
         @Override
-        public long measureImmutableBytes(@Nullable Object value) {
-            return 1 + (value == null ? 0 : valueCodec.measureImmutableBytes(value));
+        public long measureMaxBytes(@Nullable Object value) {
+            return 1 + (value == null ? 0 : valueCodec.measureMaxBytes(value));
+        }
+
+        @Override
+        public @Nullable Object copyValue(@Nullable Object value) {
+            return value == null ? null : valueCodec.copyValue(value);
         }
     }
 }

@@ -29,6 +29,15 @@ public record ValueType(
         return elementType == null ? this : elementType.getInnermostType();
     }
 
+    /** Returns whether a value can hold an array or a list. */
+    boolean isMutable() {
+        return switch (kind) {
+            case BYTE_ARRAY, INT_ARRAY, LONG_ARRAY, LIST -> true;
+            case RECORD -> RecordSchema.getSchema(javaType).isMutable();
+            case BOOLEAN, INT, LONG, DOUBLE, STRING, ENUM -> false;
+        };
+    }
+
     public ValueType requireElementType() {
         return Objects.requireNonNull(elementType, "elementType");
     }

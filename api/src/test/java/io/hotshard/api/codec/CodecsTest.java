@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotSame;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertSame;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -89,26 +90,50 @@ class CodecsTest {
     }
 
     @Test
-    void measuresOnlyDeeplyImmutableValues() {
+    void measuresOnlyValuesThatSurviveEncoding() {
         record Shape(
                 Color color, List<Point> points, @Nullable String name) {}
         Codec<Shape> codec = Codecs.getCodec(Shape.class);
         List<Point> points = List.of(new Point(Integer.MIN_VALUE, Long.MIN_VALUE), new Point(0, null));
-        Shape shape = new Shape(Color.GREEN, points, null);
-        for (Shape immutable : List.of(shape, decode(codec, encode(shape)))) {
-            long byteCount = codec.measureImmutableBytes(immutable);
-            assertTrue(byteCount >= encode(shape).length && byteCount < 200, "byteCount=" + byteCount);
+        for (String name : new String[] {
+            null, "a".repeat(500), "€".repeat(500), Character.toString(0x1F3AB).repeat(500)
+        }) {
+            Shape shape = new Shape(Color.GREEN, points, name);
+            long byteCount = codec.measureMaxBytes(shape);
+            assertTrue(byteCount >= encode(shape).length && byteCount < 2200, "byteCount=" + byteCount);
         }
-        for (Shape mutable : List.of(
+        for (Shape shape : List.of(
                 new Shape(Color.GREEN, new ArrayList<>(points), null),
                 new Shape(Color.GREEN, Collections.unmodifiableList(new ArrayList<>(points)), null),
                 new Shape(Color.GREEN, Stream.of((Point) null).toList(), null),
-                new Shape(Color.GREEN, points, "name"))) {
-            assertTrue(codec.measureImmutableBytes(mutable) >= Codec.MUTABLE, mutable.toString());
+                new Shape(Color.GREEN, points, "unpaired" + Character.MIN_SURROGATE))) {
+            assertTrue(codec.measureMaxBytes(shape) >= Codec.UNMEASURABLE, shape.toString());
         }
-        ArraySample arrays = new ArraySample(new byte[0], new int[0], new long[0], null);
-        assertTrue(Codecs.getCodec(ArraySample.class).measureImmutableBytes(arrays) >= Codec.MUTABLE);
-        assertThrows(IllegalArgumentException.class, () -> codec.measureImmutableBytes(new Shape(null, points, null)));
+        ArraySample arrays = new ArraySample(new byte[500], new int[500], new long[500], null);
+        Arrays.fill(arrays.ints(), Integer.MIN_VALUE);
+        assertEquals(
+                encode(arrays).length + 50.0,
+                (double) Codecs.getCodec(ArraySample.class).measureMaxBytes(arrays),
+                50);
+        assertThrows(IllegalArgumentException.class, () -> codec.measureMaxBytes(new Shape(null, points, null)));
+    }
+
+    @Test
+    void copiesNestedArraysAndLists() {
+        record Samples(Point point, List<ArraySample> samples) {}
+        ArraySample arrays = new ArraySample(new byte[1], new int[1], new long[1], new int[1]);
+        Samples original = new Samples(new Point(1, null), new ArrayList<>(List.of(arrays)));
+        byte[] expectedBytes = encode(original);
+
+        Samples copy = Codecs.getCodec(Samples.class).copyValue(original);
+        arrays.bytes()[0]++;
+        arrays.ints()[0]++;
+        arrays.longs()[0]++;
+        arrays.optionalInts()[0]++;
+        original.samples().clear();
+
+        assertArrayEquals(expectedBytes, encode(copy));
+        assertSame(original.point(), copy.point());
     }
 
     @Test

@@ -1,8 +1,11 @@
 package io.hotshard.engine.transaction;
 
+import io.hotshard.api.Limits;
 import io.hotshard.api.Table;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.RowCodec;
 import io.hotshard.engine.batch.EffectWriter;
+import io.hotshard.engine.batch.RowKey;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -12,147 +15,242 @@ import org.jspecify.annotations.Nullable;
 /**
  * A write-back cache of decoded rows, so that a hot row is decoded once, and encoded once per batch.
  *
- * <p>It holds only immutable records, which functions can therefore share, and only rows that exist in the store. It
- * holds no lendable row. So between {@link #flush} calls, only transactions need to know of it.
+ * <p>It holds only rows that exist in the store, and no lendable row. So between {@link #flush} calls, only
+ * transactions need to know of it. Functions share an immutable record. One that holds an array or a list is copied on
+ * every get and put, so no function has a reference through which it could change the cache.
+ *
+ * <p>A put replaces the record in place, and {@link #rollBackChanges} restores it unless the transaction commits.
  */
 public final class RowCache {
-    /** Bounds the memory of the cache, and what a flush adds to the open batch. */
-    private static final int MAX_ROW_BYTES = 1024;
+    private static final int SLOT_BITS = 13;
+    private static final int SLOT_COUNT = 1 << SLOT_BITS;
+    /** A cache that reaches this count or MAX_CACHED_BYTES is emptied, and the rows that are still hot return. */
+    private static final int MAX_ENTRIES = SLOT_COUNT / 2;
 
-    private static final int MAX_DIRTY_ROWS = 128;
-    private static final int SLOT_COUNT = 1024;
+    private static final int MAX_CACHED_BYTES = 2 * 1024 * 1024;
+    /** Bounds what a flush adds to the open batch. */
+    private static final int MAX_DIRTY_BYTES = 256 * 1024;
 
-    private static final class Entry {
-        long partitionHash;
-        long firstKey;
-        long secondKey;
+    /** Few, because these rows do not count toward the limits of the write set. */
+    private static final int MAX_CHANGED_ENTRIES = 16;
 
-        @Nullable
-        Table<?> table;
+    static final class Entry {
+        final Table<?> table;
+        final long partitionId;
+        final long partitionHash;
+        final long firstKey;
+        final long secondKey;
 
-        @Nullable
-        Record row;
+        /** The value for the running function, or null if the write set or the store has it. */
+        private @Nullable Record row;
+        /** The value after the last successful function. */
+        private @Nullable Record committedRow;
+        /** An upper bound of the encoded length of each value that this entry has held. */
+        private int maxBytes;
 
-        boolean dirty;
+        private boolean changed;
+        private boolean dirty;
 
-        boolean hasKey(Table<?> otherTable, long otherPartitionHash, long otherFirstKey, long otherSecondKey) {
-            return table == otherTable
-                    && partitionHash == otherPartitionHash
-                    && firstKey == otherFirstKey
-                    && secondKey == otherSecondKey;
-        }
-
-        void setRow(Table<?> newTable, long newPartitionHash, long newFirstKey, long newSecondKey, Record newRow) {
-            table = newTable;
-            partitionHash = newPartitionHash;
-            firstKey = newFirstKey;
-            secondKey = newSecondKey;
-            row = newRow;
-        }
-
-        void clear() {
-            table = null;
-            row = null;
-            dirty = false;
+        private Entry(Table<?> table, long partitionId, long partitionHash, long firstKey, long secondKey) {
+            this.table = table;
+            this.partitionId = partitionId;
+            this.partitionHash = partitionHash;
+            this.firstKey = firstKey;
+            this.secondKey = secondKey;
         }
     }
 
     private final EffectWriter effects;
-    private final Entry[] entries = new Entry[SLOT_COUNT];
-    /** Spares the tables that have no entries a probe, which would miss the processor's cache. */
+    private final HotKeyDetector hotKeys = new HotKeyDetector();
+    /** Open addressing with linear probing. Only {@link #clear} removes entries. */
+    private final @Nullable Entry[] slots = new Entry[SLOT_COUNT];
+    /** Spares the tables that have no entries a probe. */
     private final boolean[] isCachedByTableId = new boolean[Table.MAX_ID + 1];
 
+    private final List<Entry> changedEntries = new ArrayList<>();
     private final List<Entry> dirtyEntries = new ArrayList<>();
     private final ByteWriter value = new ByteWriter();
+    private int entryCount;
+    private int cachedBytes;
+    private int dirtyBytes;
 
     public RowCache(EffectWriter effects) {
         this.effects = effects;
-        Arrays.setAll(entries, _ -> new Entry());
     }
 
-    static <R extends Record> boolean canHoldRow(Table<R> table, R row) {
-        return !table.isLendable() && table.getRowCodec().measureImmutableBytes(row) <= MAX_ROW_BYTES;
-    }
-
-    static <R extends Record> void encodeRow(Table<R> table, Record row, ByteWriter output) {
-        table.getRowCodec().encodeValue(table.getRowType().cast(row), output);
-    }
-
+    /** Returns the entry that holds the row's current value, or null. */
     @Nullable
-    Record findRow(Table<?> table, long partitionHash, long firstKey, long secondKey) {
+    Entry findEntry(Table<?> table, long partitionId, long firstKey, long secondKey) {
         if (!isCachedByTableId[table.getId()]) {
             return null;
         }
-        Entry entry = getEntry(table, partitionHash, firstKey, secondKey);
-        return entry.hasKey(table, partitionHash, firstKey, secondKey) ? entry.row : null;
+        Entry entry = slots[findSlot(table, partitionId, firstKey, secondKey)];
+        return entry == null || entry.row == null ? null : entry;
+    }
+
+    /** Returns the value of an entry that {@link #findEntry} found in table. */
+    @SuppressWarnings("unchecked")
+    static <R extends Record> R readRow(Table<R> table, Entry entry) {
+        return table.getRowCodec().copyRow((R) Objects.requireNonNull(entry.row));
     }
 
     /** Offers a row that was decoded from the store. It never writes, because a running function calls it. */
-    <R extends Record> void offerRow(Table<R> table, long partitionHash, long firstKey, long secondKey, R row) {
-        if (canHoldRow(table, row)) {
-            Entry entry = getEntry(table, partitionHash, firstKey, secondKey);
-            if (!entry.dirty) {
-                entry.setRow(table, partitionHash, firstKey, secondKey, row);
-                isCachedByTableId[table.getId()] = true;
-            }
-        }
-    }
-
-    /** Replaces a stored row, which was cached earlier in the same execution, with one that the cache can hold. */
-    void replaceRow(Table<?> table, long partitionHash, long firstKey, long secondKey, Record row) {
-        Entry entry = getEntry(table, partitionHash, firstKey, secondKey);
-        if (entry.dirty && entry.hasKey(table, partitionHash, firstKey, secondKey)) {
-            entry.row = row;
+    <R extends Record> void offerRow(
+            Table<R> table, long partitionId, long partitionHash, long firstKey, long secondKey, R row) {
+        if (isFull() || !hotKeys.recordRead(RowKey.hashKey(partitionHash, table.getId(), firstKey, secondKey))) {
             return;
         }
-        if (entry.dirty || dirtyEntries.size() == MAX_DIRTY_ROWS) {
+        long maxBytes = table.getRowCodec().measureMaxBytes(row);
+        if (maxBytes > Limits.MAX_ROW_BYTES) {
+            return;
+        }
+        R copy = table.getRowCodec().copyRow(row);
+        int slot = findSlot(table, partitionId, firstKey, secondKey);
+        Entry entry = slots[slot];
+        if (entry == null) {
+            entry = new Entry(table, partitionId, partitionHash, firstKey, secondKey);
+            slots[slot] = entry;
+            entryCount++;
+        }
+        isCachedByTableId[table.getId()] = true;
+        raiseMaxBytes(entry, (int) maxBytes);
+        entry.row = copy;
+        entry.committedRow = copy;
+    }
+
+    /** Changes entry for the running function. Returns false if row must go to the write set instead. */
+    <R extends Record> boolean tryReplaceRow(Entry entry, RowCodec<R> codec, R row) {
+        if (!entry.changed && changedEntries.size() >= MAX_CHANGED_ENTRIES) {
+            return false;
+        }
+        R copy = codec.copyRow(row);
+        long maxBytes = codec.measureMaxBytes(copy);
+        if (maxBytes > Limits.MAX_ROW_BYTES) {
+            return false;
+        }
+        raiseMaxBytes(entry, (int) maxBytes);
+        changeRow(entry, copy);
+        return true;
+    }
+
+    /** Must accompany each write of a cached row to the write set. */
+    void invalidateRow(Entry entry) {
+        changeRow(entry, null);
+    }
+
+    /** Returns by how much the running function's replacements lengthen the encoded rows. */
+    long measureGrowthBytes() {
+        long growthBytes = 0;
+        for (Entry entry : changedEntries) {
+            if (entry.row != null) {
+                growthBytes += encodeRow(entry.table, entry.row)
+                        - encodeRow(entry.table, Objects.requireNonNull(entry.committedRow));
+            }
+        }
+        return growthBytes;
+    }
+
+    void commitChanges() {
+        for (int index = 0; index < changedEntries.size(); index++) {
+            Entry entry = changedEntries.get(index);
+            entry.committedRow = entry.row;
+            entry.changed = false;
+            if (!entry.dirty) {
+                entry.dirty = true;
+                dirtyBytes += entry.maxBytes;
+                dirtyEntries.add(entry);
+            }
+        }
+        changedEntries.clear();
+        if (dirtyBytes > MAX_DIRTY_BYTES) {
             flush();
         }
-        entry.setRow(table, partitionHash, firstKey, secondKey, row);
-        entry.dirty = true;
-        dirtyEntries.add(entry);
     }
 
-    /** Must accompany every other write of the row. */
-    void removeRow(Table<?> table, long partitionHash, long firstKey, long secondKey) {
-        if (findRow(table, partitionHash, firstKey, secondKey) != null) {
-            getEntry(table, partitionHash, firstKey, secondKey).clear();
+    void rollBackChanges() {
+        while (!changedEntries.isEmpty()) {
+            Entry entry = changedEntries.removeLast();
+            entry.row = entry.committedRow;
+            entry.changed = false;
         }
     }
 
-    /** Writes the changed rows to the store and the open batch. */
+    /** Writes the committed changes to the store and the open batch. */
     public void flush() {
         for (int index = 0; index < dirtyEntries.size(); index++) {
             Entry entry = dirtyEntries.get(index);
-            if (entry.dirty) {
-                Table<?> table = Objects.requireNonNull(entry.table);
-                value.clear();
-                encodeRow(table, Objects.requireNonNull(entry.row), value);
+            entry.dirty = false;
+            if (entry.committedRow != null) {
+                int length = encodeRow(entry.table, entry.committedRow);
                 effects.putRow(
                         entry.partitionHash,
-                        table.getId(),
+                        entry.table.getId(),
                         entry.firstKey,
                         entry.secondKey,
                         value.getArray(),
                         0,
-                        value.getLength());
-                entry.dirty = false;
+                        length);
             }
         }
         dirtyEntries.clear();
+        dirtyBytes = 0;
     }
 
-    /** Flushes, and then drops all rows. */
+    boolean isFull() {
+        return entryCount == MAX_ENTRIES || cachedBytes >= MAX_CACHED_BYTES;
+    }
+
+    /** Flushes, and then drops all rows. No function may be running. */
     public void clear() {
         flush();
-        for (Entry entry : entries) {
-            entry.clear();
+        Arrays.fill(slots, null);
+        Arrays.fill(isCachedByTableId, false);
+        entryCount = 0;
+        cachedBytes = 0;
+    }
+
+    /** The entry is listed first, because the function's stack can overflow in any method that it calls. */
+    private void changeRow(Entry entry, @Nullable Record row) {
+        if (!entry.changed) {
+            changedEntries.add(entry);
+            entry.changed = true;
+        }
+        entry.row = row;
+    }
+
+    private void raiseMaxBytes(Entry entry, int maxBytes) {
+        int addedBytes = maxBytes - entry.maxBytes;
+        if (addedBytes > 0) {
+            entry.maxBytes = maxBytes;
+            cachedBytes += addedBytes;
+            dirtyBytes += entry.dirty ? addedBytes : 0;
         }
     }
 
-    /** Consecutive keys of one table get consecutive slots, so that they do not evict each other. */
-    private Entry getEntry(Table<?> table, long partitionHash, long firstKey, long secondKey) {
-        long tableOffset = table.getId() * 397L;
-        return entries[(int) (partitionHash + tableOffset + firstKey + secondKey * 37) & (SLOT_COUNT - 1)];
+    /** Returns the slot of the row's entry, or the empty slot in which it belongs. */
+    private int findSlot(Table<?> table, long partitionId, long firstKey, long secondKey) {
+        for (int hash = hashKey(table, partitionId, firstKey, secondKey); ; hash++) {
+            int slot = hash & (SLOT_COUNT - 1);
+            Entry entry = slots[slot];
+            if (entry == null
+                    || (entry.table == table
+                            && entry.partitionId == partitionId
+                            && entry.firstKey == firstKey
+                            && entry.secondKey == secondKey)) {
+                return slot;
+            }
+        }
+    }
+
+    private static int hashKey(Table<?> table, long partitionId, long firstKey, long secondKey) {
+        long sum = partitionId * 1_000_003 + table.getId() * 70_001L + firstKey + secondKey * 613;
+        return (int) ((sum * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - SLOT_BITS));
+    }
+
+    /** Encodes row in value, and returns its length. */
+    private <R extends Record> int encodeRow(Table<R> table, Record row) {
+        value.clear();
+        table.getRowCodec().encodeValue(table.getRowType().cast(row), value);
+        return value.getLength();
     }
 }

@@ -1,6 +1,7 @@
 package io.hotshard.engine.transaction;
 
 import io.hotshard.api.AbstractTransactionContext;
+import io.hotshard.api.Catalog;
 import io.hotshard.api.Limits;
 import io.hotshard.api.ScheduledCall;
 import io.hotshard.api.Table;
@@ -33,7 +34,10 @@ public final class Transaction extends AbstractTransactionContext {
     private final ByteWriter storedValue = new ByteWriter();
     private final ByteReader valueReader = new ByteReader();
 
+    private @Nullable Catalog catalog;
     private @Nullable FunctionCall call;
+    private long homeHash;
+    private boolean readOnly;
     private int scannedRowCount;
 
     public Transaction(
@@ -47,11 +51,15 @@ public final class Transaction extends AbstractTransactionContext {
     }
 
     void begin(FunctionCall newCall) {
-        if (call != null && call.catalog != newCall.catalog) {
-            // Each version of the application has its own record classes.
+        rowCache.rollBackChanges();
+        // Each version of the application has its own record classes.
+        if (catalog != newCall.catalog || rowCache.isFull()) {
+            catalog = newCall.catalog;
             rowCache.clear();
         }
         call = newCall;
+        homeHash = newCall.partitionHash;
+        readOnly = newCall.function.isReadOnly();
         writeSet.clear();
         unknownFields.clear();
         lendableAccesses.reset();
@@ -68,25 +76,8 @@ public final class Transaction extends AbstractTransactionContext {
 
     @Override
     protected <R extends Record> @Nullable R getRow(Table<R> table, long partitionId, long firstKey, long secondKey) {
-        long partitionHash = resolvePartition(table, partitionId);
-        int accessIndex = accessIfLendable(table, partitionHash, firstKey, secondKey);
-        Write write = writeSet.findWrite(partitionHash, table.getId(), firstKey, secondKey);
-        if (write != null) {
-            return readWrite(table, partitionId, write);
-        }
-        Record cachedRow = rowCache.findRow(table, partitionHash, firstKey, secondKey);
-        if (cachedRow != null) {
-            return table.getRowType().cast(cachedRow);
-        }
-        ByteReader value = readValue(accessIndex, partitionHash, table.getId(), firstKey, secondKey);
-        if (value == null) {
-            return null;
-        }
-        R row = decodeRow(table, partitionId, firstKey, secondKey, value);
-        if (unknownFields.isEmpty()) {
-            rowCache.offerRow(table, partitionHash, firstKey, secondKey, row);
-        }
-        return row;
+        RowCache.Entry entry = findCacheEntry(table, partitionId, firstKey, secondKey);
+        return entry != null ? RowCache.readRow(table, entry) : readEncodedRow(table, partitionId, firstKey, secondKey);
     }
 
     @Override
@@ -95,16 +86,53 @@ public final class Transaction extends AbstractTransactionContext {
         long partitionId = codec.getPartitionId(row);
         long firstKey = codec.getFirstKey(row);
         long secondKey = codec.getSecondKey(row);
-        long partitionHash = resolveWrittenPartition(table, partitionId);
-        if (rowCache.findRow(table, partitionHash, firstKey, secondKey) != null
-                && writeSet.canDeferEncoding()
-                && RowCache.canHoldRow(table, row)) {
-            writeRow(table, partitionHash, firstKey, secondKey, 0, 0).row = row;
-            return;
+        RowCache.Entry entry = findCacheEntry(table, partitionId, firstKey, secondKey);
+        if (entry == null || readOnly || !rowCache.tryReplaceRow(entry, codec, row)) {
+            putEncodedRow(table, partitionId, firstKey, secondKey, row);
+            invalidateCacheEntry(entry);
         }
+    }
+
+    private RowCache.@Nullable Entry findCacheEntry(Table<?> table, long partitionId, long firstKey, long secondKey) {
+        RowCache.Entry entry = rowCache.findEntry(table, partitionId, firstKey, secondKey);
+        if (entry != null && entry.partitionHash != homeHash) {
+            checkForeignAccess(table, entry.partitionHash, partitionId);
+        }
+        return entry;
+    }
+
+    /** Follows each write of a row to the write set. */
+    private void invalidateCacheEntry(RowCache.@Nullable Entry entry) {
+        if (entry != null) {
+            rowCache.invalidateRow(entry);
+        }
+    }
+
+    private <R extends Record> @Nullable R readEncodedRow(
+            Table<R> table, long partitionId, long firstKey, long secondKey) {
+        long partitionHash = resolvePartition(table, partitionId);
+        int accessIndex = accessIfLendable(table, partitionHash, firstKey, secondKey);
+        Write write = writeSet.findWrite(partitionHash, table.getId(), firstKey, secondKey);
+        if (write != null) {
+            return readWrite(table, partitionId, write);
+        }
+        ByteReader value = readValue(accessIndex, partitionHash, table.getId(), firstKey, secondKey);
+        if (value == null) {
+            return null;
+        }
+        R row = decodeRow(table, partitionId, firstKey, secondKey, value);
+        if (!table.isLendable() && unknownFields.isEmpty()) {
+            rowCache.offerRow(table, partitionId, partitionHash, firstKey, secondKey, row);
+        }
+        return row;
+    }
+
+    private <R extends Record> void putEncodedRow(
+            Table<R> table, long partitionId, long firstKey, long secondKey, R row) {
+        long partitionHash = resolveWrittenPartition(table, partitionId);
         ByteWriter values = writeSet.getValues();
         int offset = values.getLength();
-        codec.encodeValue(row, values);
+        table.getRowCodec().encodeValue(row, values);
         if (!unknownFields.isEmpty()) {
             unknownFields.appendFields(new RowKey(partitionHash, table.getId(), firstKey, secondKey), values);
         }
@@ -120,6 +148,7 @@ public final class Transaction extends AbstractTransactionContext {
     protected void deleteRow(Table<?> table, long partitionId, long firstKey, long secondKey) {
         long partitionHash = resolveWrittenPartition(table, partitionId);
         writeRow(table, partitionHash, firstKey, secondKey, 0, WriteSet.DELETED);
+        invalidateCacheEntry(rowCache.findEntry(table, partitionId, firstKey, secondKey));
         if (!unknownFields.isEmpty()) {
             unknownFields.removeFields(new RowKey(partitionHash, table.getId(), firstKey, secondKey));
         }
@@ -141,9 +170,9 @@ public final class Transaction extends AbstractTransactionContext {
                 Math.min(limit, Limits.MAX_SCANNED_ROWS + 1),
                 write -> readWrite(table, partitionId, write),
                 (rowFirstKey, rowSecondKey, value, length) -> {
-                    Record cachedRow = rowCache.findRow(table, partitionHash, rowFirstKey, rowSecondKey);
-                    return cachedRow != null
-                            ? table.getRowType().cast(cachedRow)
+                    RowCache.Entry entry = rowCache.findEntry(table, partitionId, rowFirstKey, rowSecondKey);
+                    return entry != null
+                            ? RowCache.readRow(table, entry)
                             : decodeRow(
                                     table, partitionId, rowFirstKey, rowSecondKey, valueReader.wrap(value, 0, length));
                 });
@@ -178,7 +207,7 @@ public final class Transaction extends AbstractTransactionContext {
 
     @Override
     public long getTransactionId() {
-        FunctionCall writingCall = getWritingCall();
+        FunctionCall writingCall = requireWritingCall();
         if (writingCall.transactionId == 0) {
             writingCall.transactionId = metadata.allocateId();
         }
@@ -187,7 +216,7 @@ public final class Transaction extends AbstractTransactionContext {
 
     @Override
     public <A extends Record> ScheduledCall schedule(long timeMs, TransactionFunction<A, ?> function, A arguments) {
-        FunctionCall caller = getWritingCall();
+        FunctionCall caller = requireWritingCall();
         if (caller.catalog.findFunction(function.getId()) != function) {
             throw new IllegalArgumentException("function " + function + " is not one of the application's functions");
         }
@@ -206,7 +235,7 @@ public final class Transaction extends AbstractTransactionContext {
 
     @Override
     public void cancel(ScheduledCall scheduled) {
-        long homeHash = getWritingCall().partitionHash;
+        requireWritingCall();
         long systemHash = SystemTables.PARTITION_HASH;
         Write write =
                 writeSet.findWrite(systemHash, SystemTables.SCHEDULED_CALLS, scheduled.timeMs(), scheduled.callId());
@@ -233,18 +262,15 @@ public final class Transaction extends AbstractTransactionContext {
                 length);
     }
 
-    private Write writeRow(Table<?> table, long partitionHash, long firstKey, long secondKey, int offset, int length) {
+    private void writeRow(Table<?> table, long partitionHash, long firstKey, long secondKey, int offset, int length) {
         int accessIndex = accessIfLendable(table, partitionHash, firstKey, secondKey);
         Write write = writeSet.addWrite(partitionHash, table.getId(), firstKey, secondKey, offset, length);
-        write.table = table;
+
         write.borrowedIndex = lendableAccesses.isBorrowed(accessIndex) ? accessIndex : LendableAccesses.NO_ACCESS;
-        return write;
     }
 
     private <R extends Record> @Nullable R readWrite(Table<R> table, long partitionId, Write write) {
-        if (write.row != null) {
-            return table.getRowType().cast(write.row);
-        }
+
         ByteReader value = readWrittenValue(write);
         return value == null ? null : decodeRow(table, partitionId, write.firstKey, write.secondKey, value);
     }
@@ -286,7 +312,7 @@ public final class Transaction extends AbstractTransactionContext {
     }
 
     private long resolveWrittenPartition(Table<?> table, long partitionId) {
-        getWritingCall();
+        requireWritingCall();
         return resolvePartition(table, partitionId);
     }
 
@@ -296,6 +322,13 @@ public final class Transaction extends AbstractTransactionContext {
             throw new IllegalArgumentException("table " + table + " is not one of the application's tables");
         }
         long partitionHash = table.getPartitionKind().hashPartition(partitionId);
+        if (partitionHash != homeHash) {
+            checkForeignAccess(table, partitionHash, partitionId);
+        }
+        return partitionHash;
+    }
+
+    private void checkForeignAccess(Table<?> table, long partitionHash, long partitionId) {
         if (getCall().function.isBulk()) {
             if (!loans.isOwned(partitionHash)) {
                 throw WriteSet.createLimitError(
@@ -304,11 +337,10 @@ public final class Transaction extends AbstractTransactionContext {
         } else if (!table.isLendable()) {
             requireHome(table, partitionHash, partitionId);
         }
-        return partitionHash;
     }
 
     private void requireHome(Table<?> table, long partitionHash, long partitionId) {
-        if (partitionHash != getCall().partitionHash) {
+        if (partitionHash != homeHash) {
             throw new IllegalArgumentException(table.getPartitionKind() + ":" + partitionId
                     + " is not the home partition, so table " + table + " can be accessed there only by key, and only"
                     + " if it is lendable");
@@ -324,12 +356,11 @@ public final class Transaction extends AbstractTransactionContext {
                 : LendableAccesses.NO_ACCESS;
     }
 
-    private FunctionCall getWritingCall() {
-        FunctionCall writingCall = getCall();
-        if (writingCall.function.isReadOnly()) {
-            throw new IllegalStateException("function " + writingCall.function + " is declared read-only");
+    private FunctionCall requireWritingCall() {
+        if (readOnly) {
+            throw new IllegalStateException("function " + getCall().function + " is declared read-only");
         }
-        return writingCall;
+        return getCall();
     }
 
     private FunctionCall getCall() {

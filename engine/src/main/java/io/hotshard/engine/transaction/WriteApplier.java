@@ -21,6 +21,7 @@ public final class WriteApplier {
     }
 
     public void applyWrites() {
+        rowCache.commitChanges();
         for (int index = 0; index < writeSet.getWriteCount(); index++) {
             applyWrite(writeSet.getWrite(index));
         }
@@ -32,13 +33,6 @@ public final class WriteApplier {
         if (accesses.isBorrowed(write.borrowedIndex)) {
             accesses.writeBorrowedValue(write.borrowedIndex, values, write.offset, write.length);
             return;
-        }
-        if (write.table != null) {
-            if (write.row != null) {
-                rowCache.replaceRow(write.table, write.partitionHash, write.firstKey, write.secondKey, write.row);
-                return;
-            }
-            rowCache.removeRow(write.table, write.partitionHash, write.firstKey, write.secondKey);
         }
         if (deleted) {
             effects.deleteRow(write.partitionHash, write.tableId, write.firstKey, write.secondKey);
@@ -76,8 +70,7 @@ public final class WriteApplier {
 
     private boolean growsLocalRows() {
         rowCache.flush();
-        writeSet.encodeDeferredRows();
-        long growthBytes = 0;
+        long growthBytes = rowCache.measureGrowthBytes();
         for (int index = 0; index < writeSet.getWriteCount(); index++) {
             Write write = writeSet.getWrite(index);
             if (!accesses.isBorrowed(write.borrowedIndex)) {

@@ -4,7 +4,6 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Limits;
 import io.hotshard.api.Outcome;
-import io.hotshard.api.Table;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.RowKey;
 import java.util.ArrayList;
@@ -12,10 +11,9 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The private writes of the running function, one per row. Reusable. */
+/** The running function's encoded writes, one per row. The {@link RowCache} holds its few others. Reusable. */
 final class WriteSet {
     static final int DELETED = -1;
     /** Up to this many writes, a linear search beats a hash map. */
@@ -30,14 +28,6 @@ final class WriteSet {
         /** The value's length, or DELETED. */
         int length;
 
-        /** Null for a system row. */
-        @Nullable
-        Table<?> table;
-
-        /** The value, if it is meant for the {@link RowCache} and therefore not encoded. */
-        @Nullable
-        Record row;
-
         /** The index of a borrowed row in {@link LendableAccesses}, or NO_ACCESS. */
         int borrowedIndex;
 
@@ -51,11 +41,15 @@ final class WriteSet {
     private final List<Write> writes = new ArrayList<>();
 
     private int writeCount;
+    /** Bit tableId % 64 is set for each written table, which spares most accesses a search. */
+    private long tableBits;
+
     private @Nullable Map<RowKey, Write> index;
 
     void clear() {
         values.clear();
         writeCount = 0;
+        tableBits = 0;
         index = null;
     }
 
@@ -74,6 +68,10 @@ final class WriteSet {
 
     @Nullable
     Write findWrite(long partitionHash, int tableId, long firstKey, long secondKey) {
+        return (tableBits & (1L << tableId)) == 0 ? null : searchWrites(partitionHash, tableId, firstKey, secondKey);
+    }
+
+    private @Nullable Write searchWrites(long partitionHash, int tableId, long firstKey, long secondKey) {
         if (index != null) {
             return index.get(new RowKey(partitionHash, tableId, firstKey, secondKey));
         }
@@ -99,25 +97,8 @@ final class WriteSet {
         }
         write.offset = offset;
         write.length = length;
-        write.row = null;
+
         return write;
-    }
-
-    /** Returns whether a row can stay unencoded. Few can, because they do not count toward MAX_WRITE_SET_BYTES. */
-    boolean canDeferEncoding() {
-        return index == null;
-    }
-
-    /** Encodes the rows that were meant for the cache. */
-    void encodeDeferredRows() {
-        for (Write write : writes.subList(0, writeCount)) {
-            if (write.row != null) {
-                write.offset = values.getLength();
-                RowCache.encodeRow(Objects.requireNonNull(write.table), write.row, values);
-                write.length = values.getLength() - write.offset;
-                write.row = null;
-            }
-        }
     }
 
     /** Returns the writes to startKey's table and partition from startKey on, in key order. */
@@ -148,16 +129,21 @@ final class WriteSet {
         write.tableId = tableId;
         write.firstKey = firstKey;
         write.secondKey = secondKey;
-        write.table = null;
+
         write.borrowedIndex = LendableAccesses.NO_ACCESS;
-        if (index != null) {
-            index.put(write.getKey(), write);
-        } else if (writeCount > MAX_UNINDEXED_WRITES) {
-            index = new HashMap<>();
-            for (Write indexed : writes.subList(0, writeCount)) {
-                index.put(indexed.getKey(), indexed);
-            }
+        tableBits |= 1L << tableId;
+        if (writeCount > MAX_UNINDEXED_WRITES) {
+            indexWrites();
         }
         return write;
+    }
+
+    private void indexWrites() {
+        if (index == null) {
+            index = new HashMap<>();
+        }
+        for (Write write : writes.subList(index.size(), writeCount)) {
+            index.put(write.getKey(), write);
+        }
     }
 }
