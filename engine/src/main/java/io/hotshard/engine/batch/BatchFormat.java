@@ -4,6 +4,8 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.api.codec.UnsupportedFormatException;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Encodes the effects of one batch, and decodes them.
@@ -101,6 +103,33 @@ public final class BatchFormat implements EffectSink {
         } catch (IllegalStateException e) {
             throw new MalformedDataException(String.valueOf(e.getMessage()));
         }
+    }
+
+    /** Returns the key of each row effect, in order. */
+    static List<RowKey> listRowKeys(byte[] batch) {
+        List<RowKey> keys = new ArrayList<>();
+        applyBatch(batch, new EffectSink() {
+            @Override
+            public void putRow(
+                    long partitionHash,
+                    int tableId,
+                    long firstKey,
+                    long secondKey,
+                    byte[] value,
+                    int offset,
+                    int length) {
+                keys.add(new RowKey(partitionHash, tableId, firstKey, secondKey));
+            }
+
+            @Override
+            public void deleteRow(long partitionHash, int tableId, long firstKey, long secondKey) {
+                keys.add(new RowKey(partitionHash, tableId, firstKey, secondKey));
+            }
+
+            @Override
+            public void addResult(long partitionHash, long idHigh, long idLow, byte[] result, int offset, int length) {}
+        });
+        return keys;
     }
 
     public static void applyBatch(byte[] batch, EffectSink sink) {

@@ -78,7 +78,7 @@ public final class EffectWriter implements EffectSink {
         }
         int previousLength =
                 rows.put(partitionHash, tableId, firstKey, secondKey, value, offset, length, undoLog.getValueOutput());
-        undoLog.addRow(partitionHash, tableId, firstKey, secondKey, previousLength);
+        undoLog.addRow(previousLength);
         batch.putRow(partitionHash, tableId, firstKey, secondKey, value, offset, length);
         if (previousLength == RowStore.ABSENT) {
             // A new row is unlikely to be hot, and has no entry.
@@ -101,7 +101,7 @@ public final class EffectWriter implements EffectSink {
         if (previousLength == RowStore.ABSENT) {
             return;
         }
-        undoLog.addRow(partitionHash, tableId, firstKey, secondKey, previousLength);
+        undoLog.addRow(previousLength);
         int keyHash = hashKey(partitionHash, tableId, firstKey, secondKey);
         if (recentKeyHashes[getSlot(keyHash)] == keyHash) {
             recentKeyHashes[getSlot(keyHash)] = 0;
@@ -151,11 +151,16 @@ public final class EffectWriter implements EffectSink {
     /** Returns the open batch's effects and starts the next batch. */
     byte[] takeBatch() {
         Arrays.fill(recentKeyHashes, 0);
-        return batch.takeBatch();
+        byte[] encodedBatch = batch.takeBatch();
+        undoLog.setBatch(encodedBatch);
+        return encodedBatch;
     }
 
-    /** Returns the undo log of the changes so far, and records later ones in emptyLog. */
+    /** Returns the undo log of the batch just taken, or else ends the open one. Later changes go to emptyLog. */
     UndoLog exchangeUndoLog(UndoLog emptyLog) {
+        if (!batch.isEmpty()) {
+            takeBatch();
+        }
         UndoLog filledLog = undoLog;
         undoLog = emptyLog;
         return filledLog;

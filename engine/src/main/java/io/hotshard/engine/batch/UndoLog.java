@@ -3,46 +3,56 @@ package io.hotshard.engine.batch;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.storage.rows.RowStore;
+import org.jspecify.annotations.Nullable;
 
-/** The previous values of the rows that one batch changed. A key follows its value, so the log reads backwards. */
+/**
+ * The previous values of the rows that one batch changed: {@code value length:4} for each row effect, in the batch's
+ * order. The batch itself supplies the keys.
+ */
 final class UndoLog {
-    private static final int TRAILER_BYTES = 3 * Long.BYTES + 1 + Integer.BYTES;
-
     private final ByteWriter writer = new ByteWriter(256);
+    private byte @Nullable [] batch;
 
     /** Returns the buffer to which the store appends a previous value, before {@link #addRow}. */
     ByteWriter getValueOutput() {
         return writer;
     }
 
-    void addRow(long partitionHash, int tableId, long firstKey, long secondKey, int previousLength) {
-        writer.writeLong(partitionHash);
-        writer.writeByte(tableId);
-        writer.writeLong(firstKey);
-        writer.writeLong(secondKey);
+    void addRow(int previousLength) {
         writer.writeInt(previousLength);
     }
 
+    void setBatch(byte[] encodedBatch) {
+        batch = encodedBatch;
+    }
+
     void undoRows(RowStore rows) {
-        ByteReader trailer = new ByteReader();
-        for (int end = writer.getLength(); end > 0; ) {
-            end -= TRAILER_BYTES;
-            trailer.wrap(writer.getArray(), end, TRAILER_BYTES);
-            long partitionHash = trailer.readLong();
-            int tableId = trailer.readByte();
-            long firstKey = trailer.readLong();
-            long secondKey = trailer.readLong();
-            int length = trailer.readInt();
+        if (batch == null) {
+            return;
+        }
+        int end = writer.getLength();
+        for (RowKey key : BatchFormat.listRowKeys(batch).reversed()) {
+            end -= Integer.BYTES;
+            int length = new ByteReader(writer.getArray(), end, Integer.BYTES).readInt();
             if (length == RowStore.ABSENT) {
-                rows.delete(partitionHash, tableId, firstKey, secondKey, null);
+                rows.delete(key.partitionHash(), key.tableId(), key.firstKey(), key.secondKey(), null);
             } else {
                 end -= length;
-                rows.put(partitionHash, tableId, firstKey, secondKey, writer.getArray(), end, length, null);
+                rows.put(
+                        key.partitionHash(),
+                        key.tableId(),
+                        key.firstKey(),
+                        key.secondKey(),
+                        writer.getArray(),
+                        end,
+                        length,
+                        null);
             }
         }
     }
 
     void clear() {
+        batch = null;
         writer.clear();
     }
 }
