@@ -42,6 +42,8 @@ final class Leader {
     private static final int MAX_ROUNDS_PER_SLICE = 64;
 
     private static final int CALLS_PER_TURN = 32;
+    /** This many calls are decoded before the first executes, so that their cache misses overlap. */
+    private static final int GROUP_SIZE = 64;
     /** A queue that has not been empty for this long is a backlog, and not one batch interval's arrivals. */
     private static final long MIN_BACKLOG_NS = 20_000_000;
 
@@ -275,16 +277,16 @@ final class Leader {
     /** Gives each source of work a turn. Parked calls get the longest, because they hold other shards' rows. */
     private void runRound(long nowNs) {
         if (executor.getDueCallStartNs() <= nowNs) {
-            executor.queueDueCalls(CALLS_PER_TURN);
+            executor.queueDueCalls(GROUP_SIZE);
         }
-        executor.prefetchAwakenedCalls(2 * CALLS_PER_TURN);
-        for (int count = 0; count < 2 * CALLS_PER_TURN && executor.canResumeCall(); count++) {
+        executor.prefetchAwakenedCalls(2 * GROUP_SIZE);
+        for (int count = 0; count < 2 * GROUP_SIZE && executor.canResumeCall(); count++) {
             executor.resumeCall(nowNs);
             if (!canStartCall()) {
                 return;
             }
         }
-        for (int count = executor.countDecodedCalls(); count < CALLS_PER_TURN && !queue.isEmpty() && canStartCall(); ) {
+        for (int count = executor.countDecodedCalls(); count < GROUP_SIZE && !queue.isEmpty() && canStartCall(); ) {
             count += queue.serveTurn(CALLS_PER_TURN, nowNs, callHandler);
         }
         executor.prefetchDecodedCalls();

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** Counts replies by function and status, and samples calls to find hot partitions. */
 public final class CallStatistics {
@@ -32,11 +33,27 @@ public final class CallStatistics {
     private final Int2ObjectHashMap<ReplyCounts> replyCountsByFunctionId = new Int2ObjectHashMap<>();
     private final Map<Partition, Integer> sampleCounts = new HashMap<>();
     private List<HotPartition> hotPartitions = List.of();
+    private @Nullable TransactionFunction<?, ?> lastFunction;
+    private long[] lastCounts = {};
     private int callsUntilSample;
     private long windowStartNs;
     private long failedScheduledCallCount;
 
     public void countReply(TransactionFunction<?, ?> function, byte[] reply, int offset, int length) {
+        if (function != lastFunction) {
+            lastFunction = function;
+            lastCounts = getCounts(function);
+        }
+        int ordinal =
+                reply[offset + 1] >= 0 ? reply[offset + 1] : new ByteReader(reply, offset + 1, length - 1).readVarInt();
+        int statusIndex = (reply[offset] == ReplyFrame.ERROR ? 0 : ERROR_CODES.length) + ordinal;
+        // A stored result can have a rejection that only a later version of the function declares.
+        if (statusIndex < lastCounts.length) {
+            lastCounts[statusIndex]++;
+        }
+    }
+
+    private long[] getCounts(TransactionFunction<?, ?> function) {
         ReplyCounts replyCounts = replyCountsByFunctionId.get(function.getId());
         int statusCount = ERROR_CODES.length + 1 + function.getRejections().size();
         // A deploy can append rejections, and the counts continue across it.
@@ -46,12 +63,7 @@ public final class CallStatistics {
             replyCounts = new ReplyCounts(function, counts);
             replyCountsByFunctionId.put(function.getId(), replyCounts);
         }
-        ByteReader reader = new ByteReader(reply, offset, length);
-        int statusIndex = (reader.readByte() == ReplyFrame.ERROR ? 0 : ERROR_CODES.length) + reader.readVarInt();
-        // A stored result can have a rejection that only a later version of the function declares.
-        if (statusIndex < replyCounts.counts().length) {
-            replyCounts.counts()[statusIndex]++;
-        }
+        return replyCounts.counts();
     }
 
     public void samplePartition(FunctionCall call) {

@@ -4,17 +4,21 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.engine.ClientConnection;
 import io.hotshard.protocol.CallFrame;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A client's attempt at a request. */
+/** A client's attempt at a request. It is a slot that the executor reuses once the attempt has ended. */
+@SuppressWarnings("NullAway.Init")
 public final class ClientCall extends FunctionCall {
-    public final Caller caller;
-    public final long requestIdHigh;
-    public final long requestIdLow;
-    public final int fingerprint;
-    public final long hintedPartitionHash;
+    public ClientConnection connection;
+    public int callId;
+    public long arrivalNs;
+    public long requestIdHigh;
+    public long requestIdLow;
+    public int fingerprint;
+    public long hintedPartitionHash;
     /** A client that still waits sends another attempt before this time, which then extends it. */
     public long abandonedNs;
 
@@ -23,25 +27,51 @@ public final class ClientCall extends FunctionCall {
     /** Whether retries can attach to this attempt. */
     public boolean waiting;
 
-    public ClientCall(
-            Caller caller,
-            Catalog catalog,
-            TransactionFunction<?, ?> function,
-            Record arguments,
-            CallFrame frame,
-            int fingerprint) {
-        super(catalog, function, arguments, frame.getArgumentLength());
-        this.caller = caller;
+    /** Whether the attempt has been answered, or has attached to another. */
+    public boolean ended;
+
+    /** Starts the attempt that is frame's current call. */
+    public void readHeader(ClientConnection connection, CallFrame frame, long arrivalNs) {
+        this.connection = connection;
+        this.callId = frame.getCallId();
+        this.arrivalNs = arrivalNs;
         this.requestIdHigh = frame.getRequestIdHigh();
         this.requestIdLow = frame.getRequestIdLow();
-        this.fingerprint = fingerprint;
-        this.abandonedNs = caller.arrivalNs() + 2 * MILLISECONDS.toNanos(frame.getTimeoutMs());
-        this.hintedPartitionHash = hashHintedPartition(function, arguments);
+        this.abandonedNs = arrivalNs + 2 * MILLISECONDS.toNanos(frame.getTimeoutMs());
+    }
+
+    /** Runs the function's partition selectors, which are application code. */
+    public void bindArguments(
+            Catalog catalog, TransactionFunction<?, ?> function, Record arguments, int argumentBytes) {
+        bindFunction(catalog, function, arguments, argumentBytes);
+        hintedPartitionHash = hashHintedPartition(function, arguments);
+    }
+
+    /** Prepares the slot for reuse. A free slot must retain no connection and no class of an application. */
+    @SuppressWarnings("NullAway")
+    public void clear() {
+        if (reservation != null) {
+            throw new IllegalStateException("callId=" + callId + " has ended, but is still parked");
+        }
+        connection = null;
+        catalog = null;
+        function = null;
+        arguments = null;
+        transactionId = 0;
+        ended = false;
+        if (waiting) {
+            waiting = false;
+            retries = List.of();
+        }
+    }
+
+    public Caller getCaller() {
+        return new Caller(connection, callId, arrivalNs);
     }
 
     @Override
     public List<Caller> getCallers() {
-        return Stream.concat(Stream.of(caller), retries.stream()).toList();
+        return Stream.concat(Stream.of(getCaller()), retries.stream()).toList();
     }
 
     public boolean isValid() {

@@ -18,7 +18,7 @@ public final class DueCall extends FunctionCall {
             TransactionFunction<?, ?> function,
             Record arguments,
             int argumentBytes) {
-        super(catalog, function, arguments, argumentBytes);
+        bindFunction(catalog, function, arguments, argumentBytes);
         this.key = key;
         this.prepaid = prepaid;
     }

@@ -4,18 +4,20 @@ import io.hotshard.api.Catalog;
 import io.hotshard.api.TransactionFunction;
 
 /** A function with its decoded arguments. */
+@SuppressWarnings("NullAway.Init")
 public abstract sealed class FunctionCall extends Call permits ClientCall, DueCall {
     /** The version that decoded the call. A call that is parked during a deploy ends under it. */
-    public final Catalog catalog;
+    public Catalog catalog;
 
-    public final TransactionFunction<?, ?> function;
-    public final Record arguments;
-    public final long partitionHash;
-    private final int argumentBytes;
+    public TransactionFunction<?, ?> function;
+    public Record arguments;
+    public long partitionHash;
+    private int argumentBytes;
     /** 0 until the function asks for it. It is kept across executions. */
     public long transactionId;
 
-    FunctionCall(Catalog catalog, TransactionFunction<?, ?> function, Record arguments, int argumentBytes) {
+    /** Runs the function's home selector, which is application code. */
+    final void bindFunction(Catalog catalog, TransactionFunction<?, ?> function, Record arguments, int argumentBytes) {
         this.catalog = catalog;
         this.function = function;
         this.arguments = arguments;

@@ -10,20 +10,27 @@ import io.hotshard.api.Outcome;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
+import io.hotshard.engine.ClientConnection;
 import io.hotshard.engine.call.Caller;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.call.InvalidCall;
 import io.hotshard.engine.transaction.FunctionRunner;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
+import java.util.ArrayDeque;
 import java.util.function.BiConsumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a call's bytes into a {@link ClientCall}, and refuses the calls that are invalid in any version. */
 final class CallDecoder {
+    private static final int MAX_FREE_CALLS = 8192;
+
     private final FunctionRunner runner;
     private final BiConsumer<Caller, CallError> onInvalidCall;
+    /** A stack, so that the next call gets the slot that is most likely in the processor's cache. */
+    private final ArrayDeque<ClientCall> freeCalls = new ArrayDeque<>();
+
     private final ByteReader argumentReader = new ByteReader();
     private final CRC32C checksum = new CRC32C();
 
@@ -34,32 +41,35 @@ final class CallDecoder {
 
     /** Decodes frame's current call. Returns null if it is invalid and cannot have a stored result. */
     @Nullable
-    ClientCall decodeCall(Catalog catalog, Caller caller, CallFrame frame) {
+    ClientCall decodeCall(Catalog catalog, ClientConnection connection, CallFrame frame, long arrivalNs) {
+        ClientCall call = freeCalls.isEmpty() ? new ClientCall() : freeCalls.pop();
+        call.readHeader(connection, frame, arrivalNs);
         if (frame.getArgumentLength() > Limits.MAX_ARGUMENT_BYTES) {
             return refuseCall(
-                    caller, ErrorCode.TOO_LARGE, "the arguments exceed " + Limits.MAX_ARGUMENT_BYTES + " bytes");
+                    call, ErrorCode.TOO_LARGE, "the arguments exceed " + Limits.MAX_ARGUMENT_BYTES + " bytes");
         }
         TransactionFunction<?, ?> function = catalog.findFunction(frame.getFunctionId());
         if (function == null || function.isInternal()) {
             String message = "no function has functionId=" + frame.getFunctionId();
-            return deferRefusal(catalog, caller, frame, ErrorCode.UNKNOWN_FUNCTION, message);
+            return deferRefusal(catalog, call, frame, ErrorCode.UNKNOWN_FUNCTION, message);
         }
-        if (function.isBulk() && !caller.connection().isAdministrator()) {
+        if (function.isBulk() && !connection.isAdministrator()) {
             String message = function + " requires the admin token";
-            return deferRefusal(catalog, caller, frame, ErrorCode.PERMISSION_DENIED, message);
+            return deferRefusal(catalog, call, frame, ErrorCode.PERMISSION_DENIED, message);
         }
         if (!function.isReadOnly() && !hasRequestId(frame)) {
-            return refuseCall(caller, ErrorCode.INVALID_REQUEST_ID, "the request ID is not a UUIDv7");
+            return refuseCall(call, ErrorCode.INVALID_REQUEST_ID, "the request ID is not a UUIDv7");
         }
         try {
             catalog.getMonitor().beginExecution(function, Phase.ARGUMENTS);
         } catch (FunctionRefusedException refusal) {
-            return refuseArguments(catalog, caller, frame, function, FunctionRunner.describeRefusal(refusal));
+            return refuseArguments(catalog, call, frame, function, FunctionRunner.describeRefusal(refusal));
         }
         try {
             argumentReader.wrap(frame.getArray(), frame.getArgumentOffset(), frame.getArgumentLength());
             Record arguments = function.getArgumentCodec().decode(argumentReader);
-            ClientCall call = new ClientCall(caller, catalog, function, arguments, frame, computeFingerprint(frame));
+            call.bindArguments(catalog, function, arguments, frame.getArgumentLength());
+            call.fingerprint = computeFingerprint(frame);
             if (call.partitionHash != frame.getPartitionHash() && !function.isReadOnly()) {
                 throw new InvalidArgumentException("the client's declaration of " + function
                         + " selects another home partition than the deployed one");
@@ -67,34 +77,43 @@ final class CallDecoder {
             return call;
         } catch (Throwable thrown) {
             CallError error = FunctionRunner.describeFailure(function, thrown, ErrorCode.INVALID_ARGUMENT);
-            return refuseArguments(catalog, caller, frame, function, error);
+            return refuseArguments(catalog, call, frame, function, error);
         } finally {
             runner.endExecution(catalog.getMonitor());
         }
     }
 
+    /** Frees call's slot if the call has ended. Nothing may refer to it afterwards. */
+    void recycleIfEnded(ClientCall call) {
+        if (call.ended && freeCalls.size() < MAX_FREE_CALLS) {
+            call.clear();
+            freeCalls.push(call);
+        }
+    }
+
     private @Nullable ClientCall refuseArguments(
-            Catalog catalog, Caller caller, CallFrame frame, TransactionFunction<?, ?> function, CallError error) {
+            Catalog catalog, ClientCall call, CallFrame frame, TransactionFunction<?, ?> function, CallError error) {
         return function.isReadOnly()
-                ? refuseCall(caller, error.code(), error.message())
-                : deferRefusal(catalog, caller, frame, error.code(), error.message());
+                ? refuseCall(call, error.code(), error.message())
+                : deferRefusal(catalog, call, frame, error.code(), error.message());
     }
 
     /** Returns an {@link InvalidCall}, or refuses a call without a request ID at once. */
     private @Nullable ClientCall deferRefusal(
-            Catalog catalog, Caller caller, CallFrame frame, ErrorCode code, String message) {
+            Catalog catalog, ClientCall call, CallFrame frame, ErrorCode code, String message) {
         if (!hasRequestId(frame)) {
-            return refuseCall(caller, code, message);
+            return refuseCall(call, code, message);
         }
         boolean isLookup =
                 frame.getFunctionId() == CallFrame.LOOKUP_FUNCTION_ID && frame.getArgumentLength() == Integer.BYTES;
-        int fingerprint = isLookup
+        call.fingerprint = isLookup
                 ? argumentReader
                         .wrap(frame.getArray(), frame.getArgumentOffset(), Integer.BYTES)
                         .readInt()
                 : computeFingerprint(frame);
         InvalidCall arguments = new InvalidCall(frame.getPartitionHash(), code, message);
-        return new ClientCall(caller, catalog, InvalidCall.FUNCTION, arguments, frame, fingerprint);
+        call.bindArguments(catalog, InvalidCall.FUNCTION, arguments, frame.getArgumentLength());
+        return call;
     }
 
     private int computeFingerprint(CallFrame frame) {
@@ -110,8 +129,8 @@ final class CallDecoder {
         return RequestId.isVersion7(frame.getRequestIdHigh(), frame.getRequestIdLow());
     }
 
-    private @Nullable ClientCall refuseCall(Caller caller, ErrorCode code, String message) {
-        onInvalidCall.accept(caller, new CallError(code, Outcome.NOT_APPLIED, message));
+    private @Nullable ClientCall refuseCall(ClientCall call, ErrorCode code, String message) {
+        onInvalidCall.accept(call.getCaller(), new CallError(code, Outcome.NOT_APPLIED, message));
         return null;
     }
 }

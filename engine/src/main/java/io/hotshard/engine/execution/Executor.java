@@ -70,6 +70,7 @@ public final class Executor {
     /** False while calls end in their home partition, as they do once an event has sold out. */
     private boolean hintsAreUseful;
 
+    private long lastHomeHash;
     private int observedEpoch;
 
     public Executor(
@@ -131,10 +132,13 @@ public final class Executor {
 
     /** Queues the current call of frame for {@link #startDecodedCall}, or answers it if it is invalid. */
     public void decodeCall(ClientConnection connection, CallFrame frame, long arrivalNs) {
-        ClientCall call = decoder.decodeCall(catalog, new Caller(connection, frame.getCallId(), arrivalNs), frame);
+        ClientCall call = decoder.decodeCall(catalog, connection, frame, arrivalNs);
         if (call != null) {
             decodedCalls.add(call);
-            rows.queuePrefetch(call.partitionHash);
+            if (call.partitionHash != lastHomeHash) {
+                lastHomeHash = call.partitionHash;
+                rows.queuePrefetch(call.partitionHash);
+            }
             if (!call.function.isReadOnly()) {
                 results.queuePrefetch(call.partitionHash, call.requestIdHigh, call.requestIdLow);
             }
@@ -160,6 +164,7 @@ public final class Executor {
             statistics.samplePartition(call);
         }
         dispatchClientCall(call);
+        decoder.recycleIfEnded(call);
         hintsAreUseful |= !transaction.getLendableAccesses().isEmpty();
     }
 
@@ -185,9 +190,15 @@ public final class Executor {
     /** Continues one call whose row or disk lookup has arrived. */
     public void resumeCall(long nowNs) {
         Call call = requests.hasCompletedLookups() ? requests.finishDiskLookup() : parkedCalls.takeAwakenedCall();
-        if (call == null) {
-            return;
+        if (call != null) {
+            continueCall(call, nowNs);
         }
+        if (call instanceof ClientCall clientCall) {
+            decoder.recycleIfEnded(clientCall);
+        }
+    }
+
+    private void continueCall(Call call, long nowNs) {
         if (call.ownershipEpoch != ownership.getEpoch()) {
             // A range has moved meanwhile, so the call's pins may be void, and its request may have run elsewhere.
             parkedCalls.removeCall(call);

@@ -141,7 +141,7 @@ final class ParkedCalls {
         Iterator<Call> iterator = awakenedCalls.iterator();
         for (int index = 0; index < callCount && iterator.hasNext(); index++) {
             if (iterator.next() instanceof ClientCall call && call.reservation != null) {
-                sum += call.caller.callId() + call.ownershipEpoch;
+                sum += call.callId + call.ownershipEpoch;
                 results.queuePrefetch(call.partitionHash, call.requestIdHigh, call.requestIdLow);
             }
         }

@@ -174,11 +174,12 @@ public final class Requests {
         if (call.isValid()) {
             statistics.countReply(call.function, reply, offset, length);
         }
-        sendReply(call.caller, reply, offset, length);
+        call.ended = true;
+        pipeline.addReply(call.connection, call.callId, call.arrivalNs, reply, offset, length);
         if (call.waiting) {
             waitingCalls.remove(call.hashRequest());
-            for (Caller retry : call.retries) {
-                sendReply(retry, reply, offset, length);
+            for (int index = 0; index < call.retries.size(); index++) {
+                sendReply(call.retries.get(index), reply, offset, length);
             }
         }
     }
@@ -207,7 +208,8 @@ public final class Requests {
                     original.retries.removeFirst(),
                     new CallError(ErrorCode.OVERLOADED, Outcome.UNKNOWN, message, RETRY_DELAY_MS, Frames.NO_NODE, 0));
         }
-        original.retries.add(retry.caller);
+        retry.ended = true;
+        original.retries.add(retry.getCaller());
         original.abandonedNs = Math.max(original.abandonedNs, retry.abandonedNs);
     }
 
