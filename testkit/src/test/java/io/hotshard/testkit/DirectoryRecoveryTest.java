@@ -65,6 +65,7 @@ final class DirectoryRecoveryTest {
         List.of(0, 3, 4).forEach(nodeId -> test.restoreNode(nodeId, DiskImage.EMPTY));
         test.cluster.runFor(1000);
         test.cluster.getShard(DirectoryShard.SHARD_ID).forceRecovery();
+        assertEquals("", test.runCommand(new Command.PutSetting("example", new byte[1], 0)));
         String refusal = test.runCommand(new Command.Isolate(getPartition(1)));
         assertTrue(refusal.contains("nodes " + ADDED_NODE_IDS), refusal);
 
