@@ -3,7 +3,6 @@ package io.hotshard.engine;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
-import io.hotshard.engine.admission.AdmissionQueue;
 import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.PipelineStatistics;
@@ -29,6 +28,8 @@ import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.ExportFrame;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.replication.Replica;
+import io.hotshard.transport.CallHandler;
+import io.hotshard.transport.StreamReceiver;
 import java.util.function.Supplier;
 
 /** One term of leadership. It holds all state that is not replicated, so stepping down drops it in one piece. */
@@ -44,15 +45,13 @@ final class Leader {
     private static final int CALLS_PER_TURN = 32;
     /** This many calls are decoded before the first executes, so that their cache misses overlap. */
     private static final int GROUP_SIZE = 64;
-    /** A queue that has not been empty for this long is a backlog, and not one batch interval's arrivals. */
-    private static final long MIN_BACKLOG_NS = 20_000_000;
 
     private static final long TIMER_INTERVAL_NS = 10_000_000;
 
     private final int shardId;
     private final Clock clock;
     private final Replica replica;
-    private final AdmissionQueue queue;
+    private final StreamReceiver<ClientConnection> queue;
     private final ShardMetadata metadata;
     private final CommitPipeline pipeline;
     private final Histories histories;
@@ -62,10 +61,9 @@ final class Leader {
     private final Moves moves;
 
     private final Executor executor;
-    private final AdmissionQueue.CallHandler callHandler = this::startCall;
+    private final CallHandler<ClientConnection> callHandler = this::startCall;
     private long catalogVersion;
     private long nextTimerNs;
-    private long lastDrainedNs;
     private boolean hasCurrentTime;
 
     Leader(
@@ -73,7 +71,7 @@ final class Leader {
             Supplier<Directory> directory,
             long term,
             Replica replica,
-            AdmissionQueue queue,
+            StreamReceiver<ClientConnection> queue,
             CallStatistics callStatistics,
             PipelineStatistics pipelineStatistics) {
         this.shardId = context.shardId();
@@ -86,7 +84,7 @@ final class Leader {
                 context.resultRetentionMs(),
                 clock.getMonotonicNs());
         this.pipeline = new CommitPipeline(
-                shardId, replica, context.store(), metadata, pipelineStatistics, context.batchIntervalNs());
+                shardId, replica, context.store(), metadata, pipelineStatistics, queue, context.batchIntervalNs());
         EffectWriter effects = pipeline.getEffects();
         MoveTable moveTable = new MoveTable(effects);
         WriteLimits limits = context.writeLimits();
@@ -201,8 +199,9 @@ final class Leader {
             executor.flushWrites();
             moves.runStep(nowNs);
         }
-        // Grants and returns that were just released should not wait for the slice.
+        // Replies, grants and returns that were just released should not wait for the slice.
         links.flushLinks(nowNs);
+        queue.poll(nowNs);
         executor.beginSlice();
         long sliceEndNs = nowNs + TIME_SLICE_NS;
         for (int round = 0;
@@ -212,9 +211,6 @@ final class Leader {
             nowNs = clock.getMonotonicNs();
         }
         executor.endSlice();
-        if (queue.isEmpty()) {
-            lastDrainedNs = nowNs;
-        }
         if (pipeline.isOpenBatchEmpty()) {
             // A recall or a timeout can return a loan without any call.
             executor.flushWrites();
@@ -222,7 +218,7 @@ final class Leader {
         if (!replica.isTransferringLeadership() && pipeline.getCloseDeadlineNs() <= nowNs) {
             executor.flushWrites();
             histories.logDependencies();
-            pipeline.closeBatch(nowNs, nowNs - lastDrainedNs > MIN_BACKLOG_NS);
+            pipeline.closeBatch(nowNs);
         }
     }
 

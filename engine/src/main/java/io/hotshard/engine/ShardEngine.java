@@ -3,10 +3,10 @@ package io.hotshard.engine;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
+import io.hotshard.api.Priority;
+import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteWriter;
-import io.hotshard.engine.admission.AdmissionQueue;
 import io.hotshard.engine.admission.HeldProbes;
-import io.hotshard.engine.admission.RefusalPacer;
 import io.hotshard.engine.batch.PipelineStatistics;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.StoreWriter;
@@ -24,6 +24,7 @@ import io.hotshard.replication.Replica;
 import io.hotshard.replication.StateMachine;
 import io.hotshard.storage.log.LogPosition;
 import io.hotshard.storage.results.ResultStore;
+import io.hotshard.transport.StreamReceiver;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -38,8 +39,7 @@ public final class ShardEngine implements StateMachine {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardEngine.class);
 
     private final EngineContext context;
-    private final RefusalPacer refusals = new RefusalPacer();
-    private final AdmissionQueue queue;
+    private final StreamReceiver<ClientConnection> queue;
     private final HeldProbes heldProbes = new HeldProbes();
     private final BiConsumer<ClientConnection, byte[]> probeHandler = this::dispatchClientFrame;
     private final CallStatistics callStatistics = new CallStatistics();
@@ -57,7 +57,7 @@ public final class ShardEngine implements StateMachine {
         this.context = context;
         this.catalog = context.catalog();
         this.directory = context.foundingDirectory();
-        this.queue = new AdmissionQueue(context.shardId(), context.maxQueuedBytes(), refusals::addRefusal);
+        this.queue = new StreamReceiver<>(context.shardId(), context.maxQueuedBytes(), this::isHighPriority);
         this.replica = replicaFactory.apply(this);
     }
 
@@ -76,7 +76,9 @@ public final class ShardEngine implements StateMachine {
 
     /** Returns whether this leader's executor is running, and far behind the calls of one partition. */
     public boolean hasHotBacklog(long nowNs) {
-        return leader != null && nowNs >= stalledUntilNs && queue.hasHotBacklog();
+        return leader != null
+                && nowNs >= stalledUntilNs
+                && queue.getQueuedCallCount() + queue.countSenderBacklog() >= 10_000;
     }
 
     public long getLoggedBytes() {
@@ -167,7 +169,6 @@ public final class ShardEngine implements StateMachine {
     public long poll() {
         long nowNs = context.clock().getMonotonicNs();
         callStatistics.advanceWindow(nowNs);
-        queue.advanceTime(nowNs);
         if (leader != null) {
             leader.runSlice(canExecute(leader, nowNs));
         }
@@ -176,9 +177,9 @@ public final class ShardEngine implements StateMachine {
         if (leader != null) {
             deadlineNs = Math.min(deadlineNs, leader.finishSlice(canExecute(leader, nowNs)));
         } else if (!queue.isEmpty() && !isElected()) {
-            queue.refuseAll(createNotLeaderError());
+            queue.refuseAll(createNotLeaderError(), nowNs);
         }
-        return Math.min(deadlineNs, refusals.sendRefusals(nowNs));
+        return Math.min(deadlineNs, queue.poll(context.clock().getMonotonicNs()));
     }
 
     @Override
@@ -221,7 +222,7 @@ public final class ShardEngine implements StateMachine {
 
     public EngineStatistics getStatistics() {
         return new EngineStatistics(
-                queue.getQueuedCallCount(),
+                queue.getQueuedCallCount() + queue.countSenderBacklog(),
                 leader == null ? 0 : leader.getParkedCallCount(),
                 leader == null ? 0 : leader.getLoans().countLentRows(),
                 leader == null ? 0 : leader.getLoans().countBorrowedRows(),
@@ -239,6 +240,11 @@ public final class ShardEngine implements StateMachine {
     /** An elected replica queues calls while it commits its term's first entry. */
     private boolean isElected() {
         return replica.getLeaderNodeId() == context.nodeId();
+    }
+
+    private boolean isHighPriority(int functionId) {
+        TransactionFunction<?, ?> function = catalog.findFunction(functionId);
+        return function != null && function.getPriority() == Priority.HIGH;
     }
 
     private boolean canExecute(Leader currentLeader, long nowNs) {

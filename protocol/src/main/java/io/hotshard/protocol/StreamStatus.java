@@ -8,11 +8,10 @@ import io.hotshard.api.codec.ByteWriter;
  * What the receiver of a stream of calls tells its sender in every {@link ReplyFrame}. Each status replaces the last.
  *
  * <pre>
- * flags:1 ackedSequence:4 highCredit:4 normalCredit:4 timeNs:8 intervalUs:4
+ * busy:1 ackedSequence:4 highCredit:4 normalCredit:4 timeNs:8 intervalUs:4
  * </pre>
  *
  * @param busy whether the sender must await an acknowledgement before it sends again
- * @param useRelays whether a client must send its later calls through a relay
  * @param ackedSequence the last {@link CallFrame} received, or 0 if the receiver has no stream with the sender
  * @param highCredit the number of HIGH calls that frames after ackedSequence may hold
  * @param normalCredit the same for NORMAL calls
@@ -20,25 +19,18 @@ import io.hotshard.api.codec.ByteWriter;
  * @param intervalUs the usual time between two answers
  */
 public record StreamStatus(
-        boolean busy,
-        boolean useRelays,
-        int ackedSequence,
-        int highCredit,
-        int normalCredit,
-        long timeNs,
-        int intervalUs) {
-    public static final StreamStatus NONE = new StreamStatus(false, false, 0, 0, 0, 0, 0);
+        boolean busy, int ackedSequence, int highCredit, int normalCredit, long timeNs, int intervalUs) {
+
+    public static final StreamStatus NONE = new StreamStatus(false, 0, 0, 0, 0, 0);
 
     static final int ENCODED_BYTES = 1 + 4 * Integer.BYTES + Long.BYTES;
-    private static final int BUSY_FLAG = 1;
-    private static final int USE_RELAYS_FLAG = 2;
 
     public int getCredit(Priority priority) {
         return priority == Priority.HIGH ? highCredit : normalCredit;
     }
 
     void encode(ByteWriter writer) {
-        writer.writeByte((busy ? BUSY_FLAG : 0) | (useRelays ? USE_RELAYS_FLAG : 0));
+        writer.writeBoolean(busy);
         writer.writeInt(ackedSequence);
         writer.writeInt(highCredit);
         writer.writeInt(normalCredit);
@@ -47,10 +39,8 @@ public record StreamStatus(
     }
 
     static StreamStatus decode(ByteReader reader) {
-        int flags = reader.readByte();
         return new StreamStatus(
-                (flags & BUSY_FLAG) != 0,
-                (flags & USE_RELAYS_FLAG) != 0,
+                reader.readBoolean(),
                 reader.readInt(),
                 reader.readInt(),
                 reader.readInt(),

@@ -39,6 +39,11 @@ final class SimulatedConnection implements Connector.Connection {
         }
 
         @Override
+        public void pauseReading(long durationNs) {
+            toNode.pausedUntilNs = events.getMonotonicNs() + durationNs;
+        }
+
+        @Override
         public boolean isAdministrator() {
             return true;
         }
@@ -153,6 +158,7 @@ final class SimulatedConnection implements Connector.Connection {
         private final int sender;
         private final int receiver;
         private final ArrayDeque<Delivery> deliveries = new ArrayDeque<>();
+        long pausedUntilNs;
 
         Stream(int sender, int receiver) {
             this.sender = sender;
@@ -171,6 +177,10 @@ final class SimulatedConnection implements Connector.Connection {
         }
 
         private void deliverFirst() {
+            if (events.getMonotonicNs() < pausedUntilNs) {
+                events.schedule(pausedUntilNs - events.getMonotonicNs(), this::deliverFirst);
+                return;
+            }
             if (network.isBlocked(sender, receiver)) {
                 events.schedule(RETRANSMISSION_DELAY_NS, this::deliverFirst);
                 return;

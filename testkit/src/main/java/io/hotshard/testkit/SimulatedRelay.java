@@ -24,7 +24,6 @@ final class SimulatedRelay {
 
     private final SimulatedNode node;
     private final SplittableRandom random;
-    private final long intervalNs;
     private final Counts counts;
     private final RelayRouter router;
     private final PollTimer pollTimer;
@@ -33,7 +32,6 @@ final class SimulatedRelay {
     SimulatedRelay(SimulatedCluster cluster, SimulatedNode node, RelayOptions options, SplittableRandom random) {
         this.node = node;
         this.random = random;
-        intervalNs = options.getIntervalNs();
         counts = cluster.getRelayCounts();
         router = new RelayRouter(
                 node.getNodeId(), options, node::transmitFrame, this::deliverLinkFrame, node, random.split());
@@ -120,8 +118,8 @@ final class SimulatedRelay {
         }
 
         @Override
-        public long getRelayIntervalNs() {
-            return relayedCalls == null ? 0 : intervalNs;
+        public void pauseReading(long durationNs) {
+            connection.pauseReading(durationNs);
         }
 
         private void routeCalls(byte[] frame, @Nullable Envelope route) {

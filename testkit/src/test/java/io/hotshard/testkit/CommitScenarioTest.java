@@ -58,15 +58,6 @@ final class CommitScenarioTest {
     }
 
     @Test
-    void advertisesRelayIntervalOnlyAfterAnsweringRelayedConnection() {
-        scenario.sendCall(INCREMENT, HOME, counter)
-                .setRelayIntervalNs(7_000_000)
-                .awaitResult();
-        assertEquals(7_000, scenario.sendCall(INCREMENT, HOME, counter).awaitAdvertisedIntervalUs());
-        assertTrue(scenario.sendCall(INCREMENT, HOME, counter).awaitAdvertisedIntervalUs() < 7_000);
-    }
-
-    @Test
     void answersFirstReadOfTermWithLastWriteOfPreviousTerm() {
         // The followers hold the write, but have yet to learn that it is committed.
         scenario.sendCall(INCREMENT, HOME, counter).awaitResult();

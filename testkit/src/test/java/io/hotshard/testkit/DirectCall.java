@@ -24,8 +24,6 @@ final class DirectCall implements ClientConnection {
     private final RequestId requestId;
     private @Nullable Result<Counts> result;
     private @Nullable CallError error;
-    private long relayIntervalNs;
-    private int advertisedIntervalUs;
 
     DirectCall(
             SimulatedCluster cluster,
@@ -55,22 +53,6 @@ final class DirectCall implements ClientConnection {
                 arguments.toByteArray());
         host.deliverInput(replica -> replica.receiveClientFrame(attempt, frame.toByteArray()));
         return attempt;
-    }
-
-    /** Makes this attempt's connection count as relayed. Call it before the attempt is delivered. */
-    DirectCall setRelayIntervalNs(long intervalNs) {
-        relayIntervalNs = intervalNs;
-        return this;
-    }
-
-    @Override
-    public long getRelayIntervalNs() {
-        return relayIntervalNs;
-    }
-
-    int awaitAdvertisedIntervalUs() {
-        awaitReply();
-        return advertisedIntervalUs;
     }
 
     RequestId getRequestId() {
@@ -110,7 +92,6 @@ final class DirectCall implements ClientConnection {
     public void sendFrame(byte[] frame) {
         assertFalse(isAnswered(), function + " was answered twice");
         ReplyFrame replies = new ReplyFrame(frame);
-        advertisedIntervalUs = replies.getStatus().intervalUs();
         replies.readNextReply();
         error = replies.getError();
         result = error == null ? function.getResultCodec().decode(replies.getBody()) : null;

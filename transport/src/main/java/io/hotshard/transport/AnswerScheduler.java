@@ -13,8 +13,8 @@ import java.util.Set;
 final class AnswerScheduler {
     static final long MAX_ACK_DELAY_NS = 10_000_000;
     static final int ANSWERS_PER_INTERVAL = 64;
-    /** The unused answers of this many intervals remain available, since commits are not evenly spaced. */
-    private static final int MAX_SAVED_INTERVALS = 2;
+    /** The unused answers of this period remain available, so that only a sustained rate is limited. */
+    private static final long MAX_SAVED_NS = 100_000_000;
     /** So many replies fill their packets, and gain nothing by waiting. */
     private static final int FULL_ANSWER_BYTES = 64 * 1024;
 
@@ -26,7 +26,6 @@ final class AnswerScheduler {
     private final Set<InboundStream<?>> streamsAwaitingDeadline = new LinkedHashSet<>();
 
     private long intervalNs;
-    private boolean useRelays;
     /** Each answer advances it by its share of the interval, and none leaves while it is in the future. */
     private long nextAnswerNs = Long.MIN_VALUE;
 
@@ -36,10 +35,6 @@ final class AnswerScheduler {
 
     void setIntervalNs(long value) {
         intervalNs = value;
-    }
-
-    void setUseRelays(boolean value) {
-        useRelays = value;
     }
 
     void scheduleNow(InboundStream<?> stream) {
@@ -75,7 +70,7 @@ final class AnswerScheduler {
         while (!fullStreams.isEmpty()) {
             sendAnswer(removeFirst(fullStreams), false, nowNs);
         }
-        nextAnswerNs = Math.max(nextAnswerNs, nowNs - MAX_SAVED_INTERVALS * intervalNs);
+        nextAnswerNs = Math.max(nextAnswerNs, nowNs - MAX_SAVED_NS);
         long spacingNs = intervalNs / ANSWERS_PER_INTERVAL;
         boolean limited = nextAnswerNs + dueStreams.size() * spacingNs > nowNs;
         for (; !dueStreams.isEmpty() && nextAnswerNs <= nowNs; nextAnswerNs += spacingNs) {
@@ -110,7 +105,7 @@ final class AnswerScheduler {
         fullStreams.remove(stream);
         streamsAwaitingCommit.remove(stream);
         streamsAwaitingDeadline.remove(stream);
-        stream.sendAnswer(shardId, stream.issueStatus(busy, useRelays, intervalNs, nowNs));
+        stream.sendAnswer(shardId, stream.issueStatus(busy, intervalNs, nowNs));
     }
 
     private static InboundStream<?> removeFirst(Set<InboundStream<?>> streams) {

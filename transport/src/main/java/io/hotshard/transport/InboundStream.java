@@ -89,13 +89,12 @@ final class InboundStream<C extends StreamConnection> {
         }
     }
 
-    StreamStatus issueStatus(boolean busy, boolean useRelays, long intervalNs, long nowNs) {
+    StreamStatus issueStatus(boolean busy, long intervalNs, long nowNs) {
         unackedCallCount = 0;
         lastAnswerNs = nowNs;
         creditWithheld = hasQueuedCalls();
         return new StreamStatus(
                 busy || creditWithheld,
-                useRelays,
                 lastSequence,
                 highWindow.issueCredit(nowNs),
                 normalWindow.issueCredit(nowNs),

@@ -4,7 +4,6 @@ import io.hotshard.api.Priority;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.ReplyFrame;
-import io.hotshard.protocol.StreamStatus;
 import java.util.IdentityHashMap;
 import java.util.function.IntPredicate;
 
@@ -32,7 +31,6 @@ public final class StreamReceiver<C extends StreamConnection> {
     private final PriorityQueues<C> normalPriority;
     private final IdentityHashMap<C, InboundStream<C>> streamsByConnection = new IdentityHashMap<>();
     private int consecutiveHighPriorityTurns;
-    private int activeStreamCount;
     private long lastSweepNs;
     private long arrivalOrderEndNs = Long.MIN_VALUE;
 
@@ -70,19 +68,9 @@ public final class StreamReceiver<C extends StreamConnection> {
         return totals.refusedCallCount;
     }
 
-    /** Returns the number of connections that sent a frame in a recent period of 100 ms. */
-    public int getActiveStreamCount() {
-        return activeStreamCount;
-    }
-
     /** Sets the usual time between two commits. */
     public void setIntervalNs(long intervalNs) {
         answers.setIntervalNs(intervalNs);
-    }
-
-    /** Sets {@link StreamStatus#useRelays} in later answers. */
-    public void setUseRelays(boolean useRelays) {
-        answers.setUseRelays(useRelays);
     }
 
     public void startTerm(long nowNs) {
@@ -185,8 +173,6 @@ public final class StreamReceiver<C extends StreamConnection> {
         highPriority.removeEmptyQueues();
         normalPriority.removeEmptyQueues();
         streamsByConnection.values().removeIf(stream -> stream.isExpired(nowNs));
-        activeStreamCount = (int)
-                streamsByConnection.values().stream().filter(this::isActive).count();
     }
 
     private boolean isActive(InboundStream<C> stream) {

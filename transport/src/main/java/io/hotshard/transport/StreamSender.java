@@ -26,8 +26,7 @@ public final class StreamSender {
     /** The receiver's clock is assumed to lose at most one part in this many against the sender's. */
     private static final int CLOCK_DRIFT_DIVISOR = 64;
 
-    private static final StreamStatus INITIAL_STATUS =
-            new StreamStatus(false, false, 0, INITIAL_CREDIT, INITIAL_CREDIT, 0, 0);
+    private static final StreamStatus INITIAL_STATUS = new StreamStatus(false, 0, INITIAL_CREDIT, INITIAL_CREDIT, 0, 0);
 
     private record SentFrame(int sequence, int burstNumber, Priority priority, int callCount) {}
 

@@ -31,6 +31,10 @@ final class CallTable {
         callCount++;
     }
 
+    boolean containsCall(PendingCall<?> call) {
+        return slots[call.callId & (slots.length - 1)] == call;
+    }
+
     @Nullable
     PendingCall<?> removeCall(int callId) {
         int slot = callId & (slots.length - 1);

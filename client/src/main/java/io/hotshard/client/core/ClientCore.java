@@ -42,6 +42,14 @@ public final class ClientCore {
     /** Keeps deadlines from overflowing. */
     private static final long MAX_TIMEOUT_NS = DAYS.toNanos(365);
 
+    private static final CallError SHARD_OVERLOADED = new CallError(
+            ErrorCode.OVERLOADED,
+            Outcome.NOT_APPLIED,
+            "calls arrive faster than the shard can execute them",
+            50,
+            Frames.NO_NODE,
+            0);
+
     private final ClientOptions options;
     private final Clock clock;
     private final RandomGenerator random;
@@ -57,6 +65,9 @@ public final class ClientCore {
 
     private long earliestScanTimeNs;
     private @Nullable CallError refusal;
+    /** Whether a call has been refused for a limit of this client since the last poll. */
+    private boolean limitReached;
+
     private boolean closed;
 
     /** Creates a client that gets the directory from any of the seed nodes. */
@@ -100,7 +111,7 @@ public final class ClientCore {
             callsAwaitingDirectory.add(call);
             noteTimeout(call.deadlineNs);
         } else {
-            routeCall(call, nowNs).getRetryBudget().recordNewCall();
+            routeCall(call, nowNs).getRetryBudget(call).recordNewCall();
         }
     }
 
@@ -117,7 +128,16 @@ public final class ClientCore {
         if (getNextScanTimeNs() <= nowNs) {
             scanTimeouts(nowNs);
         }
+        if (limitReached) {
+            // One shard's backlog must not take the capacity that HIGH calls and other shards need.
+            limitReached = false;
+            routes.markOverloaded(nowNs);
+        }
         long wakeTimeNs = Math.min(routes.poll(nowNs), pool.getNextCheckTimeNs());
+        for (PendingCall<?> call; (call = routes.takeRefusedCall()) != null; ) {
+            releaseCall(call).reportError(SHARD_OVERLOADED);
+            wakeTimeNs = nowNs; // The callback may have submitted a call.
+        }
         return Math.min(wakeTimeNs, Math.min(getNextRetryTimeNs(), getNextScanTimeNs()));
     }
 
@@ -178,9 +198,11 @@ public final class ClientCore {
         } else if (timeoutNs <= 0) {
             call.reportError(ErrorCode.TIMEOUT, "timeoutNs=" + timeoutNs + " is not positive");
         } else if (pendingCallCount >= options.maxPendingCalls()) {
+            limitReached = true;
             call.reportError(
                     ErrorCode.OVERLOADED, "the client has reached maxPendingCalls=" + options.maxPendingCalls());
         } else if (pendingBytes + argumentBytes > options.maxPendingBytes()) {
+            limitReached = true;
             call.reportError(
                     ErrorCode.OVERLOADED, "the client has reached maxPendingBytes=" + options.maxPendingBytes());
         } else {
@@ -249,7 +271,7 @@ public final class ClientCore {
             }
             int failureCount = stale ? call.refusalCount : call.refusalCount - MAX_IMMEDIATE_REDIRECTS;
             scheduleRetry(call, error, failureCount, nowNs);
-        } else if (error.code().isRetryable() && route.getRetryBudget().tryAcquireRetry(nowNs)) {
+        } else if (error.code().isRetryable() && route.getRetryBudget(call).tryAcquireRetry(nowNs)) {
             call.leaderRefusal = error;
             scheduleRetry(call, error, call.refusalCount, nowNs);
         } else {
@@ -312,7 +334,7 @@ public final class ClientCore {
             failUnsentCall(call);
         }
         for (NodeConnection node : List.copyOf(pool.getNodes())) {
-            for (PendingCall<?> call : node.getCalls().removeCalls(candidate -> hasTimedOut(candidate, nowNs))) {
+            for (PendingCall<?> call : node.getCalls().removeCalls(candidate -> hasTimedOut(candidate, node, nowNs))) {
                 routes.getRoute(call).abandonAttempt(call);
                 if (call.deadlineNs > nowNs) {
                     routeCall(call, nowNs);
@@ -324,8 +346,8 @@ public final class ClientCore {
         }
     }
 
-    /** Returns whether a call in flight has passed its deadline, or its attempt is lost and can be repeated. */
-    private boolean hasTimedOut(PendingCall<?> call, long nowNs) {
+    /** Returns whether a call in flight has passed its deadline, or its attempt is lost and it needs a new route. */
+    private boolean hasTimedOut(PendingCall<?> call, NodeConnection node, long nowNs) {
         if (checkTimeout(call.deadlineNs, nowNs)) {
             return true;
         }
@@ -333,7 +355,8 @@ public final class ClientCore {
             return false;
         }
         call.retryTimeNs = nowNs + ShardRoute.ATTEMPT_TIMEOUT_NS;
-        return routes.getRoute(call).getRetryBudget().tryAcquireRetry(nowNs);
+        ShardRoute route = routes.getRoute(call);
+        return route.getRetryBudget(call).tryAcquireRetry(nowNs) && !route.repeatAttempt(call, node);
     }
 
     private void failUnsentCall(PendingCall<?> call) {
@@ -375,8 +398,11 @@ public final class ClientCore {
             int shardId = Frames.getShardId(frame);
             ReplyFrame replies = new ReplyFrame(frame);
             ShardRoute route = routes.findRoute(shardId);
-            if (route != null && replies.getStatus().intervalUs() > 0) {
-                route.setShardBatchIntervalUs(replies.getStatus().intervalUs());
+            if (route != null) {
+                route.receiveStatus(node, replies.getStatus(), nowNs);
+                if (!replies.hasNextReply()) {
+                    route.recordAcknowledgement(node, nowNs);
+                }
             }
             while (replies.hasNextReply()) {
                 replies.readNextReply();

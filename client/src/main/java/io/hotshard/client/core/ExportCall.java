@@ -54,6 +54,11 @@ public final class ExportCall extends PendingCall<ByteReader> {
     }
 
     @Override
+    long getPartitionHash() {
+        return 0;
+    }
+
+    @Override
     Priority getPriority() {
         return Priority.NORMAL;
     }

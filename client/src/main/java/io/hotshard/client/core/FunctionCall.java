@@ -52,6 +52,11 @@ public final class FunctionCall<T> extends PendingCall<T> {
     }
 
     @Override
+    long getPartitionHash() {
+        return call.partitionHash;
+    }
+
+    @Override
     Priority getPriority() {
         return call.priority;
     }

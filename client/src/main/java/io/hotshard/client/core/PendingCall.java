@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 public abstract sealed class PendingCall<T> permits FunctionCall, ExportCall {
     final CallCallback<T> callback;
     long deadlineNs;
+    /** When the call last entered a {@link CallQueue}. */
+    long queuedNs;
     /** In backoff, the time of the retry; in flight, the time at which the attempt counts as lost. */
     long retryTimeNs;
     /** The shard and ID of the latest attempt. */
@@ -34,6 +36,8 @@ public abstract sealed class PendingCall<T> permits FunctionCall, ExportCall {
     }
 
     abstract int findShardId(Directory directory);
+
+    abstract long getPartitionHash();
 
     abstract Priority getPriority();
 

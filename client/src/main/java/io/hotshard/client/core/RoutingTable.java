@@ -16,6 +16,7 @@ final class RoutingTable {
     private final ByteWriter frameWriter = new ByteWriter();
     private final List<ShardRoute> routesByShardId = new ArrayList<>();
     private final Queue<ShardRoute> activeRoutes = new ArrayDeque<>();
+    private final Queue<PendingCall<?>> refusedCalls = new ArrayDeque<>();
     /** The routes that were searching for their leader in the previous poll. */
     private int searchCount;
 
@@ -42,8 +43,8 @@ final class RoutingTable {
                     .toList();
             ShardRoute route = findRoute(shardId);
             if (route == null) {
-                routesByShardId.add(
-                        new ShardRoute(shardId, new LeaderTracker(shardId, nodes, nowNs), options, frameWriter));
+                routesByShardId.add(new ShardRoute(
+                        shardId, new LeaderTracker(shardId, nodes, nowNs), options, frameWriter, refusedCalls));
             } else if (!route.getTracker().getNodes().equals(nodes)) {
                 route.setTracker(new LeaderTracker(shardId, nodes, nowNs));
             }
@@ -52,7 +53,7 @@ final class RoutingTable {
 
     ShardRoute enqueueCall(PendingCall<?> call, Directory directory, long nowNs) {
         ShardRoute route = routesByShardId.get(call.findShardId(directory));
-        route.enqueueCall(call);
+        route.enqueueCall(call, nowNs);
         if (!route.active) {
             route.active = true;
             route.getTracker().restartWait(nowNs);
@@ -67,8 +68,18 @@ final class RoutingTable {
         return removedCalls;
     }
 
+    /** Returns a call that {@link #poll} has shed, or null if there is no other. */
+    @Nullable
+    PendingCall<?> takeRefusedCall() {
+        return refusedCalls.poll();
+    }
+
+    void markOverloaded(long nowNs) {
+        activeRoutes.forEach(route -> route.markOverloaded(nowNs));
+    }
+
     void handleDisconnect(NodeConnection node, long nowNs) {
-        routesByShardId.forEach(route -> route.getTracker().handleDisconnect(node, nowNs));
+        routesByShardId.forEach(route -> route.handleDisconnect(node, nowNs));
     }
 
     /** Returns when to call it again. */

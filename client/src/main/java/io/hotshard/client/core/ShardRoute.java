@@ -7,17 +7,17 @@ import io.hotshard.api.Outcome;
 import io.hotshard.api.Priority;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.StreamStatus;
+import io.hotshard.transport.StreamSender;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Queues one shard's calls and sends them to its leader in batches. A batch leaves at once if the shard has no
- * unanswered calls or a frame is full, and otherwise once per interval of the shard, but at most once per
- * batchInterval. Sending never depends on a reply, because a parked call can stay unanswered for long.
+ * Queues one shard's calls and sends them to its leader in bursts of frames, as its {@link StreamSender} permits. A burst
+ * to a leader that is not busy leaves at once if the shard has no unanswered calls or a frame is full.
  */
 final class ShardRoute {
     /** An attempt that is unanswered for this long is assumed lost. */
@@ -27,22 +27,24 @@ final class ShardRoute {
     /** With one more call of the largest size, a frame is still below Frames.MAX_CLIENT_FRAME_BYTES. */
     private static final int TARGET_FRAME_BYTES = 64 * 1024;
 
+    private static final Priority[] PRIORITIES = Priority.values();
     private static final long UNWRITABLE_DELAY_NS = MILLISECONDS.toNanos(1);
 
     private final int shardId;
     private final int maxCallsPerFrame;
     private final long batchIntervalNs;
     private final ByteWriter frameWriter;
-    private final List<Queue<PendingCall<?>>> queuesByPriority = new ArrayList<>();
-    private final RetryBudget retryBudget = new RetryBudget();
-    private LeaderTracker tracker;
-    private int queuedCount;
-    private int inFlightCount;
-    private long latestDeadlineNs;
-    private long lastBatchTimeNs;
-    /** As the shard last advertised it. */
-    private long shardBatchIntervalNs;
+    private final Queue<PendingCall<?>> refusedCalls;
+    private final StreamSender stream = new StreamSender();
+    private final List<CallQueue> queuesByPriority = List.of(new CallQueue(), new CallQueue());
+    /** Separate, so that purchases do not use up the retries of refunds. */
+    private final List<RetryBudget> retryBudgetsByPriority = List.of(new RetryBudget(), new RetryBudget());
+    /** Unanswered calls to send again under the same ID, so that the reply to either attempt completes them. */
+    private final Queue<FunctionCall<?>> overdueCalls = new ArrayDeque<>();
 
+    private LeaderTracker tracker;
+    private int inFlightCount;
+    private long lastBurstTimeNs;
     private long lastReplyTimeNs;
     private @Nullable NodeConnection lastKnownLeader;
     /** When to take back the calls that former leaders have not answered. */
@@ -50,16 +52,19 @@ final class ShardRoute {
     /** Whether {@link RoutingTable} polls this route. */
     boolean active;
 
-    /** Routes share frameWriter, which holds nothing between calls. */
-    ShardRoute(int shardId, LeaderTracker tracker, ClientOptions options, ByteWriter frameWriter) {
+    /** Routes share frameWriter, which holds nothing between calls, and refusedCalls, which gets the calls that they shed. */
+    ShardRoute(
+            int shardId,
+            LeaderTracker tracker,
+            ClientOptions options,
+            ByteWriter frameWriter,
+            Queue<PendingCall<?>> refusedCalls) {
         this.shardId = shardId;
         this.tracker = tracker;
         this.maxCallsPerFrame = options.maxCallsPerFrame();
         this.batchIntervalNs = options.batchInterval().toNanos();
         this.frameWriter = frameWriter;
-        while (queuesByPriority.size() < Priority.values().length) {
-            queuesByPriority.add(new ArrayDeque<>());
-        }
+        this.refusedCalls = refusedCalls;
     }
 
     LeaderTracker getTracker() {
@@ -70,40 +75,62 @@ final class ShardRoute {
         tracker = newTracker;
     }
 
-    RetryBudget getRetryBudget() {
-        return retryBudget;
-    }
-
-    void setShardBatchIntervalUs(int intervalUs) {
-        shardBatchIntervalNs = intervalUs * 1000L;
+    RetryBudget getRetryBudget(PendingCall<?> call) {
+        return retryBudgetsByPriority.get(call.getPriority().ordinal());
     }
 
     boolean hasCalls() {
-        return queuedCount > 0 || inFlightCount > 0;
+        return inFlightCount > 0 || countQueuedCalls() > 0;
     }
 
-    void enqueueCall(PendingCall<?> call) {
+    void enqueueCall(PendingCall<?> call, long nowNs) {
         call.shardId = shardId;
-        getQueue(call.getPriority()).add(call);
-        queuedCount++;
-        latestDeadlineNs = Math.max(latestDeadlineNs, call.deadlineNs);
+        getQueue(call.getPriority()).addCall(call, nowNs);
     }
 
     /** Moves the queued calls that match filter to removedCalls. */
     void removeQueuedCalls(Predicate<PendingCall<?>> filter, List<PendingCall<?>> removedCalls) {
-        int initialSize = removedCalls.size();
-        for (Queue<PendingCall<?>> queue : queuesByPriority) {
-            queue.removeIf(call -> filter.test(call) && removedCalls.add(call));
+        queuesByPriority.forEach(queue -> queue.removeCalls(filter, removedCalls));
+    }
+
+    void markOverloaded(long nowNs) {
+        getQueue(Priority.NORMAL).markOverloaded(nowNs);
+    }
+
+    void receiveStatus(NodeConnection node, StreamStatus status, long nowNs) {
+        if (node == lastKnownLeader) {
+            stream.receiveStatus(status, nowNs);
         }
-        queuedCount -= removedCalls.size() - initialSize;
+    }
+
+    void handleDisconnect(NodeConnection node, long nowNs) {
+        tracker.handleDisconnect(node, nowNs);
+        if (node == lastKnownLeader) {
+            stream.reset();
+        }
+    }
+
+    /** Reports a frame without replies, which still shows that node serves the shard. */
+    void recordAcknowledgement(NodeConnection node, long nowNs) {
+        if (node == tracker.getLeader()) {
+            tracker.recordLeaderReply(nowNs);
+        }
     }
 
     void recordReply(NodeConnection node, long nowNs) {
         inFlightCount--;
         lastReplyTimeNs = nowNs;
-        if (node == tracker.getLeader()) {
-            tracker.recordLeaderReply(nowNs);
+        recordAcknowledgement(node, nowNs);
+    }
+
+    /** Sends call, which node has not answered, to node again. Returns false if it must be routed anew instead. */
+    boolean repeatAttempt(PendingCall<?> call, NodeConnection node) {
+        if (node != tracker.getLeader() || !(call instanceof FunctionCall<?> functionCall)) {
+            return false;
         }
+        call.outcome = Outcome.UNKNOWN;
+        overdueCalls.add(functionCall);
+        return true;
     }
 
     /** Stops waiting for the reply to call, which has been removed from its connection. It may still execute. */
@@ -120,9 +147,15 @@ final class ShardRoute {
             return wakeTimeNs;
         }
         reclaimCalls(leader, nowNs);
-        if (queuedCount > 0) {
-            wakeTimeNs = Math.min(wakeTimeNs, sendBatch(leader, nowNs));
+        if (getBurstTimeNs() <= nowNs) {
+            if (leader.getCalls().isExhausted()) {
+                leader.closeConnection("the call IDs are exhausted");
+                return nowNs;
+            }
+            sendBurst(leader, nowNs);
         }
+        long burstTimeNs = getBurstTimeNs();
+        wakeTimeNs = Math.min(wakeTimeNs, burstTimeNs > nowNs ? burstTimeNs : nowNs + UNWRITABLE_DELAY_NS);
         return Math.min(wakeTimeNs, reclaimTimeNs);
     }
 
@@ -130,6 +163,7 @@ final class ShardRoute {
     private void reclaimCalls(NodeConnection leader, long nowNs) {
         if (leader != lastKnownLeader) {
             lastKnownLeader = leader;
+            stream.reset();
             reclaimTimeNs = Math.min(reclaimTimeNs, lastReplyTimeNs + LeaderTracker.SILENCE_NS);
         }
         if (nowNs < reclaimTimeNs) {
@@ -140,80 +174,126 @@ final class ShardRoute {
             if (node != leader) {
                 for (PendingCall<?> call : node.getCalls().removeCalls(candidate -> candidate.shardId == shardId)) {
                     abandonAttempt(call);
-                    enqueueCall(call);
+                    enqueueCall(call, nowNs);
                 }
             }
         }
     }
 
-    private long sendBatch(NodeConnection leader, long nowNs) {
-        if (inFlightCount > 0 && queuedCount < maxCallsPerFrame && nowNs < getNextBatchTimeNs()) {
-            return getNextBatchTimeNs();
+    private long getBurstTimeNs() {
+        int sendableCount =
+                countSendableCalls(Priority.HIGH) + countSendableCalls(Priority.NORMAL) + overdueCalls.size();
+        if (sendableCount == 0) {
+            return countQueuedCalls() == 0 ? Long.MAX_VALUE : stream.getProbeTimeNs();
         }
-        lastBatchTimeNs = nowNs;
-        while (queuedCount > 0) {
-            if (leader.getCalls().isExhausted()) {
-                leader.closeConnection("the call IDs are exhausted");
-                return nowNs;
-            }
-            if (!leader.isWritable()) {
-                return nowNs + UNWRITABLE_DELAY_NS;
-            }
-            Priority priority = selectPriority();
-            sendFrame(leader, priority, getQueue(priority), nowNs);
+        if (!stream.isReceiverBusy() && (inFlightCount == 0 || sendableCount >= maxCallsPerFrame)) {
+            return Long.MIN_VALUE;
         }
-        return Long.MAX_VALUE;
+        return Math.max(stream.getSendTimeNs(), lastBurstTimeNs + batchIntervalNs);
+    }
+
+    private void sendBurst(NodeConnection leader, long nowNs) {
+        if (!leader.isWritable()) {
+            return;
+        }
+        lastBurstTimeNs = nowNs;
+        stream.beginBurst(nowNs);
+        sendOverdueCalls(leader, nowNs);
+        for (Priority priority : PRIORITIES) {
+            if (countSendableCalls(priority) > 0) {
+                getQueue(priority).beginBurst(nowNs);
+            }
+        }
+        PendingCall<?> call = selectNextCall(nowNs);
+        if (call == null && countQueuedCalls() > 0) {
+            beginFrame(Priority.NORMAL);
+            finishFrame(leader, Priority.NORMAL, 0, 0);
+        }
+        for (; call != null && leader.isWritable(); call = selectNextCall(nowNs)) {
+            if (call instanceof ExportCall export) {
+                startAttempt(export, leader, nowNs);
+                leader.sendFrame(export.encodeAttempt());
+            } else {
+                sendFrame(leader, call.getPriority(), nowNs);
+            }
+        }
+        queuesByPriority.forEach(CallQueue::endBurst);
+    }
+
+    /** They need no credit, since the retry budget limits them. */
+    private void sendOverdueCalls(NodeConnection leader, long nowNs) {
+        for (FunctionCall<?> call; (call = overdueCalls.poll()) != null; ) {
+            if (call.shardId == shardId && leader.getCalls().containsCall(call)) {
+                beginFrame(call.getPriority());
+                call.writeAttempt(frameWriter);
+                finishFrame(leader, call.getPriority(), 1, call.deadlineNs - nowNs);
+            }
+        }
     }
 
     /**
      * A lost attempt keeps its precedence over later calls. Otherwise a new leader would serve no purchase before all
      * refunds.
      */
-    private Priority selectPriority() {
-        PendingCall<?> highCall = getQueue(Priority.HIGH).peek();
-        PendingCall<?> normalCall = getQueue(Priority.NORMAL).peek();
+    private @Nullable PendingCall<?> selectNextCall(long nowNs) {
+        PendingCall<?> highCall = findSendableCall(Priority.HIGH, nowNs);
+        PendingCall<?> normalCall = findSendableCall(Priority.NORMAL, nowNs);
         if (highCall == null || normalCall == null) {
-            return highCall == null ? Priority.NORMAL : Priority.HIGH;
+            return highCall == null ? normalCall : highCall;
         }
         boolean hasPrecedence = normalCall.outcome == Outcome.UNKNOWN && normalCall.deadlineNs < highCall.deadlineNs;
-        return hasPrecedence ? Priority.NORMAL : Priority.HIGH;
+        return hasPrecedence ? normalCall : highCall;
     }
 
-    private Queue<PendingCall<?>> getQueue(Priority priority) {
+    private @Nullable PendingCall<?> findSendableCall(Priority priority, long nowNs) {
+        return stream.getCredit(priority) > 0 ? getQueue(priority).findNextCall(nowNs, refusedCalls) : null;
+    }
+
+    private int countSendableCalls(Priority priority) {
+        return Math.min(getQueue(priority).getCallCount(), stream.getCredit(priority));
+    }
+
+    private int countQueuedCalls() {
+        return getQueue(Priority.HIGH).getCallCount()
+                + getQueue(Priority.NORMAL).getCallCount();
+    }
+
+    private CallQueue getQueue(Priority priority) {
         return queuesByPriority.get(priority.ordinal());
     }
 
-    /**
-     * A batch leaves when the shard's replies arrive, so it reaches the shard at the same point of each of its
-     * intervals, and its packet carries the TCP acknowledgement. The timer is a little late, to let those replies come
-     * first.
-     */
-    private long getNextBatchTimeNs() {
-        boolean answered = lastReplyTimeNs >= lastBatchTimeNs + shardBatchIntervalNs / 2;
-        return lastBatchTimeNs + Math.max(batchIntervalNs, answered ? 0 : shardBatchIntervalNs * 5 / 4);
+    private void sendFrame(NodeConnection leader, Priority priority, long nowNs) {
+        beginFrame(priority);
+        CallQueue queue = getQueue(priority);
+        int maxCallCount = Math.min(maxCallsPerFrame, stream.getCredit(priority));
+        int callCount = 0;
+        long latestDeadlineNs = nowNs;
+        while (callCount < maxCallCount
+                && frameWriter.getLength() < TARGET_FRAME_BYTES
+                && queue.findNextCall(nowNs, refusedCalls) instanceof FunctionCall<?> call) {
+            startAttempt(call, leader, nowNs);
+            call.writeAttempt(frameWriter);
+            latestDeadlineNs = Math.max(latestDeadlineNs, call.deadlineNs);
+            callCount++;
+        }
+        finishFrame(leader, priority, callCount, latestDeadlineNs - nowNs);
     }
 
-    private void sendFrame(NodeConnection leader, Priority priority, Queue<PendingCall<?>> queue, long nowNs) {
-        if (queue.peek() instanceof ExportCall export) {
-            startAttempt(queue.remove(), leader, nowNs);
-            leader.sendFrame(export.encodeAttempt());
-            return;
-        }
-        long timeoutMs = Math.min(MAX_QUEUE_TIMEOUT_MS, NANOSECONDS.toMillis(latestDeadlineNs - nowNs));
+    private void beginFrame(Priority priority) {
         frameWriter.clear();
-        CallFrame.writeHeader(frameWriter, shardId, priority, (int) Math.max(1, timeoutMs));
-        int callCount = 0;
-        while (callCount++ < maxCallsPerFrame
-                && frameWriter.getLength() < TARGET_FRAME_BYTES
-                && queue.peek() instanceof FunctionCall<?> call) {
-            startAttempt(queue.remove(), leader, nowNs);
-            call.writeAttempt(frameWriter);
-        }
-        leader.sendFrame(frameWriter.toByteArray());
+        CallFrame.writeHeader(frameWriter, shardId, priority, 0);
+    }
+
+    private void finishFrame(NodeConnection leader, Priority priority, int callCount, long timeoutNs) {
+        byte[] frame = frameWriter.toByteArray();
+        CallFrame.setTimeoutMs(
+                frame, (int) Math.max(1, Math.min(MAX_QUEUE_TIMEOUT_MS, NANOSECONDS.toMillis(timeoutNs))));
+        stream.stampFrame(frame, priority, callCount, countQueuedCalls());
+        leader.sendFrame(frame);
     }
 
     private void startAttempt(PendingCall<?> call, NodeConnection leader, long nowNs) {
-        queuedCount--;
+        getQueue(call.getPriority()).removeNextCall();
         inFlightCount++;
         call.retryTimeNs = nowNs + ATTEMPT_TIMEOUT_NS;
         leader.getCalls().addCall(call);

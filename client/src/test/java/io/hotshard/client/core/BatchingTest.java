@@ -37,33 +37,46 @@ class BatchingTest {
     }
 
     @Test
-    void sendsBatchOnReplyOrElseAfterTheShardsInterval() {
-        cluster.leaderScript = attempt -> null;
-        cluster.submitCalls(3);
-        cluster.advanceMs(1);
-        sendReplyWithInterval(cluster.attempts.get(0), 8_000);
-        cluster.advanceMs(1);
-        cluster.submitCall(3);
+    void sendsBatchOnAnswerOrElseAfterTheShardsInterval() {
+        startUnansweredBurst(false);
+        cluster.submitCall(2);
         cluster.advanceMs(3);
-        assertEquals(1, cluster.frames.size(), "a reply in the first half of the interval releases no batch");
-
-        sendReplyWithInterval(cluster.attempts.get(1), 8_000);
-        cluster.advanceMs(1);
         assertEquals(2, cluster.frames.size());
 
-        cluster.submitCall(4);
-        cluster.advanceMs(8);
-        assertEquals(2, cluster.frames.size());
-        cluster.advanceMs(2);
+        acknowledgeFrames(false);
         assertEquals(3, cluster.frames.size());
+
+        cluster.submitCall(3);
+        cluster.advanceMs(8);
+        assertEquals(3, cluster.frames.size());
+        cluster.advanceMs(2);
+        assertEquals(4, cluster.frames.size());
     }
 
-    private static void sendReplyWithInterval(FakeCluster.Attempt attempt, int intervalUs) {
+    @Test
+    void keepsOneBurstUnansweredAtBusyLeader() {
+        startUnansweredBurst(true);
+        cluster.submitCalls(150);
+        cluster.advanceMs(20);
+        assertEquals(2, cluster.frames.size());
+        acknowledgeFrames(true);
+        assertEquals(152, cluster.attempts.size());
+    }
+
+    private void startUnansweredBurst(boolean busy) {
+        cluster.leaderScript = attempt -> null;
+        cluster.submitCall(0);
+        cluster.advanceMs(1);
+        acknowledgeFrames(busy);
+        cluster.submitCall(1);
+        cluster.advanceMs(1);
+    }
+
+    private void acknowledgeFrames(boolean busy) {
         ByteWriter frame = new ByteWriter();
-        byte[] reply = attempt.encodeEcho();
-        ReplyFrame.writeHeader(frame, attempt.shardId(), new StreamStatus(false, false, 0, 0, 0, 0, intervalUs));
-        ReplyFrame.writeReply(frame, attempt.callId(), reply, reply.length);
-        attempt.connection().sendToClient(frame.toByteArray());
+        ReplyFrame.writeHeader(frame, 0, new StreamStatus(busy, cluster.frames.size(), 1_000, 1_000, 0, 8_000));
+        cluster.attempts.get(0).connection().sendToClient(frame.toByteArray());
+        cluster.advanceMs(1);
     }
 
     @Test

@@ -19,6 +19,8 @@ import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
 import io.hotshard.protocol.RangeMap;
+import io.hotshard.protocol.ReplyFrame;
+import io.hotshard.protocol.StreamStatus;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -32,6 +34,7 @@ import java.util.function.Function;
 final class FakeCluster implements Connector, Clock {
     static final String TOKEN = "token";
     static final long ONE_WAY_DELAY_NS = 100_000;
+    static final int CREDIT = 65_536;
     static final long TIMEOUT_MS = 10_000;
     static final List<String> ADDRESSES = List.of("node0:1", "node1:1", "node2:1");
 
@@ -44,9 +47,18 @@ final class FakeCluster implements Connector, Clock {
 
     /** A call as a node received it. */
     record Attempt(
-            FakeConnection connection, long timeNs, int shardId, int callId, RequestId requestId, Message message) {
+            FakeConnection connection,
+            long timeNs,
+            int shardId,
+            int sequence,
+            int callId,
+            RequestId requestId,
+            Message message) {
         void sendReply(byte[] reply) {
-            connection.sendToClient(EchoApplication.encodeReplyFrame(shardId, callId, reply));
+            ByteWriter frame = new ByteWriter();
+            ReplyFrame.writeHeader(frame, shardId, new StreamStatus(false, sequence, CREDIT, CREDIT, timeNs, 0));
+            ReplyFrame.writeReply(frame, callId, reply, reply.length);
+            connection.sendToClient(frame.toByteArray());
         }
 
         byte[] encodeEcho() {
@@ -267,7 +279,13 @@ final class FakeCluster implements Connector, Clock {
                 }
                 RequestId requestId = new RequestId(calls.getRequestIdHigh(), calls.getRequestIdLow());
                 answerCall(new Attempt(
-                        this, nowNs, shardId, calls.getCallId(), requestId, EchoApplication.decodeMessage(calls)));
+                        this,
+                        nowNs,
+                        shardId,
+                        calls.getSequence(),
+                        calls.getCallId(),
+                        requestId,
+                        EchoApplication.decodeMessage(calls)));
                 callCount++;
             }
             frames.add(new ReceivedFrame(calls.getPriority(), callCount, frame.length));

@@ -5,6 +5,7 @@ import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Frames;
 import io.hotshard.replication.Replica;
 import io.hotshard.storage.checkpoint.ShardStore;
+import io.hotshard.transport.StreamReceiver;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +47,7 @@ public final class CommitPipeline {
     private final ShardStore store;
     private final ShardMetadata metadata;
     private final PipelineStatistics statistics;
+    private final StreamReceiver<ClientConnection> streams;
     private final BatchPacer pacer;
     private final EffectWriter effects;
     private final ArrayDeque<Batch> batchesInFlight = new ArrayDeque<>();
@@ -61,12 +63,14 @@ public final class CommitPipeline {
             ShardStore store,
             ShardMetadata metadata,
             PipelineStatistics statistics,
+            StreamReceiver<ClientConnection> streams,
             long minIntervalNs) {
         this.shardId = shardId;
         this.replica = replica;
         this.store = store;
         this.metadata = metadata;
         this.statistics = statistics;
+        this.streams = streams;
         this.pacer = new BatchPacer(replica::getCommitLatencyNs, minIntervalNs);
         this.effects = new EffectWriter(store.getRows(), store.getResults());
         this.openBatch = new Batch(shardId);
@@ -86,7 +90,7 @@ public final class CommitPipeline {
         openBatch.actions.add(action);
     }
 
-    /** Returns the least time between two batches, whatever the number of clients. */
+    /** Returns the least time between two batches. */
     public long getBaseIntervalNs() {
         return pacer.getBaseIntervalNs();
     }
@@ -139,8 +143,7 @@ public final class CommitPipeline {
         return batchesInFlight.size() < MAX_PACED_BATCHES_IN_FLIGHT ? pacer.getCloseTimeNs() : Long.MAX_VALUE;
     }
 
-    /** backlogged is whether the executor is behind. */
-    public void closeBatch(long nowNs, boolean backlogged) {
+    public void closeBatch(long nowNs) {
         Batch batch = openBatch;
         batch.logged = isOpenBatchLogged();
         if (batch.logged) {
@@ -162,7 +165,8 @@ public final class CommitPipeline {
         batchesInFlight.add(batch);
         openBatchNumber++;
         openBatch = spareBatches.isEmpty() ? new Batch(shardId) : spareBatches.pop();
-        openBatch.replies.setBatchIntervalNs(pacer.startInterval(batch.replies, backlogged, nowNs));
+        pacer.startInterval(nowNs);
+        streams.setIntervalNs(pacer.getBaseIntervalNs());
     }
 
     /** Releases the outputs of committed batches, in order. */
@@ -175,7 +179,7 @@ public final class CommitPipeline {
                 committedLastId = batch.lastId;
             }
             batch.replies.recordLatencies(statistics, nowNs);
-            batch.replies.sendReplies();
+            batch.replies.releaseReplies(streams);
             batch.actions.forEach(Runnable::run);
             batch.actions.clear();
             batch.undoLog.clear();

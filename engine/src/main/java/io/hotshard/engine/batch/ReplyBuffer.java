@@ -1,136 +1,131 @@
 package io.hotshard.engine.batch;
 
+import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.ClientConnection;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.ReplyFrame;
-import io.hotshard.protocol.StreamStatus;
+import io.hotshard.transport.StreamReceiver;
 import java.util.ArrayList;
-import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.agrona.collections.LongArrayList;
 
-/** The replies of one batch, as one frame per connection. Reusable. */
+/**
+ * The replies of one batch, in the order of their calls' execution, so that adding one touches only sequential memory.
+ * A run is a series of replies to calls that arrived together on one connection. Reusable.
+ */
 public final class ReplyBuffer {
-    private static final int MAX_RETAINED_FRAME_BYTES = 64 * 1024;
-
-    private static final class OpenFrame {
-        final ByteWriter writer = new ByteWriter();
-        int replyCount;
-    }
+    private static final int MAX_RETAINED_BYTES = 512 * 1024;
+    // The fields of a run in runs.
+    private static final int ARRIVAL_NS = 0;
+    private static final int START_OFFSET = 1;
+    private static final int FIRST_REPLY_INDEX = 2;
+    private static final int FIELD_COUNT = 3;
 
     private final int shardId;
-    private final IdentityHashMap<ClientConnection, OpenFrame> framesByConnection = new IdentityHashMap<>();
-    private final List<ClientConnection> connections = new ArrayList<>();
-    /** Parallel to connections; the frames beyond them are spare. */
-    private final List<OpenFrame> frames = new ArrayList<>();
-    /** Pairs of an arrival time and the number of consecutive replies whose calls arrived then. */
-    private final LongArrayList arrivalRuns = new LongArrayList();
-
-    private int replyBytes;
-    private int batchIntervalUs;
+    private final List<ClientConnection> connectionsByRun = new ArrayList<>();
+    private final LongArrayList runs = new LongArrayList();
+    private ByteWriter replies = new ByteWriter();
+    private int replyCount;
 
     public ReplyBuffer(int shardId) {
         this.shardId = shardId;
     }
 
     boolean isEmpty() {
-        return connections.isEmpty();
-    }
-
-    /** Returns the number of direct connections that have more than one reply. */
-    int countBusyConnections() {
-        int busyCount = 0;
-        for (int index = 0; index < connections.size(); index++) {
-            boolean direct = connections.get(index).getRelayIntervalNs() == 0;
-            busyCount += direct && frames.get(index).replyCount > 1 ? 1 : 0;
-        }
-        return busyCount;
-    }
-
-    /** Returns the interval of a relayed connection, which is the same for all of them, or 0 if there is none. */
-    long findRelayIntervalNs() {
-        long intervalNs = 0;
-        for (int index = 0; index < connections.size() && intervalNs == 0; index++) {
-            intervalNs = connections.get(index).getRelayIntervalNs();
-        }
-        return intervalNs;
-    }
-
-    /** Sets the interval that this buffer's frames advertise. */
-    void setBatchIntervalNs(long intervalNs) {
-        batchIntervalUs = (int) (intervalNs / 1000);
+        return replyCount == 0;
     }
 
     int getReplyBytes() {
-        return replyBytes;
+        return replies.getLength();
     }
 
     public void addReply(
             ClientConnection connection, int callId, long arrivalNs, byte[] reply, int offset, int length) {
-        OpenFrame frame = getFrame(connection);
-        frame.replyCount++;
-        ReplyFrame.writeReply(frame.writer, callId, reply, offset, length);
-        replyBytes += length;
-        int runEnd = arrivalRuns.size();
-        if (runEnd > 0 && arrivalRuns.getLong(runEnd - 2) == arrivalNs) {
-            arrivalRuns.setLong(runEnd - 1, arrivalRuns.getLong(runEnd - 1) + 1);
-        } else {
-            arrivalRuns.addLong(arrivalNs);
-            arrivalRuns.addLong(1);
+        int lastRun = connectionsByRun.size() - 1;
+        if (lastRun < 0 || connectionsByRun.get(lastRun) != connection || getField(lastRun, ARRIVAL_NS) != arrivalNs) {
+            connectionsByRun.add(connection);
+            startRun(arrivalNs);
         }
+        ReplyFrame.writeReply(replies, callId, reply, offset, length);
+        replyCount++;
     }
 
     void recordLatencies(PipelineStatistics statistics, long nowNs) {
-        for (int index = 0; index < arrivalRuns.size(); index += 2) {
-            statistics.recordLatency(nowNs - arrivalRuns.getLong(index), arrivalRuns.getLong(index + 1));
+        for (int run = 0; run < connectionsByRun.size(); run++) {
+            long endIndex = isLastRun(run) ? replyCount : getField(run + 1, FIRST_REPLY_INDEX);
+            statistics.recordLatency(nowNs - getField(run, ARRIVAL_NS), endIndex - getField(run, FIRST_REPLY_INDEX));
         }
     }
 
-    /** Sends the replies and empties this buffer. */
+    /** Sends the replies outside their streams, and empties this buffer. */
     public void sendReplies() {
-        for (int index = 0; index < connections.size(); index++) {
-            connections.get(index).sendFrame(frames.get(index).writer.toByteArray());
+        Map<ClientConnection, ByteWriter> framesByConnection = new LinkedHashMap<>();
+        for (int run = 0; run < connectionsByRun.size(); run++) {
+            ByteWriter frame = framesByConnection.computeIfAbsent(connectionsByRun.get(run), _ -> new ByteWriter());
+            if (frame.getLength() == 0) {
+                ReplyFrame.writeHeader(frame, shardId);
+            }
+            frame.writeBytes(replies.getArray(), getOffset(run), getLength(run));
         }
-        framesByConnection.clear();
-        connections.clear();
-        frames.removeIf(frame -> frame.writer.getArray().length > MAX_RETAINED_FRAME_BYTES);
-        arrivalRuns.clear();
-        replyBytes = 0;
+        framesByConnection.forEach((connection, frame) -> connection.sendFrame(frame.toByteArray()));
+        clearReplies();
+    }
+
+    /** Adds the replies to the next answers of their streams, and empties this buffer. */
+    void releaseReplies(StreamReceiver<ClientConnection> streams) {
+        for (int run = 0; run < connectionsByRun.size(); run++) {
+            streams.addEncodedReplies(connectionsByRun.get(run), replies.getArray(), getOffset(run), getLength(run));
+        }
+        streams.releaseAnswers();
+        clearReplies();
     }
 
     /** Sends error in place of every reply. */
     void failReplies(CallError error) {
         byte[] reply = error.encodeReply();
-        for (int index = 0; index < connections.size(); index++) {
-            ByteWriter failures = new ByteWriter();
-            ReplyFrame.writeHeader(failures, shardId);
-            for (ReplyFrame replies = new ReplyFrame(frames.get(index).writer.toByteArray());
-                    replies.hasNextReply(); ) {
-                replies.readNextReply();
-                ReplyFrame.writeReply(failures, replies.getCallId(), reply, reply.length);
+        ReplyBuffer failures = new ReplyBuffer(shardId);
+        for (int run = 0; run < connectionsByRun.size(); run++) {
+            ByteReader reader = new ByteReader(replies.getArray(), getOffset(run), getLength(run));
+            while (reader.hasRemaining()) {
+                failures.addReply(connectionsByRun.get(run), reader.readInt(), 0, reply, 0, reply.length);
+                reader.skipBytes(reader.readLength());
             }
-            connections.get(index).sendFrame(failures.toByteArray());
         }
+        failures.sendReplies();
     }
 
-    private OpenFrame getFrame(ClientConnection connection) {
-        int connectionCount = connections.size();
-        if (connectionCount > 0 && connections.get(connectionCount - 1) == connection) {
-            return frames.get(connectionCount - 1);
+    private void startRun(long arrivalNs) {
+        runs.addLong(arrivalNs);
+        runs.addLong(replies.getLength());
+        runs.addLong(replyCount);
+    }
+
+    private boolean isLastRun(int run) {
+        return run == connectionsByRun.size() - 1;
+    }
+
+    private int getOffset(int run) {
+        return (int) getField(run, START_OFFSET);
+    }
+
+    private int getLength(int run) {
+        return (isLastRun(run) ? replies.getLength() : getOffset(run + 1)) - getOffset(run);
+    }
+
+    private long getField(int run, int field) {
+        return runs.getLong(run * FIELD_COUNT + field);
+    }
+
+    private void clearReplies() {
+        connectionsByRun.clear();
+        runs.clear();
+        replyCount = 0;
+        replies.clear();
+        if (replies.getArray().length > MAX_RETAINED_BYTES) {
+            replies = new ByteWriter();
         }
-        OpenFrame frame = framesByConnection.get(connection);
-        if (frame == null) {
-            if (frames.size() == connectionCount) {
-                frames.add(new OpenFrame());
-            }
-            frame = frames.get(connectionCount);
-            frame.replyCount = 0;
-            frame.writer.clear();
-            ReplyFrame.writeHeader(frame.writer, shardId, new StreamStatus(false, false, 0, 0, 0, 0, batchIntervalUs));
-            connections.add(connection);
-            framesByConnection.put(connection, frame);
-        }
-        return frame;
     }
 }

@@ -38,10 +38,9 @@ final class ClientHandler extends FrameHandler {
         }
     }
 
-    /** A client that does not read its replies gets no more calls accepted. */
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
-        context.channel().config().setAutoRead(context.channel().isWritable());
+        connection.updateReading();
     }
 
     @Override

@@ -14,6 +14,7 @@ import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.TooLongFrameException;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,6 +35,7 @@ final class Connection implements ClientConnection {
     private final SocketChannel channel;
     private final NodeLoop loop;
     private boolean flushScheduled;
+    private final AtomicBoolean readingPaused = new AtomicBoolean();
     private volatile boolean closing;
     private volatile boolean administrator;
     private volatile @Nullable ReplyRelay replyRelay;
@@ -72,9 +74,16 @@ final class Connection implements ClientConnection {
     }
 
     @Override
-    public long getRelayIntervalNs() {
-        ReplyRelay relay = replyRelay;
-        return relay == null ? 0 : relay.intervalNs();
+    public void pauseReading(long durationNs) {
+        if (!readingPaused.getAndSet(true)) {
+            loop.execute(this::updateReading);
+            loop.getEventLoop().schedule(this::resumeReading, durationNs, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    /** A client that exceeds its credit, or does not read its replies, gets no more calls accepted. Loop thread only. */
+    void updateReading() {
+        channel.config().setAutoRead(channel.isWritable() && !readingPaused.get());
     }
 
     /** Diverts the replies to a client whose calls arrive through a relay, or with null, ends that. */
@@ -132,6 +141,11 @@ final class Connection implements ClientConnection {
                 closeNow();
             }
         }
+    }
+
+    private void resumeReading() {
+        readingPaused.set(false);
+        updateReading();
     }
 
     private void writeFrame(byte[] frame) {

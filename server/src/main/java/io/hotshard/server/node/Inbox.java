@@ -11,6 +11,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
  * which saves the wake-up and lets the executor prefetch the rows of several calls together. Thread-safe.
  */
 final class Inbox implements Executor {
+    /** Other threads can add tasks without pause, and must not postpone the poll. */
+    static final int MAX_TASKS_PER_RUN = 1024;
+
     private static final long MAX_DELAY_NS = 800_000;
 
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -29,9 +32,10 @@ final class Inbox implements Executor {
         scheduleRunIfNeeded();
     }
 
-    /** Runs the queued tasks. The tasks' thread only. */
+    /** Runs queued tasks, and leaves any beyond MAX_TASKS_PER_RUN to a later run. The tasks' thread only. */
     void runTasks() {
-        for (Runnable task; (task = tasks.poll()) != null; ) {
+        Runnable task;
+        for (int count = 0; count < MAX_TASKS_PER_RUN && (task = tasks.poll()) != null; count++) {
             task.run();
         }
     }
@@ -54,5 +58,8 @@ final class Inbox implements Executor {
     private void runScheduledTasks() {
         runScheduled.set(false);
         runTasks();
+        if (!tasks.isEmpty()) {
+            scheduleRunIfNeeded();
+        }
     }
 }

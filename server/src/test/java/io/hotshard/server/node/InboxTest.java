@@ -23,6 +23,17 @@ class InboxTest {
     }
 
     @Test
+    void returnsToItsThreadWhileTasksRemain() {
+        for (int count = 0; count <= Inbox.MAX_TASKS_PER_RUN; count++) {
+            inbox.execute(() -> completedTasks.add(1));
+        }
+        wakeUps.getFirst().run();
+        assertEquals(Inbox.MAX_TASKS_PER_RUN, completedTasks.size());
+        wakeUps.get(1).run();
+        assertEquals(Inbox.MAX_TASKS_PER_RUN + 1, completedTasks.size());
+    }
+
+    @Test
     void leavesTaskToDuePollUntilThatIsPostponed() {
         inbox.setNextRunNs(0);
         inbox.execute(() -> completedTasks.add(1));

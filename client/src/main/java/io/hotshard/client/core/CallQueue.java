@@ -1,0 +1,142 @@
+package io.hotshard.client.core;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The unsent calls of one priority to one shard. Those that a burst leaves behind for lack of credit are the backlog,
+ * in which partitions take turns, so that an overloaded one delays only its own calls.
+ *
+ * <p>A backlog is served, however large, unless it is still growing when its calls have waited MAX_WAIT_NS. That is
+ * overload, and until the backlog is gone, calls then wait only OVERLOAD_WAIT_NS. An outage counts toward neither.
+ */
+final class CallQueue {
+    private static final long MAX_WAIT_NS = MILLISECONDS.toNanos(1_000);
+    private static final long OVERLOAD_WAIT_NS = MILLISECONDS.toNanos(100);
+    /** A shard that accepts no call for this long is stalled or has no leader. */
+    private static final long MIN_OUTAGE_NS = MILLISECONDS.toNanos(500);
+    /** A call that has waited is sent only if as much time remains for its reply, or else this much. */
+    private static final long MAX_REPLY_ALLOWANCE_NS = MILLISECONDS.toNanos(500);
+
+    /** Empty while there is a backlog. */
+    private final Queue<PendingCall<?>> newCalls = new ArrayDeque<>();
+
+    private final Map<Long, Queue<PendingCall<?>>> backlogsByPartition = new HashMap<>();
+    private final Queue<Queue<PendingCall<?>>> turnOrder = new ArrayDeque<>();
+    private int callCount;
+    private int peakCallCount;
+    private boolean growing;
+    private boolean overloaded;
+    private long lastServiceNs;
+    private long serviceStartNs;
+
+    int getCallCount() {
+        return callCount;
+    }
+
+    void addCall(PendingCall<?> call, long nowNs) {
+        call.queuedNs = nowNs;
+        callCount++;
+        if (turnOrder.isEmpty()) {
+            newCalls.add(call);
+        } else {
+            addToBacklog(call);
+        }
+    }
+
+    /** Reports that there is credit for a burst. */
+    void beginBurst(long nowNs) {
+        if (!isServed(nowNs)) {
+            serviceStartNs = nowNs;
+        }
+        lastServiceNs = nowNs;
+        growing = callCount > peakCallCount;
+        peakCallCount = Math.max(peakCallCount, callCount);
+    }
+
+    /** Returns the next call to send, after moving any that have waited too long to refusedCalls. */
+    @Nullable
+    PendingCall<?> findNextCall(long nowNs, Queue<PendingCall<?>> refusedCalls) {
+        while (!turnOrder.isEmpty()) {
+            PendingCall<?> call = turnOrder.element().element();
+            long waitNs = nowNs - (overloaded ? call.queuedNs : Math.max(call.queuedNs, serviceStartNs));
+            overloaded |= growing && waitNs > MAX_WAIT_NS;
+            boolean tooLate = call.deadlineNs - nowNs < Math.min(waitNs, MAX_REPLY_ALLOWANCE_NS);
+            if (!tooLate && !(overloaded && waitNs > OVERLOAD_WAIT_NS)) {
+                return call;
+            }
+            refusedCalls.add(removeFromBacklog());
+        }
+        return newCalls.peek();
+    }
+
+    /** Removes the call that {@link #findNextCall} returned. */
+    void removeNextCall() {
+        Queue<PendingCall<?>> backlog = turnOrder.peek();
+        if (backlog == null) {
+            callCount--;
+            newCalls.remove();
+        } else {
+            removeFromBacklog();
+            if (!backlog.isEmpty()) {
+                turnOrder.add(turnOrder.remove());
+            }
+        }
+    }
+
+    void endBurst() {
+        while (!newCalls.isEmpty()) {
+            addToBacklog(newCalls.remove());
+        }
+        if (callCount == 0) {
+            peakCallCount = 0;
+            overloaded = false;
+        }
+    }
+
+    /** Treats a backlog as overload, unless an outage is its cause. */
+    void markOverloaded(long nowNs) {
+        overloaded |= !turnOrder.isEmpty() && isServed(nowNs);
+    }
+
+    /** Moves the calls that match filter to removedCalls. */
+    void removeCalls(Predicate<PendingCall<?>> filter, List<PendingCall<?>> removedCalls) {
+        int initialSize = removedCalls.size();
+        Predicate<PendingCall<?>> remover = call -> filter.test(call) && removedCalls.add(call);
+        newCalls.removeIf(remover);
+        turnOrder.forEach(backlog -> backlog.removeIf(remover));
+        turnOrder.removeIf(Queue::isEmpty);
+        backlogsByPartition.values().removeIf(Queue::isEmpty);
+        callCount -= removedCalls.size() - initialSize;
+    }
+
+    private boolean isServed(long nowNs) {
+        return nowNs - lastServiceNs < MIN_OUTAGE_NS;
+    }
+
+    private void addToBacklog(PendingCall<?> call) {
+        Queue<PendingCall<?>> backlog =
+                backlogsByPartition.computeIfAbsent(call.getPartitionHash(), hash -> new ArrayDeque<>(2));
+        if (backlog.isEmpty()) {
+            turnOrder.add(backlog);
+        }
+        backlog.add(call);
+    }
+
+    private PendingCall<?> removeFromBacklog() {
+        callCount--;
+        PendingCall<?> call = turnOrder.element().remove();
+        if (turnOrder.element().isEmpty()) {
+            turnOrder.remove();
+            backlogsByPartition.remove(call.getPartitionHash());
+        }
+        return call;
+    }
+}
