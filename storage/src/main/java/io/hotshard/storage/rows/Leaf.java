@@ -84,6 +84,24 @@ final class Leaf {
         return sum;
     }
 
+    /**
+     * Loads the header and the lines around one row of a full leaf that was filled in key order, given estimates of the
+     * row's index and of rowCount. The caller must store the meaningless result.
+     */
+    static int prefetchRow(long reference, int index, int rowCount) {
+        long leaf = getAddress(reference);
+        int lastLineOffset = (int) (reference & LINE_COUNT_MASK) * CACHE_LINE_BYTES;
+        int capacity = lastLineOffset + CACHE_LINE_BYTES;
+        int slotOffset = HEADER_BYTES + index * SLOT_BYTES;
+        int payloadOffset = capacity - (index + 1) * (capacity / rowCount - SLOT_BYTES);
+        int radius = CACHE_LINE_BYTES / 2;
+        return getInt(leaf)
+                + getInt(leaf + Math.clamp(slotOffset - radius, 0, lastLineOffset))
+                + getInt(leaf + Math.clamp(slotOffset + radius, 0, lastLineOffset))
+                + getInt(leaf + Math.clamp(payloadOffset - radius, 0, lastLineOffset))
+                + getInt(leaf + Math.clamp(payloadOffset + radius, 0, lastLineOffset));
+    }
+
     static int getCapacity(long leaf) {
         return getUnsignedShort(leaf + CAPACITY_OFFSET);
     }

@@ -68,7 +68,14 @@ final class PartitionBucket {
         return entry;
     }
 
-    static long getNextEntry(long bucket, long entry) {
+    /** Loads the two cache lines that a probe is likely to read. The caller must store the meaningless result. */
+    static long prefetchProbe(long bucket, long homeEntry) {
+        long lastEntry = getEnd(bucket) - PartitionEntry.BYTES;
+        return PartitionEntry.getHash(homeEntry)
+                + PartitionEntry.getHash(Math.min(homeEntry + Leaf.CACHE_LINE_BYTES, lastEntry));
+    }
+
+    private static long getNextEntry(long bucket, long entry) {
         long next = entry + PartitionEntry.BYTES;
         return next == getEnd(bucket) ? getStart(bucket) : next;
     }

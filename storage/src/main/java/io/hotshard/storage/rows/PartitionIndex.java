@@ -4,6 +4,8 @@ import static io.hotshard.storage.rows.NativeMemory.NULL;
 import static io.hotshard.storage.rows.NativeMemory.getLong;
 import static io.hotshard.storage.rows.NativeMemory.setLong;
 
+import java.util.Arrays;
+
 /**
  * Maps each partitionHash, in signed order, to its {@link PartitionEntry}. It is a burst trie: each level consumes one
  * digit of the hash, and a {@link PartitionBucket} that outgrows the largest size becomes a node of smaller buckets. The
@@ -14,14 +16,20 @@ import static io.hotshard.storage.rows.NativeMemory.setLong;
  * entries.
  */
 final class PartitionIndex {
+    static final int MAX_GROUP_SIZE = 64;
+
     private static final int DIGIT_BITS = 4;
     private static final int CHILD_COUNT = 1 << DIGIT_BITS;
     private static final int NODE_BYTES = CHILD_COUNT * Long.BYTES;
 
     private final BlockAllocator allocator;
+    private final long[] groupWords = new long[MAX_GROUP_SIZE];
+    private final int[] groupPrefixBits = new int[MAX_GROUP_SIZE];
+    /** Written so that the compiler keeps the prefetching loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
+
     private long root = NULL;
-    /** Results of the last {@link #findHomeEntry} and of the last insertion. */
-    private long searchedBucket;
 
     private long reservedEntry;
 
@@ -31,27 +39,44 @@ final class PartitionIndex {
 
     /** Returns the address of the partition's entry, or NULL. */
     long findEntry(long partitionHash) {
-        long homeEntry = findHomeEntry(partitionHash);
-        if (homeEntry == NULL) {
-            return NULL;
-        }
-        long entry = PartitionBucket.probeEntries(searchedBucket, homeEntry, partitionHash);
-        return PartitionEntry.isVacant(entry) ? NULL : entry;
-    }
-
-    /** Returns the first entry that a search would read, or NULL, without reading any bucket. */
-    long findHomeEntry(long partitionHash) {
         long word = root;
         int prefixBits = 0;
         for (; isNode(word); prefixBits += DIGIT_BITS) {
             word = getLong(getChildAddress(word, getDigit(partitionHash, prefixBits)));
         }
-        searchedBucket = word;
-        return PartitionBucket.getHomeEntry(word, prefixBits, partitionHash);
+        return findInBucket(word, PartitionBucket.getHomeEntry(word, prefixBits, partitionHash), partitionHash);
     }
 
-    long getSearchedBucket() {
-        return searchedBucket;
+    /**
+     * Does {@link #findEntry} for the first count hashes, at most MAX_GROUP_SIZE. The loads that miss the cache are in
+     * short loops of their own, so that many are in flight at once.
+     */
+    void findEntries(long[] hashes, int count, long[] entries) {
+        Arrays.fill(groupWords, 0, count, root);
+        Arrays.fill(groupPrefixBits, 0, count, 0);
+        long combinedWords = root;
+        for (int prefixBits = 0; isNode(combinedWords); prefixBits += DIGIT_BITS) {
+            combinedWords = 0;
+            for (int index = 0; index < count; index++) {
+                if (isNode(groupWords[index])) {
+                    groupWords[index] =
+                            getLong(getChildAddress(groupWords[index], getDigit(hashes[index], prefixBits)));
+                    groupPrefixBits[index] = prefixBits + DIGIT_BITS;
+                    combinedWords |= groupWords[index];
+                }
+            }
+        }
+        for (int index = 0; index < count; index++) {
+            entries[index] = PartitionBucket.getHomeEntry(groupWords[index], groupPrefixBits[index], hashes[index]);
+        }
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += entries[index] == NULL ? 0 : PartitionBucket.prefetchProbe(groupWords[index], entries[index]);
+        }
+        prefetchSink = sum;
+        for (int index = 0; index < count; index++) {
+            entries[index] = findInBucket(groupWords[index], entries[index], hashes[index]);
+        }
     }
 
     /** Returns the entry of a new partition without rows. The partition must be absent. */
@@ -71,6 +96,14 @@ final class PartitionIndex {
      */
     int listEntries(long minHash, long[] entries) {
         return listSubtree(root, 0, minHash, true, entries);
+    }
+
+    private static long findInBucket(long bucket, long homeEntry, long partitionHash) {
+        if (bucket == NULL) {
+            return NULL;
+        }
+        long entry = PartitionBucket.probeEntries(bucket, homeEntry, partitionHash);
+        return PartitionEntry.isVacant(entry) ? NULL : entry;
     }
 
     private static int listSubtree(long word, int prefixBits, long minHash, boolean hasPrefixOfMin, long[] entries) {

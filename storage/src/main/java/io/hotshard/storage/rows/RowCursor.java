@@ -40,6 +40,9 @@ final class RowCursor {
 
     private final CachedLeaf[] searchedLeaves = new CachedLeaf[1 << CACHE_BITS];
 
+    /** The size of a recently searched leaf of each table. */
+    private final int[] rowCountsByTable = new int[RowScanner.MAX_TABLE_ID + 1];
+
     private long partitionHash;
     private long partitionEntry = NULL;
     private long lastTreeHash;
@@ -129,14 +132,23 @@ final class RowCursor {
 
     private int descendToRow(long root, int tableId, long firstKey, long secondKey) {
         leafWordAddress = leafIndex.findEntry(root, tableId, firstKey, secondKey);
-        prefetchSink = Leaf.prefetchLines(getLong(leafWordAddress));
         long successor = leafIndex.findSuccessor(root);
+        int expectedRowCount = rowCountsByTable[tableId];
+        int expectedIndex = successor == NULL || expectedRowCount == 0
+                ? -1
+                : LeafIndex.interpolateIndex(leafWordAddress, successor, expectedRowCount, firstKey);
+        prefetchSink = expectedIndex < 0
+                ? Leaf.prefetchLines(getLong(leafWordAddress))
+                : Leaf.prefetchRow(getLong(leafWordAddress), expectedIndex, expectedRowCount);
         int rowCount = Leaf.getRowCount(getLeaf());
         int hintIndex = successor == NULL
                 ? rowCount
                 : LeafIndex.interpolateIndex(leafWordAddress, successor, rowCount, firstKey);
         int index = Leaf.findRow(getLeaf(), hintIndex < 0 ? rowCount : hintIndex, tableId, firstKey, secondKey);
 
+        if (expectedIndex >= 0 || expectedRowCount == 0) {
+            rowCountsByTable[tableId] = rowCount;
+        }
         CachedLeaf[] cache = ~index == rowCount ? appendedLeaves : searchedLeaves;
         CachedLeaf cached = cache[getLeafCacheIndex(partitionHash, tableId, firstKey, secondKey)];
         cached.partitionHash = partitionHash;

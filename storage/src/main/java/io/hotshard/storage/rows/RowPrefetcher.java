@@ -3,46 +3,38 @@ package io.hotshard.storage.rows;
 import static io.hotshard.storage.rows.NativeMemory.NULL;
 import static io.hotshard.storage.rows.NativeMemory.getLong;
 
-import java.util.Arrays;
-
 /**
  * Loads the rows of a group of keys into the processor's cache. Finding a cold row takes one to five dependent cache
  * misses. Here all keys descend one level at a time, with the loads that miss in loops of their own, so the processor
  * overlaps the misses of different keys.
  */
 final class RowPrefetcher {
-    private static final int MAX_KEY_COUNT = 64;
+    private static final int MAX_KEY_COUNT = PartitionIndex.MAX_GROUP_SIZE;
 
     private final PartitionIndex partitionIndex;
-    private final Search[] searches = new Search[MAX_KEY_COUNT];
+    private final long[] partitionHashes = new long[MAX_KEY_COUNT];
+    private final int[] tableIds = new int[MAX_KEY_COUNT];
+    private final long[] firstKeys = new long[MAX_KEY_COUNT];
+    private final long[] secondKeys = new long[MAX_KEY_COUNT];
+    /** The partition's entry, and then the node or the leaf that a search has reached. NULL once it has ended. */
+    private final long[] positions = new long[MAX_KEY_COUNT];
+
     private int keyCount;
 
     /** Written so that the compiler keeps the prefetching loads. */
     @SuppressWarnings("UnusedVariable")
-    private long prefetchSink;
-
-    private static final class Search {
-        long partitionHash;
-        int tableId;
-        long firstKey;
-        long secondKey;
-        long bucket;
-        /** The home entry, and then the node or the leaf that the search has reached. NULL once it has ended. */
-        long position;
-    }
+    private int prefetchSink;
 
     RowPrefetcher(PartitionIndex partitionIndex) {
         this.partitionIndex = partitionIndex;
-        Arrays.setAll(searches, _ -> new Search());
     }
 
     void addKey(long partitionHash, int tableId, long firstKey, long secondKey) {
-        Search search = searches[keyCount++];
-        search.partitionHash = partitionHash;
-        search.tableId = tableId;
-        search.firstKey = firstKey;
-        search.secondKey = secondKey;
-        if (keyCount == MAX_KEY_COUNT) {
+        partitionHashes[keyCount] = partitionHash;
+        tableIds[keyCount] = tableId;
+        firstKeys[keyCount] = firstKey;
+        secondKeys[keyCount] = secondKey;
+        if (++keyCount == MAX_KEY_COUNT) {
             loadRows();
         }
     }
@@ -50,9 +42,9 @@ final class RowPrefetcher {
     void loadRows() {
         // A single key has no other key's misses to overlap with.
         if (keyCount > 1) {
-            loadPartitionEntries();
+            partitionIndex.findEntries(partitionHashes, keyCount, positions);
             for (int index = 0; index < keyCount; index++) {
-                searches[index].position = findRootWord(searches[index]);
+                positions[index] = findRootWord(index);
             }
             while (loadReachedLeaves()) {
                 descendOneLevel();
@@ -61,31 +53,9 @@ final class RowPrefetcher {
         keyCount = 0;
     }
 
-    private void loadPartitionEntries() {
-        for (int index = 0; index < keyCount; index++) {
-            Search search = searches[index];
-            search.position = partitionIndex.findHomeEntry(search.partitionHash);
-            search.bucket = partitionIndex.getSearchedBucket();
-        }
-        long sum = 0;
-        for (int index = 0; index < keyCount; index++) {
-            Search search = searches[index];
-            if (search.position != NULL) {
-                // A probe often continues in the next cache line.
-                long lastEntry = PartitionBucket.getEnd(search.bucket) - PartitionEntry.BYTES;
-                sum += getLong(search.position)
-                        + getLong(Math.min(search.position + 2 * PartitionEntry.BYTES, lastEntry));
-            }
-        }
-        prefetchSink = sum;
-    }
-
-    private long findRootWord(Search search) {
-        if (search.position == NULL) {
-            return NULL;
-        }
-        long entry = PartitionBucket.probeEntries(search.bucket, search.position, search.partitionHash);
-        return PartitionEntry.hasInlineKey(entry, search.tableId, search.firstKey, search.secondKey)
+    private long findRootWord(int index) {
+        long entry = positions[index];
+        return entry == NULL || PartitionEntry.hasInlineKey(entry, tableIds[index], firstKeys[index], secondKeys[index])
                 ? NULL
                 : Math.max(NULL, PartitionEntry.getRootWord(entry));
     }
@@ -93,14 +63,13 @@ final class RowPrefetcher {
     /** Ends the searches that have reached their leaf, and returns whether any remains. */
     private boolean loadReachedLeaves() {
         boolean hasNode = false;
-        long sum = 0;
+        int sum = 0;
         for (int index = 0; index < keyCount; index++) {
-            long word = searches[index].position;
-            if (EntryTree.isNode(word)) {
+            if (EntryTree.isNode(positions[index])) {
                 hasNode = true;
-            } else if (word != NULL) {
-                sum += Leaf.prefetchLines(word);
-                searches[index].position = NULL;
+            } else if (positions[index] != NULL) {
+                sum += Leaf.prefetchLines(positions[index]);
+                positions[index] = NULL;
             }
         }
         prefetchSink = sum;
@@ -109,10 +78,9 @@ final class RowPrefetcher {
 
     private void descendOneLevel() {
         for (int index = 0; index < keyCount; index++) {
-            Search search = searches[index];
-            if (search.position != NULL) {
-                search.position = getLong(
-                        LeafIndex.findEntryInNode(search.position, search.tableId, search.firstKey, search.secondKey));
+            if (positions[index] != NULL) {
+                positions[index] = getLong(LeafIndex.findEntryInNode(
+                        positions[index], tableIds[index], firstKeys[index], secondKeys[index]));
             }
         }
     }
