@@ -29,6 +29,7 @@ final class TrafficSender {
     private final boolean isHot;
     private final HotshardClient[] clients;
     private final Directory directory;
+    private final int maxRequestIdAgeMs;
     private final ArrivalSchedule schedule;
     private final CallSampler sampler;
     private final Measurements measurements;
@@ -57,6 +58,8 @@ final class TrafficSender {
         this.context = context;
         this.clock = context.clock();
         this.isHot = isHot;
+        this.maxRequestIdAgeMs =
+                context.dataset().getWorkload().getTraffic(isHot).maxRequestIdAgeMs();
         this.clients = clients.toArray(HotshardClient[]::new);
         this.directory = clients.getFirst().getDirectory();
         this.schedule = schedule;
@@ -121,7 +124,8 @@ final class TrafficSender {
         measurements.recordSendLag(call.scheduledUs, nowUs);
         call.sendUs = Math.max(0, nowUs - clock.getUncertaintyUs(nowUs));
         if (call.operation.isWrite()) {
-            RequestId requestId = RequestId.create(clock.startWallMs() + nowUs / 1_000, requestIdRandom);
+            int ageMs = requestIdRandom.nextInt(maxRequestIdAgeMs + 1);
+            RequestId requestId = RequestId.create(clock.startWallMs() + nowUs / 1_000 - ageMs, requestIdRandom);
             call.requestIdHigh = requestId.highBits();
             call.requestIdLow = requestId.lowBits();
             if (isHot && context.faultPeriod().get().isImminent()) {

@@ -6,12 +6,13 @@ import io.hotshard.ticketing.TicketingLimits;
 import java.util.List;
 
 /** One class of traffic, hot or background: its events, its rate of scheduled calls per second, and its mix. */
-public record Traffic(double rate, int connections, Events events, List<CallType> calls) {
+public record Traffic(double rate, int connections, int maxRequestIdAgeMs, Events events, List<CallType> calls) {
     public static final int MAX_QUANTITY = 16;
 
     public Traffic {
         requireRange("rate", rate, 0, 1e9);
         requireRange("connections", connections, 1, 50_000);
+        requireRange("maxRequestIdAgeMs", maxRequestIdAgeMs, 0, 12 * 3_600_000);
         if (rate > 0) {
             requireRange("events.count", events.count(), 1, Integer.MAX_VALUE);
             requireRange("number of calls", calls.size(), 1, 1_000);

@@ -2,59 +2,81 @@ package io.hotshard.storage.results;
 
 import io.hotshard.api.RequestId;
 import io.hotshard.storage.disk.Disk;
-import java.util.ArrayList;
-import java.util.Collections;
+import io.hotshard.storage.files.FileAllocator;
+import io.hotshard.storage.files.FileKind;
+import io.hotshard.storage.files.SharedFile;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The files whose results are no longer in memory. Holds one reference to each. Shard thread only. */
 final class EvictedResults {
+    private static final int FILES_PER_MERGE = 16;
+
     private final Disk disk;
-    /** In ascending order of maxTimestampMs: recent IDs examine only the end, and expiry only the start. */
-    private final List<ResultFile> files = new ArrayList<>();
+    private final FileAllocator fileAllocator;
+    private final ResultFileList files = new ResultFileList();
+    /** Those of the files whose keys the filter lacks. */
+    private ResultFileList unfilteredFiles = new ResultFileList();
 
-    private long maxTimestampMs = Long.MIN_VALUE;
+    private @Nullable KeyFilter filter;
+    private boolean merging;
+    /** Written so that the compiler keeps the prefetching loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
 
-    EvictedResults(Disk disk) {
+    EvictedResults(Disk disk, FileAllocator fileAllocator) {
         this.disk = disk;
+        this.fileAllocator = fileAllocator;
     }
 
     /** Takes over the caller's reference to file, which must be written. */
     void addFile(ResultFile file) {
-        long fileMaxTimestampMs = file.getDescriptor().maxTimestampMs();
-        files.add(findFirstIndexReaching(fileMaxTimestampMs), file);
-        maxTimestampMs = Math.max(maxTimestampMs, fileMaxTimestampMs);
+        files.addFile(file);
+        listIfUnfiltered(file);
+    }
+
+    /** Call this again whenever a file has been added to the filter. */
+    void setFilter(@Nullable KeyFilter newFilter) {
+        filter = newFilter;
+        unfilteredFiles = new ResultFileList();
+        files.getFiles().forEach(this::listIfUnfiltered);
     }
 
     List<ResultFile> getFiles() {
-        return Collections.unmodifiableList(files);
+        return files.getFiles();
+    }
+
+    List<ResultFile> getUnfilteredFiles() {
+        return unfilteredFiles.getFiles();
     }
 
     long getMaxTimestampMs() {
-        return maxTimestampMs;
+        return files.getMaxTimestampMs();
     }
 
-    boolean mayContain(long timestampMs) {
-        if (timestampMs > maxTimestampMs) {
-            return false;
-        }
-        for (int index = findFirstIndexReaching(timestampMs); index < files.size(); index++) {
-            if (files.get(index).getDescriptor().minTimestampMs() <= timestampMs) {
-                return true;
-            }
-        }
-        return false;
+    boolean coversTime(long timestampMs) {
+        return files.coversTime(timestampMs);
     }
 
-    void find(long partitionHash, long requestIdHigh, long requestIdLow, Consumer<byte[]> onCompleted) {
-        long timestampMs = RequestId.getTimestampMs(requestIdHigh);
-        List<ResultFile> candidates = new ArrayList<>();
-        for (ResultFile file : files.subList(findFirstIndexReaching(timestampMs), files.size())) {
-            if (file.getDescriptor().minTimestampMs() <= timestampMs) {
-                file.getFile().retain();
-                candidates.add(file);
-            }
+    boolean mayContain(long timestampMs, long keyHash) {
+        return unfilteredFiles.coversTime(timestampMs)
+                || (filter != null && filter.mayContain(keyHash) && files.coversTime(timestampMs));
+    }
+
+    void prefetchKeys(long[] keyHashes, int count) {
+        for (int index = 0; filter != null && index < count; index++) {
+            prefetchSink += filter.prefetchKey(keyHashes[index]);
         }
+    }
+
+    void find(long keyHash, long partitionHash, long requestIdHigh, long requestIdLow, Consumer<byte[]> onCompleted) {
+        List<ResultFile> candidates = (filter == null || filter.mayContain(keyHash) ? files : unfilteredFiles)
+                .listFilesCovering(RequestId.getTimestampMs(requestIdHigh));
+        candidates.forEach(file -> file.getFile().retain());
         disk.submit(
                 Disk.Queue.READ,
                 new ResultFileSearch(candidates, partitionHash, requestIdHigh, requestIdLow),
@@ -64,33 +86,59 @@ final class EvictedResults {
                 });
     }
 
+    /** Starts a merge if enough files of at most maxBlockCount blocks cover timestampMs. */
+    void mergeFiles(long timestampMs, int maxBlockCount) {
+        if (!merging) {
+            files.listFilesCovering(timestampMs).stream()
+                    .filter(file -> file.getDescriptor().blockCount() <= maxBlockCount)
+                    .collect(Collectors.groupingBy(
+                            file -> file.getDescriptor().hashSeed(), TreeMap::new, Collectors.toList()))
+                    .values()
+                    .stream()
+                    .filter(group -> group.size() >= FILES_PER_MERGE)
+                    .findFirst()
+                    .ifPresent(group -> startMerge(group.subList(0, FILES_PER_MERGE)));
+        }
+    }
+
     void expireBefore(long floorMs) {
-        if (!files.isEmpty() && files.getFirst().getDescriptor().maxTimestampMs() < floorMs) {
-            List<ResultFile> expiredFiles = files.subList(0, findFirstIndexReaching(floorMs));
-            releaseFiles(expiredFiles);
-            expiredFiles.clear();
+        if (files.hasFileBefore(floorMs)) {
+            removeFiles(file -> file.getDescriptor().maxTimestampMs() < floorMs);
         }
     }
 
     void clear() {
-        releaseFiles(files);
-        files.clear();
-        maxTimestampMs = Long.MIN_VALUE;
+        removeFiles(_ -> true);
     }
 
-    /** Returns the index of the first file with maxTimestampMs >= timestampMs, or the file count. */
-    private int findFirstIndexReaching(long timestampMs) {
-        int low = 0;
-        int high = files.size();
-        while (low < high) {
-            int middle = (low + high) >>> 1;
-            if (files.get(middle).getDescriptor().maxTimestampMs() < timestampMs) {
-                low = middle + 1;
-            } else {
-                high = middle;
+    private void startMerge(List<ResultFile> sources) {
+        merging = true;
+        SharedFile target = fileAllocator.allocateFile(FileKind.RESULTS);
+        target.submitWrite(new ResultFileMerge(target.getName(), sources), descriptor -> {
+            merging = false;
+            // A source can have expired, or have been replaced by a checkpoint's files.
+            if (!files.getFiles().containsAll(sources)) {
+                target.release();
+                return;
             }
+            ResultFile merged = new ResultFile(target, descriptor);
+            if (sources.stream().allMatch(source -> source.isInFilter(filter))) {
+                merged.setFilter(filter);
+            }
+            removeFiles(sources::contains);
+            addFile(merged);
+        });
+    }
+
+    private void listIfUnfiltered(ResultFile file) {
+        if (!file.isInFilter(filter)) {
+            unfilteredFiles.addFile(file);
         }
-        return low;
+    }
+
+    private void removeFiles(Predicate<ResultFile> condition) {
+        unfilteredFiles.removeFiles(condition);
+        releaseFiles(files.removeFiles(condition));
     }
 
     private static void releaseFiles(List<ResultFile> releasedFiles) {

@@ -8,6 +8,8 @@ import org.agrona.BitUtil;
 /** Sizes generations from the memory budget, and accounts for and frees them. Shard thread only. */
 final class GenerationAllocator {
     private static final int MIN_GENERATION_COUNT = 16;
+    /** Half of these can wait for the disk while each lane has an open one. */
+    private static final int GENERATION_COUNT_BESIDE_FILTER = 3 * LaneSelector.LANE_COUNT;
     /** Its index of 640 KiB fits in a level 2 cache. A smaller size would mean more files. */
     private static final int MAX_GENERATION_BYTES = 4 << 20;
     /** Index and arena then fill together at about 15 bytes per result. */
@@ -17,7 +19,7 @@ final class GenerationAllocator {
         Generation.linkNativeAccess();
     }
 
-    private final long budgetBytes;
+    private final long totalBudgetBytes;
     private final int generationBytes;
     private final int slotCount;
     private final int arenaBytes;
@@ -25,6 +27,7 @@ final class GenerationAllocator {
     /** Generations that are freed as soon as no disk task reads them. */
     private final List<Generation> discardedGenerations = new ArrayList<>();
 
+    private long budgetBytes;
     private long allocatedBytes;
     /**
      * The memory of the next generation, or 0. It is within the budget, and its pages are mapped before a call needs
@@ -33,6 +36,7 @@ final class GenerationAllocator {
     private long spareAddress;
 
     GenerationAllocator(long budgetBytes) {
+        this.totalBudgetBytes = budgetBytes;
         this.budgetBytes = budgetBytes;
         this.generationBytes =
                 (int) Long.highestOneBit(Math.min(budgetBytes / MIN_GENERATION_COUNT, MAX_GENERATION_BYTES));
@@ -86,6 +90,19 @@ final class GenerationAllocator {
         allocatedBytes = 0;
         NativeAllocator.free(spareAddress);
         spareAddress = 0;
+    }
+
+    /** Takes {@link #getFilterBytes} from the generations' budget, or gives it back. */
+    void setFilterReserved(boolean reserved) {
+        budgetBytes = totalBudgetBytes - (reserved ? getFilterBytes() : 0);
+    }
+
+    long getFilterBytes() {
+        return totalBudgetBytes - (long) GENERATION_COUNT_BESIDE_FILTER * generationBytes;
+    }
+
+    int getArenaBytes() {
+        return arenaBytes;
     }
 
     boolean canAllocateWithinBudget() {

@@ -7,6 +7,8 @@ import org.jspecify.annotations.Nullable;
 public final class ResultFile {
     private final SharedFile file;
     private @Nullable ResultFileDescriptor descriptor;
+    /** The latest filter to which all of this file's keys were added. */
+    private @Nullable KeyFilter filter;
 
     /** descriptor is null if the file is not written yet. */
     public ResultFile(SharedFile file, @Nullable ResultFileDescriptor descriptor) {
@@ -28,6 +30,14 @@ public final class ResultFile {
             throw new IllegalStateException("file=" + file.getName() + " is not written yet");
         }
         return descriptor;
+    }
+
+    boolean isInFilter(@Nullable KeyFilter currentFilter) {
+        return filter != null && filter == currentFilter;
+    }
+
+    void setFilter(@Nullable KeyFilter newFilter) {
+        filter = newFilter;
     }
 
     void markWritten(ResultFileDescriptor writtenDescriptor) {

@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * </ol>
  *
  * <p>Eviction takes the generation with the lowest maximum timestamp. An ID that is newer than every evicted one is
- * thus decided in memory.
+ * thus decided in memory. {@link OldIdIndexer} does that for nearly all older IDs.
  */
 public final class SpillingResultStore implements ResultStore, AutoCloseable {
     public static final long MIN_MEMORY_BYTES = 4096;
@@ -39,6 +39,7 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
     private final LaneSelector laneSelector;
     private final SpillQueue spillQueue;
     private final EvictedResults evictedResults;
+    private final OldIdIndexer oldIdIndexer;
     private final @Nullable Generation[] openGenerations = new Generation[LaneSelector.LANE_COUNT];
     /** In descending order of maximum timestamp. */
     private final List<SealedGeneration> sealedGenerations = new ArrayList<>();
@@ -60,7 +61,14 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
         this.hashSeed = hashSeed;
         this.allocator = new GenerationAllocator(memoryBytes);
         this.laneSelector = new LaneSelector(Math.ceilDiv(allocator.getSlotCount(), SLOTS_PER_TIMESTAMP_SAMPLE));
-        this.evictedResults = new EvictedResults(disk);
+        this.evictedResults = new EvictedResults(disk, fileAllocator);
+        this.oldIdIndexer = new OldIdIndexer(
+                disk,
+                hashSeed,
+                allocator,
+                evictedResults,
+                () -> sealedGenerations.stream().map(SealedGeneration::file),
+                this::releaseExcessMemory);
         this.spillQueue = new SpillQueue(fileAllocator, hashSeed, this::releaseExcessMemory);
     }
 
@@ -77,12 +85,13 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
                 && findSealed(keyHash, partitionHash, requestIdHigh, requestIdLow, output)) {
             return Lookup.FOUND;
         }
-        return evictedResults.mayContain(timestampMs) ? Lookup.MAYBE_ON_DISK : Lookup.ABSENT;
+        return evictedResults.mayContain(timestampMs, keyHash) ? Lookup.MAYBE_ON_DISK : Lookup.ABSENT;
     }
 
     @Override
     public void findOnDisk(long partitionHash, long requestIdHigh, long requestIdLow, Consumer<byte[]> onCompleted) {
-        evictedResults.find(partitionHash, requestIdHigh, requestIdLow, onCompleted);
+        long keyHash = KeyHash.compute(hashSeed, partitionHash, requestIdHigh, requestIdLow);
+        evictedResults.find(keyHash, partitionHash, requestIdHigh, requestIdLow, onCompleted);
     }
 
     @Override
@@ -100,7 +109,9 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
             releaseExcessMemory();
             return;
         }
-        int lane = laneSelector.selectLane(RequestId.getTimestampMs(requestIdHigh));
+        long timestampMs = RequestId.getTimestampMs(requestIdHigh);
+        oldIdIndexer.recordId(timestampMs);
+        int lane = laneSelector.selectLane(timestampMs);
         Generation generation = openGenerations[lane];
         if (generation == null || !generation.hasCapacity(length)) {
             generation = replaceOpenGeneration(lane);
@@ -122,6 +133,7 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
         if (generation != null) {
             generation.prefetchSlots(prefetchHashes, prefetchCount);
         }
+        evictedResults.prefetchKeys(prefetchHashes, prefetchCount);
         prefetchCount = 0;
     }
 
@@ -192,7 +204,7 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
 
     @Override
     public long getMemoryBytes() {
-        return allocator.getAllocatedBytes();
+        return allocator.getAllocatedBytes() + oldIdIndexer.getMemoryBytes();
     }
 
     /**
@@ -225,6 +237,7 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
         }
         forgetGenerations();
         evictedResults.clear();
+        oldIdIndexer.resetDetection();
         for (ResultFile file : files) {
             file.getFile().retain();
             evictedResults.addFile(file);
@@ -237,6 +250,7 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
     @Override
     public void close() {
         forgetGenerations();
+        oldIdIndexer.freeFilter();
         allocator.freeAllGenerations();
     }
 

@@ -16,13 +16,16 @@ import io.hotshard.storage.files.FileAllocator;
 import io.hotshard.storage.results.ResultStore.Lookup;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class SpillingResultStoreTest {
     private static final long MEMORY_BYTES = 2 << 20;
@@ -72,6 +75,51 @@ final class SpillingResultStoreTest {
             commitBatch();
         }
         assertTrue(store.getMemoryBytes() <= MEMORY_BYTES);
+    }
+
+    /** The filter gets as many bits per result as in a ten-minute on-sale with the default budget. */
+    @ParameterizedTest(name = "maxAgeMs={0}")
+    @ValueSource(longs = {120_000, 600_000})
+    void newIdsWithOldTimestampsRarelyNeedDisk(long maxAgeMs) throws IOException {
+        List<RequestId> ids = new ArrayList<>();
+        int diskLookupCount = 0;
+        for (int count = 0; count < 300_000; count++) {
+            RequestId id = RequestId.create(START_MS + 2L * count - random.nextLong(maxAgeMs), random);
+            diskLookupCount += findInMemory(id) == Lookup.MAYBE_ON_DISK ? 1 : 0;
+            addResult(id, createResult(id));
+            commitBatch();
+            ids.add(id);
+            assertTrue(store.getMemoryBytes() <= MEMORY_BYTES);
+        }
+        assertTrue(diskLookupCount < ids.size() / 1000, "diskLookupCount=" + diskLookupCount);
+        for (int index = 0; index < ids.size(); index += 37) {
+            assertArrayEquals(createResult(ids.get(index)), findResult(ids.get(index)));
+        }
+        store.expireBefore(START_MS + DAY_MS);
+        disk.runUntilIdle();
+        assertEquals(List.of(), files.listFiles());
+    }
+
+    @Test
+    void mergesFilesOfOneTimestampAndOutgrowsFilterWithoutLoss() throws IOException {
+        List<RequestId> ids = new ArrayList<>();
+        for (int count = 0; count < 600_000; count++) {
+            ids.add(RequestId.create(START_MS, random));
+            addResult(ids.getLast(), createResult(ids.getLast()));
+            commitBatch();
+        }
+        assertTrue(
+                files.listFiles().size() < 50, "fileCount=" + files.listFiles().size());
+        for (int index = 0; index < ids.size(); index += 101) {
+            assertArrayEquals(createResult(ids.get(index)), findResult(ids.get(index)));
+        }
+        Set<RequestId> unseenIds = new HashSet<>(ids);
+        ResultScan scan = store.openScan(PARTITION_HASH, PARTITION_HASH);
+        while (!scan.isComplete()) {
+            scan.visitNextResults((_, high, low, _, _, _) -> assertTrue(unseenIds.remove(new RequestId(high, low))));
+            disk.runUntilIdle();
+        }
+        assertEquals(0, unseenIds.size());
     }
 
     @Test
