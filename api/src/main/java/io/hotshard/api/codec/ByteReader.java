@@ -89,7 +89,25 @@ public final class ByteReader {
         return readMultiByteVarLong();
     }
 
+    /** Loads one word, because the exit of a loop over the bytes is unpredictable. */
     private long readMultiByteVarLong() {
+        if (position > array.length - Long.BYTES) {
+            return readVarLongByByte();
+        }
+        long word = (long) ByteWriter.LONG.get(array, position);
+        long endBits = ~word & ByteWriter.CONTINUATION_BITS;
+        int end = position + Long.numberOfTrailingZeros(endBits) / Byte.SIZE + 1;
+        if (endBits == 0 || end > limit) {
+            return readVarLongByByte();
+        }
+        position = end;
+        long groups = word & (endBits ^ (endBits - 1));
+        groups = (groups & 0x007F007F007F007FL) | ((groups & 0x7F007F007F007F00L) >>> 1);
+        groups = (groups & 0x00003FFF00003FFFL) | ((groups & 0x3FFF00003FFF0000L) >>> 2);
+        return (groups & 0xFFFFFFFL) | ((groups & 0x0FFFFFFF00000000L) >>> 4);
+    }
+
+    private long readVarLongByByte() {
         byte[] bytes = array;
         int offset = position;
         long value = 0;

@@ -11,6 +11,8 @@ public final class ByteWriter {
     static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     static final int MAX_VAR_LONG_BYTES = 10;
+    static final int VAR_BITS_PER_WORD = 7 * Long.BYTES;
+    static final long CONTINUATION_BITS = 0x8080808080808080L;
 
     private byte[] array;
     private int length;
@@ -91,16 +93,24 @@ public final class ByteWriter {
         }
     }
 
+    /** Stores one word, because the exit of a loop over the bytes is unpredictable. */
     private void writeMultiByteVarLong(long value) {
         ensureCapacity(MAX_VAR_LONG_BYTES);
-        byte[] bytes = array;
-        int offset = length;
-        while ((value & ~0x7FL) != 0) {
-            bytes[offset++] = (byte) (value | 0x80);
-            value >>>= 7;
+        long groups = (value & 0xFFFFFFFL) | ((value << 4) & 0x0FFFFFFF00000000L);
+        groups = (groups & 0x00003FFF00003FFFL) | ((groups << 2) & 0x3FFF00003FFF0000L);
+        groups = (groups & 0x007F007F007F007FL) | ((groups << 1) & 0x7F007F007F007F00L);
+        if (value >>> VAR_BITS_PER_WORD == 0) {
+            int unusedBits = Long.numberOfLeadingZeros(groups) & -Byte.SIZE;
+            LONG.set(array, length, groups | (CONTINUATION_BITS >>> Byte.SIZE >>> unusedBits));
+            length += Long.BYTES - unusedBits / Byte.SIZE;
+        } else {
+            writeLong(groups | CONTINUATION_BITS);
+            // The value's highest bit doubles as this byte's continuation bit.
+            writeByte((int) (value >>> VAR_BITS_PER_WORD));
+            if (value < 0) {
+                writeByte(1);
+            }
         }
-        bytes[offset] = (byte) value;
-        length = offset + 1;
     }
 
     /** Writes value in zigzag form, so that a small negative value is short too. */
@@ -141,7 +151,12 @@ public final class ByteWriter {
 
     private void ensureCapacity(int byteCount) {
         if (byteCount > array.length - length) {
-            array = Arrays.copyOf(array, Math.max(Math.addExact(length, byteCount), 2 * array.length));
+            growArray(byteCount);
         }
+    }
+
+    /** Separate, so that the compiler does not copy it into every write. */
+    private void growArray(int byteCount) {
+        array = Arrays.copyOf(array, Math.max(Math.addExact(length, byteCount), 2 * array.length));
     }
 }
