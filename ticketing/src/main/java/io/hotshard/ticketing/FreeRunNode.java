@@ -8,6 +8,11 @@ public record FreeRunNode(
         @PartitionId long eventId, @Key int level, @Key int nodeIndex, Bits256 maxRuns) {
     static final int CHILD_COUNT = 16;
     private static final int RUN_LENGTH_BITS = 16;
+    private static final int SLOTS_PER_WORD = Long.SIZE / RUN_LENGTH_BITS;
+    private static final long ONE_IN_EACH_SLOT = 0x0001000100010001L;
+    private static final long TOP_BIT_OF_EACH_SLOT = ONE_IN_EACH_SLOT << (RUN_LENGTH_BITS - 1);
+    /** Multiplying by this moves the top bits of the four slots to the word's top four bits. */
+    private static final long TOP_BIT_GATHERER = 0x0000200040008001L;
 
     int getMaxRun(int slot) {
         return maxRuns.getBits(slot * RUN_LENGTH_BITS, RUN_LENGTH_BITS);
@@ -20,10 +25,28 @@ public record FreeRunNode(
 
     /** Returns the longest free run under any child. */
     int findMaxRun() {
-        int maxRun = 0;
-        for (int slot = 0; slot < CHILD_COUNT; slot++) {
-            maxRun = Math.max(maxRun, getMaxRun(slot));
-        }
-        return maxRun;
+        return Math.max(
+                Math.max(findMaxRun(maxRuns.word0()), findMaxRun(maxRuns.word1())),
+                Math.max(findMaxRun(maxRuns.word2()), findMaxRun(maxRuns.word3())));
+    }
+
+    private static int findMaxRun(long word) {
+        return Math.max(
+                Math.max((char) word, (char) (word >>> RUN_LENGTH_BITS)),
+                Math.max((char) (word >>> (2 * RUN_LENGTH_BITS)), (char) (word >>> (3 * RUN_LENGTH_BITS))));
+    }
+
+    /** Returns a bit for each slot whose longest free run has at least runLength seats. */
+    int matchSlots(int runLength) {
+        return matchSlots(maxRuns.word0(), runLength)
+                | (matchSlots(maxRuns.word1(), runLength) << SLOTS_PER_WORD)
+                | (matchSlots(maxRuns.word2(), runLength) << (2 * SLOTS_PER_WORD))
+                | (matchSlots(maxRuns.word3(), runLength) << (3 * SLOTS_PER_WORD));
+    }
+
+    /** No run length reaches a slot's top bit, so that bit survives the subtraction unless the run is too short. */
+    private static int matchSlots(long word, int runLength) {
+        long topBits = ((word | TOP_BIT_OF_EACH_SLOT) - runLength * ONE_IN_EACH_SLOT) & TOP_BIT_OF_EACH_SLOT;
+        return (int) ((topBits * TOP_BIT_GATHERER) >>> (Long.SIZE - SLOTS_PER_WORD));
     }
 }

@@ -47,14 +47,13 @@ final class FreeRunTree {
         FreeRunNode node = readNode(level, nodeIndex);
         int firstChildIndex = nodeIndex * FANOUT;
         int fromChildIndex = fromBlockIndex >> (level * FANOUT_BITS);
-        for (int slot = Math.max(0, fromChildIndex - firstChildIndex); slot < FANOUT; slot++) {
-            if (node.getMaxRun(slot) >= runLength) {
-                // The descent fails only in the child that contains fromBlockIndex, so at most once per level.
-                int childIndex = firstChildIndex + slot;
-                int blockIndex = level == 0 ? childIndex : searchNode(level - 1, childIndex, fromBlockIndex, runLength);
-                if (blockIndex != NO_BLOCK) {
-                    return blockIndex;
-                }
+        int firstSlot = Math.min(Math.max(0, fromChildIndex - firstChildIndex), FANOUT);
+        for (int slots = node.matchSlots(runLength) & (-1 << firstSlot); slots != 0; slots &= slots - 1) {
+            // The descent fails only in the child that contains fromBlockIndex, so at most once per level.
+            int childIndex = firstChildIndex + Integer.numberOfTrailingZeros(slots);
+            int blockIndex = level == 0 ? childIndex : searchNode(level - 1, childIndex, fromBlockIndex, runLength);
+            if (blockIndex != NO_BLOCK) {
+                return blockIndex;
             }
         }
         return NO_BLOCK;

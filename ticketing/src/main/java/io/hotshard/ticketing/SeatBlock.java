@@ -92,7 +92,8 @@ public record SeatBlock(
 
     /** Returns the followingFreeCount that the previous block must have. */
     int measureContinuedRun() {
-        return layouts.get(0).isRowStart(getFirstSeat()) ? 0 : measureFreeRun(getFirstSeat());
+        boolean isFirstSeatTaken = (takenBitmap.word0() & 1) != 0;
+        return isFirstSeatTaken || layouts.get(0).isRowStart(getFirstSeat()) ? 0 : measureFreeRun(getFirstSeat());
     }
 
     /** Returns a copy in which seats[fromIndex] to seats[toIndex - 1] have changed from oldState to newState. */
@@ -146,14 +147,7 @@ public record SeatBlock(
 
     /** Returns the first seat from fromSeat on whose bit is set in {@code takenBitmap ^ inversionMask}, or NO_SEAT. */
     private int findSeat(int fromSeat, long inversionMask) {
-        long rangeMask = -1L << fromSeat;
-        for (int wordIndex = (fromSeat - getFirstSeat()) / Long.SIZE; wordIndex < Bits256.WORD_COUNT; wordIndex++) {
-            long word = (takenBitmap.getWord(wordIndex) ^ inversionMask) & rangeMask;
-            if (word != 0) {
-                return getFirstSeat() + wordIndex * Long.SIZE + Long.numberOfTrailingZeros(word);
-            }
-            rangeMask = -1L;
-        }
-        return NO_SEAT;
+        int bitIndex = takenBitmap.findSetBit(fromSeat - getFirstSeat(), inversionMask);
+        return bitIndex == Bits256.BIT_COUNT ? NO_SEAT : getFirstSeat() + bitIndex;
     }
 }
