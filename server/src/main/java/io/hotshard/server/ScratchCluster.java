@@ -87,7 +87,7 @@ final class ScratchCluster implements AutoCloseable {
         PrivateFiles.createDirectories(directory);
         for (int nodeId = 0; nodeId < layout.nodeCount(); nodeId++) {
             NodeConfig config = createConfig(nodeId);
-            Path marker = Files.createFile(directory.resolve("first-start"));
+            Path marker = Files.createFile(directory.resolve("first-start-" + nodeId));
             dataDirectories.add(DataDirectory.openDirectory(directory.resolve(config.dataDirectory()), config, marker));
             startNode(nodeId);
         }

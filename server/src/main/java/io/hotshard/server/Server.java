@@ -20,7 +20,6 @@ import io.hotshard.server.node.Node;
 import io.hotshard.server.node.NodeTls;
 import io.hotshard.storage.Prefaulter;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
@@ -75,7 +74,7 @@ public final class Server implements AutoCloseable {
     public static Server startServer(NodeDirectory directory) throws IOException {
         NodeConfig config = directory.readConfig();
         ApplicationCode foundingApplication = loadApplication(directory, config);
-        boolean isFirstStart = Files.exists(directory.getFirstStartMarker());
+        boolean isFirstStart = DataDirectory.isFirstStart(directory.getFirstStartMarker());
         NodeTls tls = config.cluster().usesTls() ? NodeTls.loadCertificates(directory) : null;
         DataDirectory data = DataDirectory.openDirectory(
                 directory.path().resolve(config.dataDirectory()), config, directory.getFirstStartMarker());

@@ -63,6 +63,7 @@ final class NodeLifecycleTest {
         cluster.close();
         for (int nodeId = 0; nodeId < 3; nodeId++) {
             cluster.deleteData(nodeId);
+            Files.createFile(cluster.getNodeDirectory(nodeId).getFirstStartMarker());
             cluster.startNode(nodeId);
         }
         ClusterStatus status = cluster.waitForStatus(current -> current.shards().stream()

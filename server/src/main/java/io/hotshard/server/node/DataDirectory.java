@@ -46,8 +46,8 @@ public final class DataDirectory implements AutoCloseable {
 
     /**
      * Locks path for the node of config, and creates what is missing. New replicas are founding members of the cluster
-     * only if firstStartMarker exists and path never belonged to the node. The marker is gone when this returns, so
-     * replicas that are created later rejoin through their leaders.
+     * only if {@link #isFirstStart} holds and path never belonged to the node. Replicas that are created later rejoin
+     * through their leaders.
      */
     public static DataDirectory openDirectory(Path path, NodeConfig config, Path firstStartMarker) throws IOException {
         if (!Files.isDirectory(path)) {
@@ -64,6 +64,15 @@ public final class DataDirectory implements AutoCloseable {
             lockFile.close();
             throw e;
         }
+    }
+
+    /** The first start renames the marker, so a second one beside it has no effect. */
+    public static boolean isFirstStart(Path firstStartMarker) {
+        return Files.exists(firstStartMarker) && !Files.exists(getUsedMarker(firstStartMarker));
+    }
+
+    private static Path getUsedMarker(Path firstStartMarker) {
+        return firstStartMarker.resolveSibling(firstStartMarker.getFileName() + ".done");
     }
 
     public Path getPath() {
@@ -108,7 +117,7 @@ public final class DataDirectory implements AutoCloseable {
             ConfigFiles.syncPath(path);
         }
         boolean owned = storedOwnerFile != null;
-        if (!owned && Files.exists(firstStartMarker)) {
+        if (!owned && isFirstStart(firstStartMarker)) {
             for (ShardRecord shard : config.cluster().createFoundingState().getShardsOnNode(config.nodeId())) {
                 FileSystem files = openShardFiles(shard.shardId());
                 if (files.listFiles().isEmpty()) {
@@ -121,7 +130,8 @@ public final class DataDirectory implements AutoCloseable {
             ConfigFiles.syncPath(path);
             ConfigFiles.syncPath(path.resolve(".."));
         }
-        if (Files.deleteIfExists(firstStartMarker)) {
+        if (Files.exists(firstStartMarker)) {
+            Files.move(firstStartMarker, getUsedMarker(firstStartMarker), StandardCopyOption.ATOMIC_MOVE);
             ConfigFiles.syncPath(firstStartMarker.resolveSibling("."));
         }
     }
