@@ -181,6 +181,11 @@ public final class ShardReplica implements AutoCloseable {
         return engine.startMove(range);
     }
 
+    /** See {@link Replica#checkRemoval}. */
+    public boolean checkRemoval(List<Integer> voterNodeIds) {
+        return replica.checkRemoval(voterNodeIds);
+    }
+
     /** See {@link Replica#changeMembership}. */
     public boolean changeMembership(long version, List<Integer> voterNodeIds) {
         return replica.changeMembership(version, voterNodeIds);

@@ -78,7 +78,10 @@ sealed interface Message {
     /** Tells a follower to stand for election without a pre-vote. */
     record TimeoutNow(Header header) implements Message {}
 
-    /** Tells a candidate that the committed, final configuration at configurationIndex excludes it. */
+    /** Asks a leader for a {@link RemovalNotice}, and so lets it compare the histories. */
+    record RemovalQuery(Header header) implements Message {}
+
+    /** Tells a replica that the committed, final configuration at configurationIndex excludes it. */
     record RemovalNotice(Header header, long configurationIndex, long version) implements Message {}
 
     /** Tells an incarnation why the sender ignores its messages. */

@@ -11,6 +11,7 @@ import io.hotshard.replication.Message.CheckpointChunk;
 import io.hotshard.replication.Message.Header;
 import io.hotshard.replication.Message.Refusal;
 import io.hotshard.replication.Message.RemovalNotice;
+import io.hotshard.replication.Message.RemovalQuery;
 import io.hotshard.replication.Message.TermNotice;
 import io.hotshard.replication.Message.TimeoutNow;
 import io.hotshard.replication.Message.TransferProgress;
@@ -42,7 +43,8 @@ final class MessageCodec {
         TIMEOUT_NOW,
         TERM_NOTICE,
         REMOVAL_NOTICE,
-        REFUSAL
+        REFUSAL,
+        REMOVAL_QUERY
     }
 
     private MessageCodec() {}
@@ -59,6 +61,7 @@ final class MessageCodec {
             case AppendResponse response -> writeAppendResponse(writer, response);
             case TimeoutNow _ -> writer.writeByte(Kind.TIMEOUT_NOW.ordinal());
             case TermNotice _ -> writer.writeByte(Kind.TERM_NOTICE.ordinal());
+            case RemovalQuery _ -> writer.writeByte(Kind.REMOVAL_QUERY.ordinal());
             case RemovalNotice notice -> writeRemovalNotice(writer, notice);
             case Refusal refusal -> writeRefusal(writer, refusal);
         }
@@ -76,6 +79,7 @@ final class MessageCodec {
             case APPEND_RESPONSE -> readAppendResponse(reader, header);
             case TIMEOUT_NOW -> new TimeoutNow(header);
             case TERM_NOTICE -> new TermNotice(header);
+            case REMOVAL_QUERY -> new RemovalQuery(header);
             case REMOVAL_NOTICE -> new RemovalNotice(header, readCounter(reader), readCounter(reader));
             case REFUSAL -> new Refusal(header, reader.readLong(), reader.readEnum(Refusal.Reason.values()));
         };

@@ -29,8 +29,7 @@ final class PeerValidator {
         long commitIndex = context.applier.getCommitIndex();
         Registry registry = context.membership.findConfigurationAt(commitIndex).registry();
         if (registry.conflictsWith(header.commitPoint(), commitIndex)
-                || (message instanceof Append append
-                        && (contradictsCommittedEntry(append) || matchesEntryOfOtherTimeline(append)))) {
+                || (message instanceof Append append && contradictsCommittedEntry(append))) {
             recordConflict(senderNodeId);
             refuseMessage(senderNodeId, message, Refusal.Reason.CONFLICTING_HISTORY);
         } else if (message instanceof Refusal refusal) {
@@ -59,15 +58,6 @@ final class PeerValidator {
         return append.header().term() >= context.getTerm()
                 && lastPosition.index() <= context.applier.getCommitIndex()
                 && !RaftLog.containsPosition(context.log, lastPosition);
-    }
-
-    /** Two branches of a history can use the same term, so equal positions do not prove equal logs between them. */
-    private boolean matchesEntryOfOtherTimeline(Append append) {
-        Registry latestRegistry = context.membership.getConfiguration().registry();
-        return latestRegistry.conflictsWith(
-                        append.header().commitPoint(), append.previous().index())
-                && !context.isRejoining()
-                && RaftLog.containsPosition(context.log, append.previous());
     }
 
     private void refuseMessage(int senderNodeId, Message message, Refusal.Reason reason) {

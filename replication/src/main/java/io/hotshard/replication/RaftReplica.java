@@ -8,6 +8,7 @@ import io.hotshard.replication.Message.Append;
 import io.hotshard.replication.Message.AppendResponse;
 import io.hotshard.replication.Message.CheckpointChunk;
 import io.hotshard.replication.Message.RemovalNotice;
+import io.hotshard.replication.Message.RemovalQuery;
 import io.hotshard.replication.Message.TermNotice;
 import io.hotshard.replication.Message.TimeoutNow;
 import io.hotshard.replication.Message.VoteRequest;
@@ -41,6 +42,7 @@ public final class RaftReplica implements Replica {
     private final Applier applier;
     private final Voter voter;
     private final PeerValidator peerValidator;
+    private final RemovalCheck removalCheck;
 
     private Role role;
     private boolean started;
@@ -69,6 +71,7 @@ public final class RaftReplica implements Replica {
         applier = context.applier;
         voter = new Voter(context);
         peerValidator = new PeerValidator(context);
+        removalCheck = new RemovalCheck(context, peerValidator);
         Follower follower = new Follower(context);
         if (context.membership.getOwnRank() == 0) {
             follower.expireElectionTimer();
@@ -90,10 +93,13 @@ public final class RaftReplica implements Replica {
         }
         Message message = MessageCodec.decodeFrame(frame);
         prepareForInput();
-        if (!peerValidator.validateMessage(senderNodeId, message)) {
+        if (!peerValidator.validateMessage(senderNodeId, message) || removalCheck.isRetired()) {
             return;
         }
-        if (message instanceof RemovalNotice notice) {
+        if (message instanceof RemovalQuery query) {
+            voter.handleRemovalQuery(senderNodeId, query);
+        } else if (message instanceof RemovalNotice notice) {
+            removalCheck.handleRemovalNotice(senderNodeId);
             if (role instanceof Candidate) {
                 context.membership.handleRemovalNotice(notice);
             }
@@ -326,6 +332,12 @@ public final class RaftReplica implements Replica {
         List<Integer> validNodeIds = Configuration.copyValidVoters(voterNodeIds);
         prepareForInput();
         return applier.isLeading() && requireLeader().getMembershipChange().requestChange(version, validNodeIds);
+    }
+
+    @Override
+    public boolean checkRemoval(List<Integer> voterNodeIds) {
+        prepareForInput();
+        return removalCheck.checkRemoval(voterNodeIds);
     }
 
     @Override

@@ -74,6 +74,12 @@ public interface Replica {
      */
     boolean changeMembership(long version, List<Integer> voterNodeIds);
 
+    /**
+     * Returns whether this replica may be deleted, given that the shard has moved to voterNodeIds, which exclude it.
+     * Otherwise it asks those nodes, and the caller repeats this. It stays false while their history conflicts.
+     */
+    boolean checkRemoval(List<Integer> voterNodeIds);
+
     /** Returns the first voter of the latest configuration, or -1 if this replica has none. */
     int getPreferredLeaderNodeId();
 

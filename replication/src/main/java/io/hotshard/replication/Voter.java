@@ -1,6 +1,7 @@
 package io.hotshard.replication;
 
 import io.hotshard.replication.Message.RemovalNotice;
+import io.hotshard.replication.Message.RemovalQuery;
 import io.hotshard.replication.Message.VoteRequest;
 import io.hotshard.replication.Message.VoteResponse;
 
@@ -17,13 +18,25 @@ final class Voter {
      * replica must not disturb the shard, but the sender can also be a voter whose entry this replica still lacks.
      */
     boolean admitRequestOfNonMember(int senderNodeId, VoteRequest request, Role role) {
+        sendRemovalNotice(senderNodeId);
+        return !role.hasLiveLeader() && compareLog(request) >= 0;
+    }
+
+    /** Only a leader knows enough of the history to vouch for all that the sender has committed. */
+    void handleRemovalQuery(int senderNodeId, RemovalQuery query) {
+        if (context.applier.isLeading()
+                && !context.membership.isMember(senderNodeId)
+                && query.header().commitPoint().index() <= context.applier.getCommitIndex()) {
+            sendRemovalNotice(senderNodeId);
+        }
+    }
+
+    private void sendRemovalNotice(int nodeId) {
         Configuration configuration = context.membership.getConfiguration();
         if (configuration.index() > 0 && context.membership.isSettled(context.applier.getCommitIndex())) {
             context.sendMessage(
-                    senderNodeId,
-                    new RemovalNotice(context.createHeader(), configuration.index(), configuration.version()));
+                    nodeId, new RemovalNotice(context.createHeader(), configuration.index(), configuration.version()));
         }
-        return !role.hasLiveLeader() && compareLog(request) >= 0;
     }
 
     /** Answers a request whose term is at most the current one. */

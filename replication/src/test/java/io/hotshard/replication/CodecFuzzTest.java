@@ -48,6 +48,7 @@ final class CodecFuzzTest {
                 new TimeoutNow(header),
                 new RemovalNotice(header, 6, 2),
                 new Refusal(header, 2, Refusal.Reason.SUPERSEDED),
+                new Message.RemovalQuery(header),
                 new TermNotice(header));
     }
 

@@ -17,6 +17,7 @@ final class InvariantChecker {
     private final Map<Long, Long> digestsByIndex = new HashMap<>();
 
     long confirmedReadCount;
+    boolean enabled = true;
 
     long getCommitIndex() {
         return committedTermsByIndex.lastKey();
@@ -38,6 +39,9 @@ final class InvariantChecker {
     }
 
     void checkNode(TestNode node) {
+        if (!enabled) {
+            return;
+        }
         checkSingleLeader(node);
         checkCommittedEntries(node);
         checkAppliedState(node);

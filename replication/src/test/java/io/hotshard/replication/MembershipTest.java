@@ -84,6 +84,9 @@ final class MembershipTest {
         cluster.waitUntilConverged();
         assertEquals(2, follower.replica.getPreferredLeaderNodeId());
         leader.losePower();
+        cluster.runForMs(1);
+        // Both followers notice at the same time, so only their ranks decide.
+        cluster.nodes.forEach(node -> node.runInput(() -> node.replica.handleDisconnect(0)));
         assertSame(otherFollower, cluster.waitForLeader());
     }
 

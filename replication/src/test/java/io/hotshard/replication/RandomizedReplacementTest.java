@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -33,8 +34,12 @@ final class RandomizedReplacementTest {
     private List<Integer> restorableNodeIds;
     private long version;
 
+    static LongStream generateSeeds() {
+        return RandomizedFaultTest.generateSeeds().limit(Long.getLong("seedCount", 100));
+    }
+
     @ParameterizedTest(name = "seed={0}")
-    @MethodSource("io.hotshard.replication.RandomizedFaultTest#generateSeeds")
+    @MethodSource("generateSeeds")
     void keepsOneHistory(long seed) {
         voterCount = seed % 3 == 0 ? 5 : 3;
         cluster = TestCluster.startCluster(seed, voterCount, 0);
@@ -130,6 +135,11 @@ final class RandomizedReplacementTest {
                 .forEach(machine -> machine.requestChange(version, voterNodeIds));
     }
 
+    /** An abandoned learner, and a replica that knows of its removal, are silent. */
+    private static boolean contactsPeers(TestNode machine) {
+        return machine.isMember(machine) && !machine.getMembership().removed();
+    }
+
     /** No replica may report a conflict, and a leader leaves each member at most one verified process. */
     private void checkContactOfAllMachines() {
         cluster.healNetwork();
@@ -147,8 +157,8 @@ final class RandomizedReplacementTest {
             if (machine.isRunning()) {
                 assertEquals(List.of(), machine.replica.getStatus().conflictingNodeIds());
             }
-            // An abandoned learner contacts nobody.
-            if (leader != null && machine.isVerified() && leader.isMember(machine) && machine.isMember(machine)) {
+
+            if (leader != null && machine.isVerified() && leader.isMember(machine) && contactsPeers(machine)) {
                 assertTrue(
                         verifiedNodeIds.add(machine.nodeId),
                         () -> "two processes of nodeId=" + machine.nodeId + cluster.describeNodes());

@@ -41,9 +41,10 @@ final class ReturningReplicaTest {
         cluster.waitUntilConverged();
     }
 
-    /** Resumes nodes, cut off from the others, and checks that they neither commit nor confirm a read. */
+    /** Resumes nodes, cut off from the others, and checks that they elect, commit and confirm nothing. */
     private void assertNoQuorum(TestNode... nodes) {
         long commitIndex = cluster.checker.getCommitIndex();
+        long maxTerm = getMaxTerm(nodes);
         for (TestNode node : nodes) {
             node.networkId = 1;
             node.setPaused(false);
@@ -57,6 +58,15 @@ final class ReturningReplicaTest {
         }
         assertEquals(commitIndex, cluster.checker.getCommitIndex());
         assertEquals(0, cluster.checker.confirmedReadCount);
+        assertEquals(maxTerm, getMaxTerm(nodes));
+    }
+
+    private static long getMaxTerm(TestNode... nodes) {
+        return Stream.of(nodes)
+                .filter(TestNode::isRunning)
+                .mapToLong(node -> node.replica.getTerm())
+                .max()
+                .orElseThrow();
     }
 
     @ParameterizedTest

@@ -9,7 +9,6 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.cluster.ControlOptions;
-import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.controller.Command;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -22,6 +21,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Former voters return to a cluster with a controller. Nodes 0 to 2 found both shard 0 and the directory shard. */
 final class ReturningVotersScenarioTest {
@@ -85,10 +85,37 @@ final class ReturningVotersScenarioTest {
 
     /** No replica can tell these machines from a cluster that has lost power, so they serve a second history. */
     @ParameterizedTest
-    @CsvSource({"1, false", "2, false", "2, true"})
+    @CsvSource({"1, false", "2, false", "1, true", "2, true"})
     void reportsConflictWhenAllFormerVotersWereRestored(int replacedCount, boolean directoryOvertakes) {
         List<DiskImage> backups = founders.stream().map(SimulatedNode::copyDisk).toList();
         IntStream.range(0, replacedCount).forEach(this::replaceVoter);
+        checkSecondHistory(backups, directoryOvertakes);
+    }
+
+    /** Only the agents have contact: the copies know the later voters as silent nodes, and poll them. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void reportsConflictWithoutCommonVoter(boolean directoryOvertakes) {
+        List<SimulatedNode> laterNodes = cluster.getNodes().subList(FOUNDER_COUNT, 2 * FOUNDER_COUNT);
+        for (SimulatedNode node : laterNodes) {
+            node.pauseProcess();
+            submitCommand(
+                    getNode(0),
+                    new Command.AddNode(SimulatedCluster.createNodeRecord(
+                            node.getNodeId(), node.getNodeId() % FOUNDER_COUNT, false)));
+        }
+        List<DiskImage> backups = founders.stream().map(SimulatedNode::copyDisk).toList();
+        laterNodes.forEach(SimulatedNode::resumeProcess);
+        cluster.runFor(SETTLE_TIME_MS);
+        for (SimulatedNode founder : founders) {
+            submitCommand(laterNodes.getFirst(), new Command.RemoveNode(founder.getNodeId()));
+            waitUntil(
+                    () -> cluster.getLatestState().getNode(founder.getNodeId()).isRemoved());
+        }
+        checkSecondHistory(backups, directoryOvertakes);
+    }
+
+    private void checkSecondHistory(List<DiskImage> backups, boolean directoryOvertakes) {
         probe.assertServing(cluster.getNodes());
         cluster.waitUntilIdle(TIMEOUT_MS);
         ReplicaHost currentVoter = getNode(FOUNDER_COUNT).getHost(SplitBrainProbe.SHARD_ID);
@@ -112,10 +139,13 @@ final class ReturningVotersScenarioTest {
         cluster.runFor(10 * SETTLE_TIME_MS);
         assertTrue(reportsConflict(), cluster::describeShards);
         discardSecondHistory();
-        if (replacedCount == 1) {
-            currentVoter.deliverInput(ShardReplica::forceVerification);
-            getNode(1).getHost(SplitBrainProbe.SHARD_ID).deliverInput(ShardReplica::forceVerification);
-        }
+        // A shard that had two founders as voters has now lost a majority of its disks.
+        cluster.getShards().stream()
+                .filter(shard -> shard.getHosts().stream()
+                                .filter(host -> founders.contains(host.getNode()))
+                                .count()
+                        == 2)
+                .forEach(SimulatedShard::forceRecovery);
         waitUntil(() -> probe.probeMachines(cluster.getNodes()));
     }
 

@@ -83,11 +83,32 @@ final class ReplicaSupervisor {
             if (stateIsNewer && assignedShardIds.contains(shardId)) {
                 createReplica(state.getShard(shardId), marker);
             }
-        } else if (stateIsNewer && !assignedShardIds.contains(shardId)) {
-            deleteReplica(marker);
-        } else if (openShardIds.add(shardId)) {
+            return;
+        }
+        if (openShardIds.add(shardId)) {
             host.openReplica(shardId);
         }
+        if (stateIsNewer && !assignedShardIds.contains(shardId)) {
+            deleteReplicaIfRemoved(marker);
+        }
+    }
+
+    private void deleteReplicaIfRemoved(Marker marker) {
+        int shardId = marker.shardId();
+        ShardRecord shard = state.findShard(shardId);
+        List<Integer> nodeIds = shard == null ? List.of() : shard.replicas().getNodeIds();
+        Runnable deletion = () -> {
+            if (marker.equals(markersByShardId.get(shardId))
+                    && !busyShardIds.contains(shardId)
+                    && !assignedShardIds.contains(shardId)) {
+                deleteReplica(marker);
+            }
+        };
+        host.submitToReplica(shardId, replica -> {
+            if (replica.checkRemoval(nodeIds)) {
+                host.executeTask(deletion);
+            }
+        });
     }
 
     private void createReplica(ShardRecord shard, @Nullable Marker tombstone) {

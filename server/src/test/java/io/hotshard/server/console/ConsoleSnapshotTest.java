@@ -79,6 +79,16 @@ class ConsoleSnapshotTest {
     }
 
     @Test
+    void showsConflictingHistoriesInStatus() throws IOException {
+        startCluster(3);
+        assertTrue(admin.getClusterStatus().healthy());
+        cluster.conflictingNodeIds.add(7);
+        String report = StatusReport.formatStatus(admin.getClusterStatus());
+        assertTrue(report.contains("NOT healthy"), report);
+        assertTrue(report.contains("shard 0: has two committed histories: node 0 differs from nodes [7]"), report);
+    }
+
+    @Test
     void summarizesThousandNodes() throws IOException {
         startCluster(1_000);
         cluster.unreachableNodeIds.addAll(List.of(123, 500, 501));

@@ -32,6 +32,8 @@ final class MockCluster implements AutoCloseable {
     final AtomicLong uptimeSeconds = new AtomicLong(100);
 
     final AtomicLong failingScheduledCallCount = new AtomicLong();
+    /** The nodes whose history conflicts with that of node 0. */
+    final Set<Integer> conflictingNodeIds = ConcurrentHashMap.newKeySet();
 
     private final int nodeCount;
     private final HttpServer server;
@@ -107,7 +109,7 @@ final class MockCluster implements AutoCloseable {
                 {"shardId": %d, "nodeId": %d, "serving": %b, "rowCount": 1000000, "engine": %s,
                  "history": {"conflictingShardIds": [], "uncheckedShardIds": []},
                  "replica": {"role": "%s", "term": 1, "verified": true, "followers": [%s],
-                  "outdatedNodeIds": [], "conflictingNodeIds": [],
+                  "outdatedNodeIds": [], "conflictingNodeIds": %s,
                   "membership": {"voterNodeIds": %s, "outgoingVoterNodeIds": []}}}""".formatted(
                         shardId,
                         nodeId,
@@ -115,6 +117,7 @@ final class MockCluster implements AutoCloseable {
                         formatEngine(shardId, shardId == nodeId ? uptimeSeconds.get() : 0),
                         leading ? "LEADER" : "FOLLOWER",
                         followers,
+                        nodeId == 0 ? conflictingNodeIds : Set.of(),
                         getReplicaNodeIds(shardId));
     }
 

@@ -1,0 +1,49 @@
+package io.hotshard.replication;
+
+import io.hotshard.replication.Message.RemovalQuery;
+import java.util.Collections;
+import java.util.List;
+
+/**
+ * Decides when a replica that the directory no longer lists may be deleted. One that has not seen its own removal can
+ * hold the only copy of a second history, so it first asks the listed voters, whose {@link PeerValidator} compares.
+ */
+final class RemovalCheck {
+    private final ReplicaContext context;
+    private final PeerValidator peerValidator;
+
+    private List<Integer> successorNodeIds = List.of();
+    /** The commit index of this replica when a successor last reported its removal, or -1. */
+    private long confirmedCommitIndex = -1;
+
+    RemovalCheck(ReplicaContext context, PeerValidator peerValidator) {
+        this.context = context;
+        this.peerValidator = peerValidator;
+    }
+
+    /** See {@link Replica#checkRemoval}. */
+    boolean checkRemoval(List<Integer> voterNodeIds) {
+        RemovalQuery query = new RemovalQuery(context.createHeader());
+        if (voterNodeIds.isEmpty()
+                || query.header().commitPoint().index() == 0
+                || !context.membership.getConfiguration().voterNodeIds().contains(context.options.nodeId())
+                || confirmedCommitIndex == context.applier.getCommitIndex()) {
+            return true;
+        }
+        successorNodeIds = voterNodeIds;
+        voterNodeIds.forEach(nodeId -> context.sendMessage(nodeId, query));
+        return false;
+    }
+
+    void handleRemovalNotice(int senderNodeId) {
+        if (successorNodeIds.contains(senderNodeId)) {
+            confirmedCommitIndex = context.applier.getCommitIndex();
+        }
+    }
+
+    /** Returns whether the successors have another history. This replica then stops extending its own. */
+    boolean isRetired() {
+        return !successorNodeIds.isEmpty()
+                && !Collections.disjoint(successorNodeIds, peerValidator.listConflictingNodeIds());
+    }
+}
