@@ -59,8 +59,8 @@ single transfer is an improvement.
 
 - **Formatting every new replica as a learner** failed 3 of 1,000 ticketing seeds (332, 883 and 900 at the time). The
   new member was promoted, lost its disk before the directory recorded that, and was formatted as a learner again. A
-  learner counts in no quorum, so after the others had restarted the shard waited for ever. Now only a node with a
-  tombstone is formatted as a learner; that is the only case in which the format protects anything.
+  learner counts in no quorum, so after the others had restarted the shard waited for ever. That format is gone:
+  now no empty replica counts, and such a shard needs `recover` ([replication.md](replication.md)).
 - **Clients never learned of a new replica** (found by reading). They fetched the directory only when a refusal carried
   a newer version, which a follower's refusal does not. They now also fetch it when a follower names an unknown leader,
   and once a second while a shard has no leader.

@@ -1,38 +1,75 @@
-# Replication: Raft when a restarted directory cannot be trusted
+# Replication: Raft when directories and processes can come back
 
 ## The problem
-Raft assumes that a replica restarts with everything that it fsynced. A restored backup, a truncated log or a new disk breaks that, and a restored copy looks valid. Suppose A and B store a commit, C lags, and B is restored while A is unreachable. Plain Raft lets B and C elect a leader without the commit.
+Raft assumes that a node ID is one process, which restarts with everything that it fsynced. A restored backup, a truncated log or a new disk breaks that, and a restored copy looks valid. Suppose A and B store a commit, C lags, and B is restored while A is unreachable. Plain Raft lets B and C elect a leader without the commit.
 
-**Fault model.** Any number of crashes, pauses and network faults. While it is stopped, a replica's directory can be emptied, damaged or replaced by any older copy, and its log and checkpoint can come from different times. Call it *damaged* from then until it is verified. Fewer than a majority of the voters are damaged at once, and nobody knows which.
+The first design (b3c411d) made a restarted replica *unverified* until it held an entry that was committed after its start, and required a verified majority or else all voters. Each replica said itself whether it was verified. The proof assumed that a process has stopped before its successor starts, and counted an empty disk against the fault limit of every former voter set. Two reproductions broke these assumptions, and each sold a seat twice:
+
+1. Node 2 is paused and replaced, and resumes. {0, new 2} and {1, old 2} are both verified majorities.
+2. The voters move from {0, 1, 2} to {0, 3, 4}. Node 0 is restored, 1 returns intact and 2 empty. They are "all voters".
+
+## Fault model
+Any number of crashes, pauses, network faults, and emptied or detectably damaged directories. Replaced processes, directories and voter sets can return at any time. Several processes can run with one node ID, and a frame can reach any or all of them. A directory can be copied, also while its process runs, and a copy's log and checkpoint can come from different times.
+
+Call an unverified process *suspect* if it runs on a copy, or on a directory of which a copy has been started. A restored directory is a copy. So is a founder's that is formatted again, one with undetected damage, and one of b3c411d that had been replaced before the upgrade. **The one limit: in a quorum of all voters, of the current or a former set, fewer than half are suspect.** Nobody knows which. Only those that rule 4 admits matter. Memory is never copied, so an incarnation is one process.
 
 ## The rules
-1. Each start draws a random incarnation. Every message carries the sender's incarnation and whether it is verified.
-2. A quorum is a majority of the voters that are all verified, or else all voters, provided that fewer than a majority are rejoining. Elections, commits, read rounds and check-quorum share one class, `Quorum`.
-3. A leader that learns of an unverified incarnation appends a no-op, its *incarnation entry*, and names it in its frames to that follower. The follower is verified once it holds that entry durably and knows that it is committed. A leader's own entry is the first of its term.
-4. A vote is stored for the candidate's incarnation and echoes it. Acknowledgements echo the leader's.
-5. When a follower's incarnation changes, the leader forgets what it had acknowledged.
-6. A replica that knows that it is empty or damaged is *rejoining* until it is verified. It does not stand, and as an unverified replica it counts only in a quorum of all voters. That flag is in the hard state, so another restart does not clear it.
+1. Each start draws a random incarnation. The hard state holds a *directory ID*, which an empty or damaged directory lacks. Every message carries both, and whether the sender is verified.
+2. The configuration holds a *registration* for each replica: an incarnation, a directory ID that the leader drew for it, and the ID with which the process started, if the previous registration accepted that one. A leader appends one when it hears from a new process. Like any configuration, it takes effect when it is appended.
+3. A process that holds its registration durably, and knows that it is committed, stores the new ID. From then on it is *verified*. The leader then appends a confirmation, which retires the previous ID.
+4. Whoever counts a quorum judges by its own latest configuration. A quorum is a majority of voters that present the registered incarnation and ID. Or it is all voters, each of which does that, or is unverified and presents an ID that the registration accepts. Elections, commits, read rounds and check-quorum share `Quorum` and `Registration.evaluateTrust`.
+5. A vote is stored for the candidate's incarnation and echoes it. Acknowledgements echo the leader's. When a follower's incarnation changes, the leader forgets what it had acknowledged.
+6. A verified process stops when its own log registers a successor, or when a peer that has committed such an entry refuses it. Safety does not depend on this.
 
-The entry has no payload. Storing the incarnation in it was the first plan, but a follower that installs a checkpoint skips entries, so checkpoints would have had to carry incarnations. What matters is only that the entry was created after the restart, and the leader can say that in a frame.
+Founders have a constant ID and directories of b3c411d another. The first leader registers them all, and its confirmations retire those IDs.
+
+So that rule 6 never stops a node's only process, a leader adopts a new incarnation only from a response to a frame that it created after it had heard from the current one. That proves that the new one was running later.
 
 ## Why this is safe
-This is an argument backed by tests, not a machine-checked proof. Raft needs one thing of two quorums: a common member that remembers the first when it joins the second.
+This is an argument backed by tests, not a machine-checked proof, and was reviewed against the code. It excludes forced verification. Raft needs one thing of two quorums: a common node whose second promise is made with the memory of the first. Call its two representatives *linked* if they are one process, or if one continues the other's directory.
 
-**All voters.** They include the whole earlier quorum, which is a majority and so has an undamaged member.
+**IDs.** An ID is assigned by one entry to one incarnation, and is presented only after that entry has committed. So a process that a configuration counts presents an ID whose entry is committed and in the counter's log. Two verified processes with one ID are the same process.
 
-A rejoining voter needs no argument of its own: it is a damaged voter that admits it. Its log may be disregarded for the same reason, so it compares a candidate only with what it knows to be committed. If it insisted on its uncommitted suffix, it would block every election, because it never stands. The limit on rejoining voters adds nothing inside the fault model; it keeps a shard unavailable when it is evident that the model has been exceeded.
+Take the first violation in time. It is a commit of entry X in term T with quorum Q1, and an election in a term U > T with quorum Q2, whose candidate lacks X. Choose the lowest such U, and for it the earliest commit. Two elections in one term, and a read round beside a later election, go the same way.
 
-**A verified majority.** It shares a member B with the earlier quorum. If B has not restarted since, it remembers. Otherwise its old incarnation b1 made the promise, and its new incarnation b2 holds an entry V that was created after b1 stopped and committed in a term W. By induction, V's quorum was sound. It remains to show that b2 honours each promise of b1.
+**Both counters know both IDs.** Let node n be in Q1 as process p with ID x, and in Q2 as process q with ID y.
+- The entry of x was committed before X, so the candidate holds it.
+- The entry of y is in the candidate's log, and was committed in a term W < U, since q knew of it when it voted. If W < T, the leader of T holds it. Otherwise W's leader held both it and X, and it precedes X, because the candidate lacks X. Again the leader of T holds it.
 
-- *b1 acknowledged entry X in term T, and the acknowledgement may still be in flight.* If W = T, X precedes V, since b1 saw X before V existed; so b2 holds X. If W > T, then W's election intersects X's quorum: either W's leader has X before V, or X can never commit. W < T is impossible, because T's election had finished before V was created, and one of its voters would have refused V. So a leader may count a delayed acknowledgement of b1 at any time. Incarnations therefore need no order, and a delayed response that makes the leader return to b1 costs a round trip and a no-op, not safety.
-- *b1 voted in term T, and the vote may still be in flight.* If W >= T, b2 has at least that term. It cannot vote again in T = W, because V makes its log newer than that of any candidate of T. If W < T, b2 has forgotten T, but T's candidate can no longer win. Each member of V's quorum acknowledged V before it saw T. The candidate's last position was fixed before V existed, and its term is at most W, or else an election above W would have blocked V. So each of them refuses.
-- *b1 was a candidate or the leader of T, and b2 stands in T again with another log.* Its voters stored b1 and refuse b2, and b2 ignores votes that echo b1. One position keeps one content.
-- *A deposed leader finds a follower that forgot the newer term.* That follower is unverified, and it can only be verified by a commit that the deposed leader cannot make.
-- *Frames addressed to b1 reach b2.* Their entries and commit indexes are still true. Their incarnation entry names b1, so it verifies nothing.
+**p and q are linked, or one is suspect.**
+- If x = y and both are verified, they are one process. Otherwise an unverified one found x at its start: in the other's directory, or in one that a copy separates from it.
+- Otherwise let y be the later ID; the reverse is symmetric. The configuration that counted p follows y's entry, and still accepts x. By rule 2, every registration since x was then for a process that started with x, y's included. By rule 4, p is unverified. So p and y's process both started with x: on one directory in turn, or on two, and then p is suspect.
 
-A vote's verified flag is taken when the logs are compared, not when the fsync completes.
+**The quorums share such a node.** Raft's argument for joint changes gives a voter set of which both are quorums. Two verified majorities share a node and have no suspect. A verified majority and all voters share a majority, of which fewer than half of the set are suspect. Two quorums of all voters each have fewer than half. In each case one node is linked. It acknowledged X and then refuses the candidate, or it voted in U and then refuses X.
 
-A higher term is saved only before a vote or an entry of that term. That spares a voter one of two fsyncs during failover, and forgetting a term in which nothing was promised is harmless.
+Nothing here says when a process stops, so delayed frames need no case of their own. Nor do former voter sets: the entry that left a set S is a commit by a quorum of S, and a stale candidate of S lacks it. In terms of membership, a registration is a joint change from the old process to the new one, in which neither counts. Several can be in flight, since each only removes a process until it commits.
+
+The details that "linked" relies on:
+- A vote's identity is taken when the logs are compared, not when the fsync completes.
+- A higher term is saved only before a vote or an entry of that term. That spares a voter one of two fsyncs during failover, and forgetting a term in which nothing was promised is harmless.
+- A restored candidate can stand in one term twice, with two logs. Its voters stored the first incarnation and refuse the second.
+
+## What cannot be prevented
+Start all voters of a set on copies that were taken since their last starts, and cut them off. Their disks and messages equal those after a power loss at the time of the copies, after which a shard must resume. The same holds if a minority of them are originals that stopped at that time. Founders that are all formatted again equal a new cluster. Only giving up the automatic restart would prevent these, so they are detected instead.
+
+An entry that registers a process without a verified majority starts a *timeline*, with a random ID. The configuration keeps the last 32, and every header names the sender's commit index and its timeline. If two replicas assign a committed index to different timelines, they refuse each other's messages and report that (`PeerValidator`). Neither log is overwritten, because no rule can know which history the operator values. Terms and indexes cannot do this, since both branches use the same next term.
+
+Branches with no common voter exchange no replication message. The independent review showed that the side with the older directory then deleted its replicas, evidence included, and that this could be the true side. Now a replica that has not logged its own removal is deleted only after the listed leader has compared the histories (`RemovalCheck`), and stops serving if they differ. Letting the agents trigger a comparison too was built and removed: the two directories merge, so no test needed it.
+
+The limit of detection: a restarted replica knows as committed only its checkpoint and its last verification. Later entries of a lost branch look like an uncommitted suffix, and are truncated unless their positions collide with the leader's.
+
+## Options for the identity
+These were reasoned about, not built.
+
+| Option | Why not |
+|---|---|
+| A fixed ID for each directory, as in Kafka's KIP-853 | A copy has the same ID, so a paused process and its clone both count. Three machines that were migrated in turn by copying, and later switched on again, are all voters. |
+| Only the incarnation in the log | Fixes the first case. The quorum of all voters consists of unknown incarnations, so it needs the directory. |
+| A start counter | A copy that restarts often overtakes its original. |
+| The process draws its own ID | It must be durable before the first message. And a process that is registered twice would prove the second commit with the first. |
+| One entry without a confirmation | A replaced directory would count until the next registration. |
+
+The price: an empty, damaged or outdated replica no longer completes the quorum of all voters, so a full restart with such a disk needs a forced verification. A start costs two entries and one more fsync, and a header has 32 more bytes, of which an append regains 16.
 
 ## Checkpoints and the log
 A checkpoint has a position P, after which the log is replayed, and an end E. Both are committed.
@@ -47,21 +84,20 @@ A checkpoint has a position P, after which the log is replayed, and an end E. Bo
 A follower never installs a checkpoint whose P its log holds, because the reset would discard acknowledged entries. For the same reason it accepts no entries during an installation.
 
 ## Forced verification
-It moves the term to the next multiple of 10^9 ([shard-history.md](shard-history.md#recovery)), so that the survivors reuse no term of the lost replicas. A lost replica that returns has its log truncated as usual. If its checkpoint holds lost entries, it detects the conflict and stops, and the error says to empty its directory. Forcing exactly the intact replicas loses nothing.
+It moves the term to the next multiple of 10^9 ([shard-history.md](shard-history.md#recovery)), so that the survivors reuse no term of the lost replicas. A lost replica that returns has its log truncated as usual. If it knows a lost entry to be committed, it is refused as another timeline, and `status` says to empty its directory. Forcing exactly the intact replicas loses nothing.
 
-At first a rejoining replica never voted, so a full power loss that also damaged one disk needed this command; 38% of the randomized seeds used it. Now no seed needs it in order to recover.
+A forced vote counts as verified only for a candidate whose log ends before that recovery, and the winner registers the forced voters as confirmed. So a forced process can be superseded like any other. The first version compared with the term in which the voter was forced; an empty replica had not yet learned the shard's term, and a second recovery failed.
 
-Three cases need an operator although the data exists:
-- A majority is rejoining.
-- A voter is restored to a copy from its time as a learner. It counts in no quorum until a leader verifies it; emptying its directory makes it an ordinary rejoining voter.
-- A survivor has the longest log of a forced majority but lacks its E. Its rows can never become consistent, so it cannot lead, and it refuses shorter logs. Its directory has to be emptied.
+`recover` first forced every replica that looked intact. With five voters, one restored and one empty, three of those four elected a leader without the only copy of a commit, in 27 of the reviewer's 50 seeds. It now forces a bare majority that includes the most recent log (`Survivor`).
+
+One more case needs an operator although the data exists. A survivor has the longest log of a forced majority but lacks its E. Its rows can never become consistent, so it cannot lead, and it refuses shorter logs. Its directory has to be emptied.
 
 A shard whose directories are all empty has no configuration, and forcing does not revive it.
 
 ## Membership
 A change has a version, so that a leader with a stale directory cannot undo a later change. Its steps:
 
-1. The leader streams to the new nodes as learners. They are in no log entry, so a different target simply replaces them. The price is that a new leader starts their catch-up again.
+1. The leader streams to the new nodes as learners. They are registered but in no voter set, so a different target simply replaces them. The price is that a new leader starts their catch-up again.
 2. When every learner is verified and caught up, and so is a majority of the new voters, it appends the joint entry.
 3. Once that commits, an outgoing leader transfers its leadership to a new voter. If none can take over, it keeps serving.
 4. A leader among the new voters appends the final entry, and stops sending to the removed nodes.
@@ -71,25 +107,6 @@ Handing over before the final entry means that a leader or candidate is always a
 A removed replica times out and asks for pre-votes. Its former peers ignore the request's term and answer with a removal notice, after which it is silent. They still consider a non-member whose log is at least as new when they have no leader, because it may be a voter whose entry they lack.
 
 **Storage.** The configuration is the last configuration entry of the log, or else the one in the checkpoint's manifest. The log keeps such entries in memory, also after opening. The first leader logs the founding voters as entry 1, so an empty replica learns them like any others. Keeping the configuration in the hard state was only reasoned about: a checkpoint restored beside an older hard state gives a candidate with a new log and old voters, whom the removed replicas would elect.
-
-### Why changes are safe
-Raft's argument for joint changes needs that two quorums of one voter set share a member that remembers. The quorum rule gives that for each half separately, and a verified replica stays verified across changes: the argument above uses only that its entry V is committed and that no earlier term can commit after a later election, and both hold under any configuration. A replica's configuration is a function of its log, so a restored disk is no more than a short log with the configuration that belongs to it.
-
-What is new is that *old* configurations stay dangerous. A stale replica, such as one that was cut off during its removal or restored from a copy, stands under an old voter set S. The change away from S was committed by a quorum of S, so a majority of S has a newer log and refuses. But removed replicas are deleted, and may be opened empty in order to be added again. So each member of that majority is in one of these states:
-
-| State | Effect on a quorum of S |
-|---|---|
-| It keeps its directory, or was added again and verified | It refuses the candidate, and has a higher term than a deposed leader. |
-| Deleted | It does not answer. It was not verified under S since, so no quorum includes it. |
-| Formatted as a learner | It counts in no quorum. This is the tombstone. |
-| Empty | It is rejoining. A whole majority in this state is no quorum. |
-| Restored, or founded again | It is unverified, so all of S must answer. |
-
-A verified majority of S is impossible, because it would contain a member of the first kind. All of S agree only if that whole majority is empty, restored or founded again, and at least one of them is not merely empty. So the fault model must hold for **every configuration that some replica or copy still holds**, not only for the current one; a replica that was deleted or formatted as a learner is not damaged. Founding a replica again is a restore to the oldest copy. A shard that once had a single voter has no such protection, and neither has one whose founders are founded again with other voters, so a node must not format a shard twice.
-
-**A hole in the earlier rule.** Acknowledgements of empty replicas used to count without limit in a quorum of all voters. With fixed voters that was inside the fault model. With changes, a paused leader whose followers had been removed and opened empty would have committed a second history, with no disk fault at all. The limit on rejoining voters therefore applies to commits and reads as well as to elections.
-
-A rejoining replica reports that it is verified only when its hard state says so durably. Otherwise a power loss after the joint entry could leave a voter that is still formatted as a learner.
 
 **Found by the randomized test.** A node was removed, deleted and added again within one term. A delayed response of its deleted replica reported it verified and caught up, so the leader promoted an empty learner. No commit was at risk, but the shard stopped. A link now ignores responses to frames that precede it. An abandoned learner also kept a partial checkpoint for ever; it now discards it after 25 election timeouts.
 
@@ -124,7 +141,7 @@ The frame counts are asserted by tests. The alternatives were only reasoned abou
 ## Tests
 `RandomizedFaultTest` runs the real log on an in-memory file system, with stand-in checkpoints. It passed 100,000 seeds with 25 million commits and 16 million confirmed reads; 38% of the seeds used forced verification. The suite runs 300.
 
-Each defect below was planted by itself. A scripted scenario catches every one. The random test is weak on defects that need a narrow interleaving.
+These figures are of the first design. Each defect below was planted by itself. A scripted scenario catches every one. The random test is weak on defects that need a narrow interleaving.
 
 | Planted defect | Failing seeds of 2,000 |
 |---|---|
@@ -138,7 +155,8 @@ Each defect below was planted by itself. A scripted scenario catches every one. 
 | A vote for an earlier incarnation counts | 0 |
 | An earlier incarnation's entry verifies | 0 |
 | Acknowledgements survive a follower's restart | 0 |
-| A rejoining replica votes | 0 |
 | Timers count the replica's own pause | 0 |
 
-A second variant of the test has seven nodes. It requests random sets of one to five voters, repeats stale requests, and deletes removed replicas, between the same faults. Of 100,000 seeds, one failed, with the delayed response described above. That seed and the last 56,000 passed with the fix; the other first 44,000 ran only before it. Scripted scenarios catch each of these planted defects: no limit on rejoining voters; a learner's acknowledgement counts; the outgoing half is ignored; a response to an earlier link counts; a non-member's term is adopted; a rejoining voter insists on its whole log; a learner is verified before that is durable; a fixed retention limit; a catch-up rate that ignores the log's.
+A second variant of the test has seven nodes. It requests random sets of one to five voters, repeats stale requests, and deletes removed replicas, between the same faults. Of 100,000 seeds, one failed, with the delayed response described above. That seed and the last 56,000 passed with the fix; the other first 44,000 ran only before it. Scripted scenarios catch each of these planted defects: a learner's acknowledgement counts; the outgoing half is ignored; a response to an earlier link counts; a non-member's term is adopted; a learner is verified before that is durable; a fixed retention limit; a catch-up rate that ignores the log's.
+
+`RandomizedReplacementTest` keeps replaced machines running on a second network, and moves machines between the two. Its first version formatted all founders again, and 3 of 300 seeds founded a second shard, which is how that case entered the fault model. It also showed that a leader names its timeline only after its first commit, so a follower checks its committed positions too.
