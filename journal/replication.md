@@ -159,4 +159,4 @@ These figures are of the first design. Each defect below was planted by itself. 
 
 A second variant of the test has seven nodes. It requests random sets of one to five voters, repeats stale requests, and deletes removed replicas, between the same faults. Of 100,000 seeds, one failed, with the delayed response described above. That seed and the last 56,000 passed with the fix; the other first 44,000 ran only before it. Scripted scenarios catch each of these planted defects: a learner's acknowledgement counts; the outgoing half is ignored; a response to an earlier link counts; a non-member's term is adopted; a learner is verified before that is durable; a fixed retention limit; a catch-up rate that ignores the log's.
 
-`RandomizedReplacementTest` keeps replaced machines running on a second network, and moves machines between the two. Its first version formatted all founders again, and 3 of 300 seeds founded a second shard, which is how that case entered the fault model. It also showed that a leader names its timeline only after its first commit, so a follower checks its committed positions too.
+`RandomizedReplacementTest` keeps replaced machines running on a second network, and moves machines between the two. Its first version formatted all founders again, and 3 of 300 seeds founded a second shard, which is how that case entered the fault model. It also showed that a leader names its timeline only after its first commit, so a follower checks its committed positions too. Its 100 seeds catch a process that counts before its registration commits. They miss one that is believed to be verified, which only a scripted scenario catches.

@@ -230,7 +230,7 @@ final class VerificationTest {
         cluster.waitUntil(100, () -> follower.log.getDurableIndex() >= index);
         oldAppends.forEach(cluster::deliverPacket);
         assertEquals(index, follower.replica.getCommitIndex());
-        assertFalse(cluster.runUntil(100, follower::isVerified));
+        assertFalse(cluster.runUntil(100, () -> follower.isVerified() || follower.superseded));
     }
 
     @Test
