@@ -432,6 +432,7 @@ public final class RaftReplica implements Replica {
                 getTerm(),
                 getLeaderNodeId(),
                 context.isVerified(),
+                RaftLog.getLastPosition(log).term(),
                 log.getLastIndex(),
                 getCommitIndex(),
                 getAppliedPosition().index(),

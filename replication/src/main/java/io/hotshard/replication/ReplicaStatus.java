@@ -17,6 +17,7 @@ public record ReplicaStatus(
         long term,
         int leaderNodeId,
         boolean verified,
+        long lastTerm,
         long lastIndex,
         long commitIndex,
         long appliedIndex,

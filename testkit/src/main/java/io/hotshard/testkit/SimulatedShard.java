@@ -6,7 +6,7 @@ import io.hotshard.engine.EngineStatistics;
 import io.hotshard.engine.RangeStatus;
 import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.replication.ReplicaStatus.Role;
-import java.util.ArrayList;
+import io.hotshard.replication.Survivor;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -112,7 +112,7 @@ final class SimulatedShard {
         }
     }
 
-    /** Does what 'recover --accept-data-loss' does: trusts the intact replicas, and rejoining ones up to a majority. */
+    /** Does what 'recover --accept-data-loss' does. */
     void forceRecovery() {
         List<ShardStatus> statuses = collectStatuses();
         if (statuses.size() == hosts.size()
@@ -122,20 +122,19 @@ final class SimulatedShard {
             List<Integer> nodeIds = statuses.stream().map(ShardStatus::nodeId).toList();
             hosts.forEach(host -> host.deliverInput(replica -> replica.adoptFoundingVoters(nodeIds)));
         }
-        List<ReplicaHost> trustedHosts = new ArrayList<>(selectHosts(role -> role != Role.REJOINING));
-        selectHosts(role -> role == Role.REJOINING).stream()
-                .limit(Math.max(0, hosts.size() / 2 + 1 - trustedHosts.size()))
-                .forEach(trustedHosts::add);
-        trustedHosts.forEach(host -> host.deliverInput(ShardReplica::forceVerification));
-    }
-
-    private List<ReplicaHost> selectHosts(Predicate<Role> condition) {
-        return hosts.stream()
-                .filter(host -> {
-                    ShardStatus status = host.findStatus();
-                    return status != null && condition.test(status.replica().role());
-                })
+        List<Survivor> survivors = statuses.stream()
+                .map(status -> new Survivor(
+                        status.nodeId(),
+                        status.replica().verified(),
+                        isExcluded(status.nodeId()),
+                        status.replica().lastTerm(),
+                        status.replica().lastIndex()))
                 .toList();
+        List<Integer> nodeIds =
+                hosts.stream().map(host -> host.getNode().getNodeId()).toList();
+        for (int nodeId : Survivor.selectForcedNodeIds(List.of(nodeIds), survivors)) {
+            hosts.get(nodeIds.indexOf(nodeId)).deliverInput(ShardReplica::forceVerification);
+        }
     }
 
     /** Returns whether the shard must elect a leader by itself, under every configuration that a replica holds. */

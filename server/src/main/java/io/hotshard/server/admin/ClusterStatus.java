@@ -122,7 +122,14 @@ public record ClusterStatus(
 
     /** One replica. caughtUp and lagEntries are the leader's view. */
     public record ReplicaSummary(
-            int nodeId, ReplicaState state, boolean verified, boolean caughtUp, long lagEntries, long commitIndex) {
+            int nodeId,
+            ReplicaState state,
+            boolean verified,
+            boolean caughtUp,
+            long lagEntries,
+            long commitIndex,
+            long lastTerm,
+            long lastIndex) {
         /** Returns whether the replica runs, whatever its role. */
         public boolean hasOpenState() {
             return state != ReplicaState.UNREACHABLE && state != ReplicaState.CLOSED;

@@ -163,19 +163,28 @@ final class ShardAssessment {
                 findReplicaReport(nodeId).map(ShardStatus::replica).orElse(null);
         if (replica == null) {
             ReplicaState state = reportsByNodeId.containsKey(nodeId) ? ReplicaState.CLOSED : ReplicaState.UNREACHABLE;
-            return new ReplicaSummary(nodeId, state, false, false, lagEntries, 0);
+            return new ReplicaSummary(nodeId, state, false, false, lagEntries, 0, 0, 0);
         }
-        if (leader == null && isOutdated(nodeId)) {
-            return new ReplicaSummary(nodeId, ReplicaState.REJOINING, false, false, 0, replica.commitIndex());
-        }
+        boolean outdated = leader == null && isOutdated(nodeId);
         boolean caughtUp = (leader != null && leader.nodeId() == nodeId)
                 || leaderView
                         .filter(view -> view.reachable() && view.caughtUp())
                         .isPresent();
-        boolean verified =
-                replica.verified() && leaderView.map(FollowerStatus::verified).orElse(true);
-        ReplicaState state = ReplicaState.valueOf(replica.role().name());
-        return new ReplicaSummary(nodeId, state, verified, caughtUp, lagEntries, replica.commitIndex());
+        boolean verified = !outdated
+                && replica.verified()
+                && leaderView.map(FollowerStatus::verified).orElse(true);
+        ReplicaState state = outdated
+                ? ReplicaState.REJOINING
+                : ReplicaState.valueOf(replica.role().name());
+        return new ReplicaSummary(
+                nodeId,
+                state,
+                verified,
+                caughtUp,
+                lagEntries,
+                replica.commitIndex(),
+                replica.lastTerm(),
+                replica.lastIndex());
     }
 
     /** A replica cannot tell that its directory is an old copy, but a candidate with a later log can. */

@@ -1,6 +1,7 @@
 package io.hotshard.server.cli;
 
 import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.replication.Survivor;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.ClusterStatus;
 import io.hotshard.server.admin.ClusterStatus.ReplicaState;
@@ -11,7 +12,6 @@ import io.hotshard.server.admin.NodeStatus;
 import io.hotshard.server.config.ConfigurationException;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -130,10 +130,6 @@ final class RecoverCommand extends ClusterCommand {
                 && shard.hasMajority(ReplicaSummary::hasOpenState);
     }
 
-    /**
-     * Returns the intact replicas, and only as many rejoining ones as a majority needs. More of those could elect one
-     * of themselves, which would erase the intact data.
-     */
     static List<Integer> selectTrustedNodeIds(ShardSummary shard) {
         List<Integer> runningNodeIds = shard.selectNodeIds(ReplicaSummary::hasOpenState);
         if (!shard.hasMajority(ReplicaSummary::hasOpenState)) {
@@ -141,19 +137,16 @@ final class RecoverCommand extends ClusterCommand {
                     + runningNodeIds + "; start a majority of voterSets=" + shard.voterSets()
                     + ", with an empty data directory where the disk is lost");
         }
-        List<Integer> rejoiningNodeIds = shard.selectNodeIds(replica -> replica.state() == ReplicaState.REJOINING);
-        List<Integer> trustedNodeIds = new ArrayList<>(runningNodeIds);
-        trustedNodeIds.removeAll(rejoiningNodeIds);
-        for (List<Integer> voters : shard.voterSets()) {
-            for (int nodeId : rejoiningNodeIds) {
-                if (voters.contains(nodeId)
-                        && !trustedNodeIds.contains(nodeId)
-                        && !ShardSummary.isMajority(List.of(voters), trustedNodeIds)) {
-                    trustedNodeIds.add(nodeId);
-                }
-            }
-        }
-        return trustedNodeIds;
+        List<Survivor> survivors = shard.replicas().stream()
+                .filter(ReplicaSummary::hasOpenState)
+                .map(replica -> new Survivor(
+                        replica.nodeId(),
+                        replica.verified(),
+                        replica.state() == ReplicaState.REJOINING,
+                        replica.lastTerm(),
+                        replica.lastIndex()))
+                .toList();
+        return Survivor.selectForcedNodeIds(shard.voterSets(), survivors);
     }
 
     private static String describeRisk(ShardSummary shard) {

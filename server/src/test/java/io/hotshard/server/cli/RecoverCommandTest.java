@@ -32,9 +32,19 @@ final class RecoverCommandTest {
         assertEquals(List.of(0, 2, 3), selectTrustedNodeIds(JOINT_VOTERS, FOLLOWER, UNREACHABLE, FOLLOWER, REJOINING));
     }
 
+    @Test
+    void trustsBareMajorityOfVerifiedReplicasAndTheMostRecentLog() {
+        List<ReplicaSummary> replicas = List.of(
+                new ReplicaSummary(0, FOLLOWER, true, false, 0, 0, 1, 5),
+                new ReplicaSummary(1, FOLLOWER, false, false, 0, 0, 1, 9),
+                new ReplicaSummary(2, FOLLOWER, false, false, 0, 0, 2, 7));
+        ShardSummary shard = new ShardSummary(0, false, null, 0, 0, 0, replicas, VOTERS, List.of(), null);
+        assertEquals(List.of(0, 2), RecoverCommand.selectTrustedNodeIds(shard));
+    }
+
     private static List<Integer> selectTrustedNodeIds(List<List<Integer>> voterSets, ReplicaState... states) {
         List<ReplicaSummary> replicas = IntStream.range(0, states.length)
-                .mapToObj(nodeId -> new ReplicaSummary(nodeId, states[nodeId], false, false, 0, 0))
+                .mapToObj(nodeId -> new ReplicaSummary(nodeId, states[nodeId], false, false, 0, 0, 0, 0))
                 .toList();
         return RecoverCommand.selectTrustedNodeIds(
                 new ShardSummary(0, false, null, 0, 0, 0, replicas, voterSets, List.of(), null));
