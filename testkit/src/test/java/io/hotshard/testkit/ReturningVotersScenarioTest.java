@@ -161,15 +161,12 @@ final class ReturningVotersScenarioTest {
     /** Makes the founders' directory change the record of shard 0, at a version that the other directory lacks. */
     private void overtakeCurrentDirectory() {
         long currentVersion = cluster.getLatestState().getVersion();
-        while (getNode(0).getState().getVersion() <= currentVersion) {
-            submitCommand(
-                    getNode(0),
-                    new Command.PutSetting(
-                            "version" + getNode(0).getState().getVersion(),
-                            new byte[0],
-                            Command.PutSetting.ANY_VERSION));
-        }
+        // A new controller starts a later epoch of versions.
+        founders.forEach(founder -> founder.crashProcess(false));
+        founders.forEach(SimulatedNode::startProcess);
+        cluster.runFor(SETTLE_TIME_MS);
         submitCommand(getNode(0), new Command.Isolate("partition:1"));
+        assertTrue(getNode(0).getState().getVersion() > currentVersion);
     }
 
     private boolean reportsConflict() {
