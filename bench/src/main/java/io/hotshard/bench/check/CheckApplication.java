@@ -1,19 +1,16 @@
 package io.hotshard.bench.check;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.hotshard.api.Application;
 import io.hotshard.api.Call;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.bench.executor.ApplicationJars;
 import io.hotshard.testkit.listappend.ListAppendApplication;
 import io.hotshard.ticketing.TicketingApplication;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.jar.JarEntry;
-import java.util.jar.JarOutputStream;
 import java.util.stream.Stream;
 
 /** Ticketing and list-append in one application, so that one cluster serves both checks and the benchmarks. */
@@ -23,10 +20,7 @@ public final class CheckApplication implements Application {
 
     /** Writes a jar that only names this class, which every node already has on its class path. */
     static void writeJar(Path path) throws IOException {
-        try (JarOutputStream jar = new JarOutputStream(Files.newOutputStream(path))) {
-            jar.putNextEntry(new JarEntry("META-INF/services/" + Application.class.getName()));
-            jar.write((CheckApplication.class.getName() + "\n").getBytes(UTF_8));
-        }
+        Files.write(path, ApplicationJars.createJar(CheckApplication.class));
     }
 
     @Override

@@ -4,11 +4,32 @@ import io.hotshard.api.Catalog;
 
 /** An application and a crowd's calls to it, for {@link ExecutorBenchmark}. */
 interface CallMix {
+    enum Kind {
+        SELLOUT(1, 2_000),
+        SALES(1, 1_000),
+        /** SALES with the wallets on eight shards. */
+        REMOTE(8, 400),
+        CHURN(8, 80);
+
+        final int shardCount;
+        final int attemptsPerMs;
+
+        Kind(int shardCount, int attemptsPerMs) {
+            this.shardCount = shardCount;
+            this.attemptsPerMs = attemptsPerMs;
+        }
+
+        boolean isEveryAttemptPaid() {
+            return this == SALES || this == REMOTE;
+        }
+    }
+
+    /** As long as the IDs of the cluster benchmark, since encoded sizes depend on that. */
+    long FIRST_ID = 1_800_000_000_000_000L;
+
     Catalog getCatalog();
 
-    int getShardCount();
-
-    int getAttemptsPerMs();
+    Kind getKind();
 
     /** Creates the rows that attemptCount attempts need. */
     void loadRows(InProcessClients clients, int attemptCount);

@@ -27,12 +27,13 @@ public final class ExecutorBenchmark {
             long ownerLogBytes) {}
 
     private static final int FAN_COUNT = 2_000_000;
+    private static final String SHOP_PREFIX = "shop-";
 
     private ExecutorBenchmark() {}
 
     /** Takes the name of a mix, an empty directory and the number of attempts to measure. */
     public static void main(String[] arguments) throws IOException {
-        CallMix mix = new TicketingMix(TicketingMix.Kind.valueOf(arguments[0].toUpperCase(Locale.ROOT)), FAN_COUNT);
+        CallMix mix = createMix(arguments[0]);
         Prefaulter.startPrefaulting(
                 Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory())::execute);
         try (LockstepThread leaderThread = new LockstepThread()) {
@@ -45,7 +46,7 @@ public final class ExecutorBenchmark {
     static Costs measureCosts(CallMix mix, int attemptCount, Path dataDirectory, Executor leaderThread)
             throws IOException {
         try (InProcessCluster cluster =
-                new InProcessCluster(mix.getCatalog(), mix.getShardCount(), dataDirectory, leaderThread)) {
+                new InProcessCluster(mix.getCatalog(), mix.getKind().shardCount, dataDirectory, leaderThread)) {
             InProcessClients clients = new InProcessClients(cluster);
             InProcessNode leader = cluster.getLeader();
             InProcessNode follower = cluster.getFollower();
@@ -80,10 +81,15 @@ public final class ExecutorBenchmark {
         }
     }
 
+    private static CallMix createMix(String name) throws IOException {
+        CallMix.Kind kind = CallMix.Kind.valueOf(name.replace(SHOP_PREFIX, "").toUpperCase(Locale.ROOT));
+        return name.startsWith(SHOP_PREFIX) ? new ShopMix(kind, FAN_COUNT) : new TicketingMix(kind, FAN_COUNT);
+    }
+
     private static void sendAttempts(CallMix mix, InProcessClients clients, int attemptCount) {
         for (int attemptNumber = 1; attemptNumber <= attemptCount; attemptNumber++) {
             mix.sendAttempt(clients);
-            if (attemptNumber % mix.getAttemptsPerMs() == 0) {
+            if (attemptNumber % mix.getKind().attemptsPerMs == 0) {
                 clients.runStep();
             }
         }

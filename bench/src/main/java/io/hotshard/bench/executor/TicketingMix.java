@@ -21,25 +21,6 @@ import org.apache.commons.rng.sampling.distribution.RejectionInversionZipfSample
 
 /** The hot event's calls of a built-in workload, without its background. */
 final class TicketingMix implements CallMix {
-    enum Kind {
-        SELLOUT(1, 2_000),
-        SALES(1, 1_000),
-        /** SALES with the wallets on eight shards. */
-        REMOTE(8, 400),
-        CHURN(8, 80);
-
-        private final int shardCount;
-        private final int attemptsPerMs;
-
-        Kind(int shardCount, int attemptsPerMs) {
-            this.shardCount = shardCount;
-            this.attemptsPerMs = attemptsPerMs;
-        }
-    }
-
-    /** As long as the IDs of the cluster benchmark, since encoded sizes depend on that. */
-    private static final long FIRST_ID = 1_800_000_000_000_000L;
-
     private static final int STADIUM_SEAT_COUNT = 60_000;
     private static final int SEATS_PER_ROW = 50;
     private static final int MAX_SECTION_SEAT_COUNT = 100_000;
@@ -68,19 +49,14 @@ final class TicketingMix implements CallMix {
     }
 
     @Override
-    public int getShardCount() {
-        return kind.shardCount;
-    }
-
-    @Override
-    public int getAttemptsPerMs() {
-        return kind.attemptsPerMs;
+    public Kind getKind() {
+        return kind;
     }
 
     @Override
     public void loadRows(InProcessClients clients, int attemptCount) {
         eventId = clients.findHotPartitionId(Tables.EVENT, FIRST_ID);
-        int seatCount = kind == Kind.SALES || kind == Kind.REMOTE ? attemptCount : STADIUM_SEAT_COUNT;
+        int seatCount = kind.isEveryAttemptPaid() ? attemptCount : STADIUM_SEAT_COUNT;
         for (int sectionIndex = 0; seatCount > 0; sectionIndex++) {
             int maxSeatCount =
                     sectionIndex < PREMIUM_SECTION_COUNT ? PREMIUM_SECTION_SEAT_COUNT : MAX_SECTION_SEAT_COUNT;

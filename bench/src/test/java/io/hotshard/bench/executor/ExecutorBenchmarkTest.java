@@ -10,8 +10,16 @@ import org.junit.jupiter.api.io.TempDir;
 final class ExecutorBenchmarkTest {
     @Test
     void passesAuditOfChurnAndChargesEveryRole(@TempDir Path dataDirectory) throws IOException {
-        ExecutorBenchmark.Costs costs = ExecutorBenchmark.measureCosts(
-                new TicketingMix(TicketingMix.Kind.CHURN, 5_000), 4_000, dataDirectory, Runnable::run);
+        assertEveryRoleCharged(new TicketingMix(CallMix.Kind.CHURN, 5_000), dataDirectory);
+    }
+
+    @Test
+    void passesAuditOfShopJarAndChargesEveryRole(@TempDir Path dataDirectory) throws IOException {
+        assertEveryRoleCharged(new ShopMix(CallMix.Kind.CHURN, 5_000), dataDirectory);
+    }
+
+    private static void assertEveryRoleCharged(CallMix mix, Path dataDirectory) throws IOException {
+        ExecutorBenchmark.Costs costs = ExecutorBenchmark.measureCosts(mix, 4_000, dataDirectory, Runnable::run);
         assertTrue(costs.leaderBytes() > 0 && costs.followerBytes() > 0 && costs.ownerBytes() > 0, costs::toString);
         assertTrue(costs.logBytes() > 0 && costs.ownerLogBytes() > 0, costs::toString);
     }
