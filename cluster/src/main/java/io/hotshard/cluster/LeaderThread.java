@@ -1,16 +1,16 @@
 package io.hotshard.cluster;
 
-/** What the leaders that run on one thread know of each other. Thread-safe. */
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The total call rate of the leaders that run on one thread. Thread-safe. */
 public final class LeaderThread {
-    private static final long REPORT_TIMEOUT_NS = 50_000_000;
+    private final AtomicLong callsPerSecond = new AtomicLong();
 
-    private volatile long reportExpiryNs = Long.MIN_VALUE;
-
-    void reportHotBacklog(long nowNs) {
-        reportExpiryNs = nowNs + REPORT_TIMEOUT_NS;
+    void addCallsPerSecond(long difference) {
+        callsPerSecond.addAndGet(difference);
     }
 
-    boolean hasHotBacklog(long nowNs) {
-        return nowNs < reportExpiryNs;
+    long getCallsPerSecond() {
+        return callsPerSecond.get();
     }
 }

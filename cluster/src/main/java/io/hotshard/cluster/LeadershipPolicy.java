@@ -17,7 +17,7 @@ final class LeadershipPolicy {
 
     /** An overloaded shard logs few batches, but large ones. */
     private static final int MAX_QUIET_BYTES = 64 * 1024;
-    /** If all threads are needed, or disks are full in turn, leadership moves no more often than this. */
+    /** If disks are full in turn, leadership moves no more often than this. */
     private static final long MIN_LEADERSHIP_NS = 2_000_000_000;
     /**
      * For this long after a membership change names another preferred leader, a busy shard is transferred too. It
@@ -28,31 +28,26 @@ final class LeadershipPolicy {
     private final ShardEngine engine;
     private final Replica replica;
     private final ResourceMonitor resources;
+    private final LeaderLoad load;
     private int preferredNodeId;
     private long reorderDeadlineNs = Long.MIN_VALUE;
     private BooleanSupplier warmingUp = () -> false;
-    private LeaderThread thread = new LeaderThread();
     private boolean draining;
-    private boolean quiet = true;
     private long nextCheckNs;
     private long lastBatchCount;
     private long lastLoggedBytes;
     private long servingSinceNs;
-    private long lastHotBacklogNs;
 
-    LeadershipPolicy(ShardEngine engine, ResourceMonitor resources) {
+    LeadershipPolicy(ShardEngine engine, ResourceMonitor resources, LeaderLoad load) {
         this.engine = engine;
         this.replica = engine.getReplica();
         this.resources = resources;
+        this.load = load;
         this.preferredNodeId = replica.getPreferredLeaderNodeId();
     }
 
     void watchWarmUp(BooleanSupplier warmingUp) {
         this.warmingUp = warmingUp;
-    }
-
-    void setThread(LeaderThread leaderThread) {
-        thread = leaderThread;
     }
 
     void startDraining() {
@@ -61,21 +56,23 @@ final class LeadershipPolicy {
     }
 
     void poll(long nowNs) {
-        yieldToHotShard(nowNs);
         if (nowNs < nextCheckNs) {
             return;
         }
         nextCheckNs = nowNs + (draining ? DRAIN_RETRY_INTERVAL_NS : CHECK_INTERVAL_NS);
-        quiet = engine.getLoggedBatchCount() - lastBatchCount <= MAX_QUIET_BATCH_COUNT
+        boolean quiet = engine.getLoggedBatchCount() - lastBatchCount <= MAX_QUIET_BATCH_COUNT
                 && engine.getLoggedBytes() - lastLoggedBytes <= MAX_QUIET_BYTES;
         lastLoggedBytes = engine.getLoggedBytes();
         lastBatchCount = engine.getLoggedBatchCount();
         boolean electable = !draining && !engine.isCatalogStale();
         replica.setElectable(electable);
         // No leader transfers to a last resort, so leadership does not circulate among full disks.
-        replica.setLastResort(resources.isOwnDiskFull()
-                || warmingUp.getAsBoolean()
-                || (!engine.isServing() && thread.hasHotBacklog(nowNs)));
+        replica.setLastResort(resources.isOwnDiskFull() || warmingUp.getAsBoolean());
+        load.updateRate(engine.countReplies(), nowNs);
+        if (!engine.isServing()) {
+            load.clearRate();
+        }
+        replica.setCompetingLoad(load.getCompetingCallsPerSecond());
         updatePreferredLeader(nowNs);
         if (!engine.isServing() || replica.isTransferringLeadership()) {
             servingSinceNs = nowNs;
@@ -84,26 +81,25 @@ final class LeadershipPolicy {
         long servingNs = nowNs - servingSinceNs;
         if (!electable || (resources.isOwnDiskFull() && servingNs >= MIN_LEADERSHIP_NS)) {
             replica.transferLeadership(Frames.NO_NODE);
-        } else if ((quiet || nowNs < reorderDeadlineNs)
-                && servingNs >= 2 * CHECK_INTERVAL_NS
-                && replica.getLeaderNodeId() != preferredNodeId) {
-            replica.transferLeadership(preferredNodeId);
+        } else if (servingNs >= 2 * CHECK_INTERVAL_NS) {
+            moveToBetterNode(quiet, nowNs);
         }
     }
 
     /**
-     * After a failover, the hot shard's new node also leads a shard of its own, which takes up to half of the thread.
+     * Of the leaders on one thread, the one with the most calls stays. The others leave for a node with at most half
+     * the load, and return only to one with no more load than their own, so no transfer causes its reverse.
      */
-    private void yieldToHotShard(long nowNs) {
-        if (engine.hasHotBacklog(nowNs)) {
-            thread.reportHotBacklog(nowNs);
-            lastHotBacklogNs = nowNs;
-        } else if (thread.hasHotBacklog(nowNs)
-                && !quiet
-                && engine.isServing()
-                && nowNs - Math.max(servingSinceNs, lastHotBacklogNs) >= MIN_LEADERSHIP_NS) {
-            servingSinceNs = nowNs;
-            replica.transferLeadership(Frames.NO_NODE);
+    private void moveToBetterNode(boolean quiet, long nowNs) {
+        long competingLoad = load.getCompetingCallsPerSecond();
+        boolean isPreferred = replica.getLeaderNodeId() == preferredNodeId;
+        if (!isPreferred && nowNs < reorderDeadlineNs) {
+            replica.transferLeadership(preferredNodeId);
+        } else if (!isPreferred && quiet) {
+            replica.transferLeadership(preferredNodeId, competingLoad);
+        }
+        if (competingLoad > load.getCallsPerSecond()) {
+            replica.transferLeadership(Frames.NO_NODE, competingLoad / 2);
         }
     }
 

@@ -45,6 +45,7 @@ public final class ShardReplica implements AutoCloseable {
     private final ShardEngine engine;
     private final Replica replica;
     private final CheckpointScheduler checkpoints;
+    private final LeaderLoad load = new LeaderLoad();
     private final LeadershipPolicy leadership;
 
     private ShardReplica(
@@ -101,7 +102,7 @@ public final class ShardReplica implements AutoCloseable {
                 environment.random().nextDouble(1, 1.5),
                 environment.checkpointPermit(),
                 resources);
-        this.leadership = new LeadershipPolicy(engine, resources);
+        this.leadership = new LeadershipPolicy(engine, resources, load);
     }
 
     /**
@@ -206,9 +207,9 @@ public final class ShardReplica implements AutoCloseable {
         resources.setNodeBudget(budget);
     }
 
-    /** Makes this replica hand over its leadership when another leader on thread has a hot partition's backlog. */
+    /** Makes this replica yield to a busier leader on thread. Call it before the first poll. */
     public void joinLeaderThread(LeaderThread thread) {
-        leadership.setThread(thread);
+        load.setThread(thread);
     }
 
     /** Leaves leadership to other replicas, if any can take it, for as long as warmingUp returns true. */
@@ -285,6 +286,7 @@ public final class ShardReplica implements AutoCloseable {
     public void close() {
         checkpoints.releasePermit();
         resources.chargeNodeBudget(0);
+        load.clearRate();
         log.close();
         store.close();
     }

@@ -74,11 +74,9 @@ public final class ShardEngine implements StateMachine {
         return leader == null || leader.isBetweenBatches();
     }
 
-    /** Returns whether this leader's executor is running, and far behind the calls of one partition. */
-    public boolean hasHotBacklog(long nowNs) {
-        return leader != null
-                && nowNs >= stalledUntilNs
-                && queue.getQueuedCallCount() + queue.countSenderBacklog() >= 10_000;
+    /** Returns the number of replies that this replica has released as a leader. */
+    public long countReplies() {
+        return pipelineStatistics.countReplies();
     }
 
     public long getLoggedBytes() {

@@ -8,25 +8,29 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when each follower is sent new entries. The followers that complete a quorum get them at once. The others
  * get several in one frame, and so share one fsync among them, unless a commit is overdue. The first to acknowledge
- * then takes the slow follower's position, so a busy node ends up outside the quorums. See journal/threading.md.
+ * then takes the slow follower's position. Among equals, the one on the less loaded node comes first. See
+ * journal/threading.md.
  */
 final class EntrySender {
     /** The least time between two frames to a follower that no commit waits for. */
     static final long DEFERRAL_NS = 6_000_000;
+    /** The same for a follower whose node has over twice the load of the preferred follower's. */
+    static final long BUSY_NODE_DEFERRAL_NS = 20_000_000;
 
     /** With this many bytes in a frame, a further delay would save little. */
     private static final int MAX_DEFERRED_BYTES = 256 * 1024;
 
     private static final Comparator<Replicator> PREFERENCE = Comparator.comparing(Replicator::canAcknowledgePromptly)
             .thenComparingLong(Replicator::getDurableIndex)
-            .reversed();
+            .reversed()
+            .thenComparingLong(Replicator::getCompetingLoad);
 
     private final ReplicaContext context;
     private final Replicators replicators;
     private final CommitTimer commitTimer = new CommitTimer();
 
     private Replicator[] rankedReplicators = {};
-    /** The sort is stable, so of two followers that hold the same entries, the earlier to report them stays first. */
+    /** The sort is stable, so of two followers with the same entries and load, the earlier to report stays first. */
     private Replicator[] preferredReplicators = {};
 
     EntrySender(ReplicaContext context, Replicators replicators) {
@@ -75,9 +79,11 @@ final class EntrySender {
         if (unsentBytes == 0) {
             return Long.MAX_VALUE;
         }
+        boolean busy = replicator.getCompetingLoad() > 2 * preferredReplicators[0].getCompetingLoad();
+        long deferralNs = busy ? BUSY_NODE_DEFERRAL_NS : DEFERRAL_NS;
         return unsentBytes >= MAX_DEFERRED_BYTES
                 ? 0
-                : Math.min(replicator.getLastEntrySendNs() + DEFERRAL_NS, commitTimer.getOverdueTimeNs());
+                : Math.min(replicator.getLastEntrySendNs() + deferralNs, commitTimer.getOverdueTimeNs());
     }
 
     /** Returns the last frame that any follower was sent. */

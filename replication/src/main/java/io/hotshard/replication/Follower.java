@@ -224,7 +224,8 @@ final class Follower implements Role {
                 context.clock.getWallTimeMs(),
                 context.canStandForElection() && !context.isLastResort(),
                 context.isOutOfMemory(),
-                context.isDiskFull());
+                context.isDiskFull(),
+                context.getCompetingLoad());
     }
 
     @Override

@@ -12,6 +12,10 @@ final class LeadershipTransfer {
     /** The leader's disk is too slow if an entry is not durable on it this many election timeouts after its commit. */
     private static final int DISK_LAG_FACTOR = 2;
 
+    private static final Comparator<Replicator> PREFERENCE = Comparator.comparingLong(Replicator::getCompetingLoad)
+            .reversed()
+            .thenComparingLong(Replicator::getDurableIndex);
+
     private final ReplicaContext context;
     private final Replicators replicators;
 
@@ -32,6 +36,11 @@ final class LeadershipTransfer {
 
     /** Starts a transfer to nodeId, or to the best follower for Frames.NO_NODE. Returns whether one is running. */
     boolean startTransfer(int nodeId) {
+        return startTransfer(nodeId, Long.MAX_VALUE);
+    }
+
+    /** Does the same, but only to a follower whose competing load is at most maxLoad. */
+    boolean startTransfer(int nodeId, long maxLoad) {
         if (target != null) {
             return nodeId == Frames.NO_NODE || nodeId == target.getNodeId();
         }
@@ -40,7 +49,8 @@ final class LeadershipTransfer {
                 .filter(replicator -> voterNodeIds.contains(replicator.getNodeId()))
                 .filter(replicator -> nodeId == Frames.NO_NODE || nodeId == replicator.getNodeId())
                 .filter(Replicator::canTakeOver)
-                .max(Comparator.comparingLong(Replicator::getDurableIndex))
+                .filter(replicator -> replicator.getCompetingLoad() <= maxLoad)
+                .max(PREFERENCE)
                 .orElse(null);
         abortDeadlineNs = context.getNowNs() + context.electionTimeoutNs;
         resendDeadlineNs = 0;

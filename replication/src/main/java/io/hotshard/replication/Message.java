@@ -67,7 +67,8 @@ sealed interface Message {
             long wallTimeMs,
             boolean electable,
             boolean outOfMemory,
-            boolean diskFull)
+            boolean diskFull,
+            long competingLoad)
             implements Message {}
 
     /** How many chunks of a checkpoint a follower has received in order, and how many of those it has written. */

@@ -235,6 +235,7 @@ final class MessageCodec {
         writer.writeBoolean(response.electable());
         writer.writeBoolean(response.outOfMemory());
         writer.writeBoolean(response.diskFull());
+        writer.writeLong(response.competingLoad());
     }
 
     private static AppendResponse readAppendResponse(ByteReader reader, Header header) {
@@ -249,7 +250,8 @@ final class MessageCodec {
                 reader.readLong(),
                 reader.readBoolean(),
                 reader.readBoolean(),
-                reader.readBoolean());
+                reader.readBoolean(),
+                readCounter(reader));
     }
 
     private static void writePosition(ByteWriter writer, LogPosition position) {

@@ -317,9 +317,9 @@ public final class RaftReplica implements Replica {
     }
 
     @Override
-    public boolean transferLeadership(int nodeId) {
+    public boolean transferLeadership(int nodeId, long maxLoad) {
         prepareForInput();
-        return role instanceof Leader leader && leader.getTransfer().startTransfer(nodeId);
+        return role instanceof Leader leader && leader.getTransfer().startTransfer(nodeId, maxLoad);
     }
 
     @Override
@@ -361,6 +361,11 @@ public final class RaftReplica implements Replica {
     @Override
     public void setLastResort(boolean lastResort) {
         context.setLastResort(lastResort);
+    }
+
+    @Override
+    public void setCompetingLoad(long load) {
+        context.setCompetingLoad(load);
     }
 
     @Override

@@ -57,7 +57,12 @@ public interface Replica {
      * Starts handing leadership to nodeId, or to the best follower for -1. Returns false if no such follower is
      * reachable, verified and nearly caught up.
      */
-    boolean transferLeadership(int nodeId);
+    default boolean transferLeadership(int nodeId) {
+        return transferLeadership(nodeId, Long.MAX_VALUE);
+    }
+
+    /** Does the same, but only to a follower whose {@link #setCompetingLoad competing load} is at most maxLoad. */
+    boolean transferLeadership(int nodeId, long maxLoad);
 
     /** Returns whether a transfer is in progress. The state machine should start no new batch meanwhile. */
     boolean isTransferringLeadership();
@@ -91,6 +96,12 @@ public interface Replica {
 
     /** While true, this replica stands for election only after all others had their turn, and takes no transfer. */
     void setLastResort(boolean lastResort);
+
+    /**
+     * Reports how much other work this replica's node has, in a unit that all replicas share. A leader prefers its
+     * less loaded followers, in its quorum and as its successor.
+     */
+    void setCompetingLoad(long load);
 
     /** Sets what this replica reports to its leader. It keeps accepting entries. */
     void setOutOfMemory(boolean outOfMemory);

@@ -39,6 +39,7 @@ final class ReplicaContext {
 
     private boolean electable = true;
     private boolean lastResort;
+    private long competingLoad;
     private boolean outOfMemory;
     private boolean diskFull;
     private boolean installingCheckpoint;
@@ -234,6 +235,14 @@ final class ReplicaContext {
 
     boolean isDiskFull() {
         return diskFull;
+    }
+
+    void setCompetingLoad(long competingLoad) {
+        this.competingLoad = competingLoad;
+    }
+
+    long getCompetingLoad() {
+        return competingLoad;
     }
 
     boolean isLastResort() {

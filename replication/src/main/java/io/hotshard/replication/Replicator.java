@@ -31,6 +31,7 @@ final class Replicator {
     private Identity identity;
     private boolean electable;
     private boolean outOfMemory;
+    private long competingLoad;
     private boolean diskFull;
     private long durableIndex;
     private long answeredSequence;
@@ -139,6 +140,10 @@ final class Replicator {
         return diskFull && isReachable();
     }
 
+    long getCompetingLoad() {
+        return competingLoad;
+    }
+
     boolean canTakeOver() {
         return isVerified() && electable && isCaughtUp();
     }
@@ -213,6 +218,7 @@ final class Replicator {
             clock.handleResponse(response.sequence(), response.wallTimeMs(), context.clock.readMonotonicNs());
             electable = response.electable();
             outOfMemory = response.outOfMemory();
+            competingLoad = response.competingLoad();
             diskFull = response.diskFull();
         }
         durableIndex = Math.max(durableIndex, response.durableIndex());

@@ -42,6 +42,20 @@ class DeferredFollowerTest {
     }
 
     @Test
+    void defersFollowerOnBusyNodeUntilItIsNeeded() {
+        appendOneBatchPerMs();
+        int busyNodeId = countAppends(1) > countAppends(2) ? 1 : 2;
+        cluster.getNode(busyNodeId).replica.setCompetingLoad(100_000);
+        cluster.runForMs(100);
+        appends.clear();
+        assertEquals(0, appendOneBatchPerMs(), "late commits");
+        assertTrue(countAppends(busyNodeId) <= BATCH_COUNT / 15, "frameCount=" + countAppends(busyNodeId));
+
+        cluster.getNode(3 - busyNodeId).setLogStalled(true);
+        assertFewLateCommits();
+    }
+
+    @Test
     void defersNoFollowerWhileOwnLogStalls() {
         appendOneBatchPerMs();
         leader.setLogStalled(true);

@@ -119,6 +119,7 @@ final class ReplicaHost {
                             cluster.getCatalog(),
                             cluster.getOptions().shardOptions())
                     .openReplica(shardId, node.getState(), environment);
+            replica.joinLeaderThread(node.getLeaderThread());
             openCount++;
             pollTimer.requestPoll();
         } catch (IOException e) {

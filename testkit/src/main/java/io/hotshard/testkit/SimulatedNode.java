@@ -2,6 +2,7 @@ package io.hotshard.testkit;
 
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
+import io.hotshard.cluster.LeaderThread;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.relay.RelayOptions;
 import io.hotshard.engine.ClientConnection;
@@ -37,6 +38,7 @@ final class SimulatedNode implements Clock, PeerNetwork {
     private final @Nullable SimulatedAgent agent;
     private final TrafficMeter traffic = new TrafficMeter();
     private final SimulatedCpu cpu;
+    private final LeaderThread leaderThread = new LeaderThread();
     private @Nullable SimulatedRelay relay;
     private boolean restartsDisabled;
     private boolean running;
@@ -87,6 +89,10 @@ final class SimulatedNode implements Clock, PeerNetwork {
 
     SimulatedCpu getCpu() {
         return cpu;
+    }
+
+    LeaderThread getLeaderThread() {
+        return leaderThread;
     }
 
     int getNodeId() {

@@ -2,47 +2,89 @@ package io.hotshard.testkit;
 
 import static io.hotshard.testkit.TicketingScenario.awaitMaxLatencyMs;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
-import io.hotshard.cluster.LeaderThread;
 import io.hotshard.ticketing.Balance;
 import io.hotshard.ticketing.DepositRequest;
 import io.hotshard.ticketing.Functions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 
-/** Node 0 leads the hot shard 0 and crashes. Node 1 takes over, and already leads shard 1. */
+/** Three nodes hold four shards, so node 0 is the preferred leader of both shard 0 and shard 3. */
 final class LeaderThreadTest {
-    @ParameterizedTest(name = "hotCallCount={0}, isShardOneBusy={1}")
-    @CsvSource({"30000,true,false", "30000,false,true", "3000,true,true"})
-    void handsBusyShardAwayOnlyForHotBacklog(int hotCallCount, boolean isShardOneBusy, boolean expectsSameNode) {
-        try (TicketingScenario scenario = new TicketingScenario(1, 4, 2)) {
-            LeaderThread thread = new LeaderThread();
-            SimulatedNode node = scenario.cluster.getNodes().get(1);
-            node.getHosts().forEach(host -> host.deliverInput(replica -> replica.joinLeaderThread(thread)));
-            // Node 2 then stands for election after node 1.
-            scenario.cluster.getNodes().get(2).getHost(0).deliverInput(replica -> replica.watchWarmUp(() -> true));
-            DepositRequest hotDeposit = new DepositRequest(scenario.createWallets(0, 1)[0], 1);
-            DepositRequest otherDeposit = new DepositRequest(scenario.createWallets(1, 1)[0], 1);
-            List<SimulatedShard> shards = scenario.cluster.getShards();
-            List<Supplier<CallOutcome<Balance>>> calls = new ArrayList<>();
-            scenario.runOpenLoop(3_000, ms -> {
-                if (isShardOneBusy) {
-                    calls.add(scenario.submitCall(Functions.DEPOSIT_FUNDS, otherDeposit));
-                }
-                if (ms == 2_500) {
-                    shards.getFirst().findLeader().getNode().crashProcess(false);
-                    for (int count = 0; count < hotCallCount; count++) {
-                        calls.add(scenario.submitCall(Functions.DEPOSIT_FUNDS, hotDeposit));
-                    }
-                }
-            });
+    private static final List<Integer> PREFERRED_NODE_IDS = List.of(0, 1, 2, 0);
 
-            assertEquals(node, shards.getFirst().findLeader().getNode());
-            assertEquals(expectsSameNode, shards.getLast().findLeader().getNode() == node);
-            awaitMaxLatencyMs(calls);
+    @AutoClose
+    private final TicketingScenario scenario = new TicketingScenario(1, 3, 4);
+
+    private final List<DepositRequest> deposits = IntStream.range(0, 4)
+            .mapToObj(shardId -> new DepositRequest(scenario.createWallets(shardId, 1)[0], 1))
+            .toList();
+
+    @BeforeEach
+    void waitForPreferredLeaders() {
+        scenario.cluster.runFor(2_000);
+        assertEquals(PREFERRED_NODE_IDS, getLeaderNodeIds());
+    }
+
+    @Test
+    void movesOtherShardAwayOnceForManyBurstsAndBackAfterwards() {
+        long startTermSum = sumTerms();
+        runDeposits(750, 20, 0, 0, 1);
+        assertEquals(0, getLeaderNodeIds().getFirst());
+        assertNotEquals(0, getLeaderNodeIds().getLast());
+
+        for (int burst = 0; burst < 3; burst++) {
+            scenario.cluster.runFor(1_500);
+            runDeposits(500, 20, 0, 0, 0);
         }
+        assertEquals(startTermSum + 1, sumTerms());
+
+        scenario.cluster.runFor(5_000);
+        assertEquals(PREFERRED_NODE_IDS, getLeaderNodeIds());
+    }
+
+    @Test
+    void movesNothingUnderLightLoad() {
+        long startTermSum = sumTerms();
+        runDeposits(1_000, 5, 0, 0, 1);
+        assertEquals(startTermSum, sumTerms());
+    }
+
+    @Test
+    void movesNothingIfOtherNodesAreNearlyAsBusy() {
+        long startTermSum = sumTerms();
+        runDeposits(750, 0, 12, 12, 0);
+        runDeposits(1_000, 20, 12, 12, 1);
+        assertEquals(startTermSum, sumTerms());
+    }
+
+    private void runDeposits(int durationMs, int... callsPerMsByShardId) {
+        List<Supplier<CallOutcome<Balance>>> calls = new ArrayList<>();
+        scenario.runOpenLoop(durationMs, _ -> {
+            for (int shardId = 0; shardId < deposits.size(); shardId++) {
+                for (int count = 0; count < callsPerMsByShardId[shardId]; count++) {
+                    calls.add(scenario.submitCall(Functions.DEPOSIT_FUNDS, deposits.get(shardId)));
+                }
+            }
+        });
+        awaitMaxLatencyMs(calls);
+    }
+
+    private List<Integer> getLeaderNodeIds() {
+        return scenario.cluster.getShards().stream()
+                .map(shard -> shard.findLeader().getNode().getNodeId())
+                .toList();
+    }
+
+    private long sumTerms() {
+        return scenario.cluster.getShards().stream()
+                .mapToLong(shard -> shard.findLeader().findStatus().replica().term())
+                .sum();
     }
 }

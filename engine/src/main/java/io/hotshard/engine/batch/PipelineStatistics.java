@@ -21,6 +21,10 @@ public final class PipelineStatistics {
         latencyBucketCounts[Math.min(bucket, LATENCY_BUCKET_COUNT - 1)] += replyCount;
     }
 
+    public long countReplies() {
+        return Arrays.stream(latencyBucketCounts).sum();
+    }
+
     public long getBatchCount() {
         return batchCount;
     }

@@ -175,9 +175,9 @@ final class AgentHost implements NodeHost {
             data.openShardFiles(shardId);
             ShardReplica opened = replicaFactory.get().openReplica(shardId, state, createEnvironment(replicaDisk));
             opened.watchWarmUp(warmingUp);
+            opened.joinLeaderThread(leaderThread);
             if (shardId != DirectoryShard.SHARD_ID) {
                 opened.joinMemoryBudget(memoryBudget);
-                opened.joinLeaderThread(leaderThread);
             }
             return opened;
         };

@@ -1,0 +1,48 @@
+package io.hotshard.cluster;
+
+/** Measures the call rate of one replica while it leads, and compares it with the other leaders of its thread. */
+final class LeaderLoad {
+    /** Leaders with fewer calls leave most of their thread idle. */
+    private static final long MIN_COMPETING_CALLS_PER_SECOND = 10_000;
+    /** The rate rises at once, and falls with this time constant, so that leadership does not move between bursts. */
+    private static final double DECAY_NS = 5e9;
+
+    private LeaderThread thread = new LeaderThread();
+    private long callsPerSecond;
+    private long lastReplyCount;
+    private long lastUpdateNs;
+
+    /** Call it before the first update. */
+    void setThread(LeaderThread leaderThread) {
+        thread = leaderThread;
+    }
+
+    long getCallsPerSecond() {
+        return callsPerSecond;
+    }
+
+    /** Returns the call rate of the thread's other leaders, or 0 if it is too low to delay this replica. */
+    long getCompetingCallsPerSecond() {
+        long otherCallsPerSecond = thread.getCallsPerSecond() - callsPerSecond;
+        return otherCallsPerSecond >= MIN_COMPETING_CALLS_PER_SECOND ? otherCallsPerSecond : 0;
+    }
+
+    /** replyCount is the total since the replica opened. */
+    void updateRate(long replyCount, long nowNs) {
+        long elapsedNs = Math.max(1, nowNs - lastUpdateNs);
+        double measuredRate = (replyCount - lastReplyCount) * 1e9 / elapsedNs;
+        setRate((long) Math.max(measuredRate, callsPerSecond * (1 - elapsedNs / DECAY_NS)));
+        lastReplyCount = replyCount;
+        lastUpdateNs = nowNs;
+    }
+
+    /** Call it when the replica no longer leads. */
+    void clearRate() {
+        setRate(0);
+    }
+
+    private void setRate(long newCallsPerSecond) {
+        thread.addCallsPerSecond(newCallsPerSecond - callsPerSecond);
+        callsPerSecond = newCallsPerSecond;
+    }
+}
