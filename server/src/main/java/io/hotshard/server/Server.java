@@ -109,11 +109,6 @@ public final class Server implements AutoCloseable {
         return node.getFatalError();
     }
 
-    /** See {@link Node#startCoreReservation}. */
-    public void startCoreReservation() {
-        node.startCoreReservation();
-    }
-
     /** Hands the node's leaderships to other nodes, so that {@link #close} interrupts no shard. */
     public void drainReplicas() {
         node.drainReplicas();

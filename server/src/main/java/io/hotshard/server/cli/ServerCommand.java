@@ -27,7 +27,6 @@ final class ServerCommand extends BaseCommand {
         Security.setProperty("networkaddress.cache.negative.ttl", DNS_CACHE_SECONDS);
         Path directory = Files.isRegularFile(configPath) ? configPath.resolveSibling(".") : configPath;
         Server server = Server.startServer(new NodeDirectory(directory));
-        server.startCoreReservation();
         // Everything acknowledged is on disk, so the process exits without closing its replicas.
         Runtime.getRuntime().addShutdownHook(new Thread(server::drainReplicas, "drain"));
         throw new ConfigurationException(server.getFatalError().join());

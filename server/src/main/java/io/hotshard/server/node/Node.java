@@ -98,11 +98,6 @@ public final class Node implements AutoCloseable {
         return peers.getProcess().getFatalError();
     }
 
-    /** Lets a busy leader take a CPU from all other threads of the process, which must run no other node. */
-    public void startCoreReservation() {
-        loops.startCoreReservation();
-    }
-
     /** Listens on the HTTP port. installer adds the handlers of each connection. */
     public void bindHttpPort(Consumer<ChannelPipeline> installer) {
         ConnectionLimit limit = new ConnectionLimit(config.getIntSetting(Setting.MAX_CLIENT_CONNECTIONS));

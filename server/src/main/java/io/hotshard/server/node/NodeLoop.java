@@ -71,10 +71,6 @@ final class NodeLoop implements Executor {
         return busyPercent;
     }
 
-    CpuMeter createCpuMeter() {
-        return CpuMeter.createForThread(thread);
-    }
-
     boolean isCurrentThread() {
         return eventLoop.inEventLoop();
     }
@@ -108,7 +104,7 @@ final class NodeLoop implements Executor {
     }
 
     private void runIterations() {
-        CpuMeter meter = createCpuMeter();
+        CpuMeter meter = CpuMeter.createForThread(thread);
         var _ = eventLoop.scheduleWithFixedDelay(
                 () -> busyPercent = meter.measureBusyPercent(), LOAD_PERIOD_NS, LOAD_PERIOD_NS, TimeUnit.NANOSECONDS);
         while (!eventLoop.isTerminated()) {

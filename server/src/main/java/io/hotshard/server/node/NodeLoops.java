@@ -57,13 +57,6 @@ final class NodeLoops {
         return new ReplicaPlacement(replicaLoop, loops.size() == 2 ? loops.getFirst() : replicaLoop);
     }
 
-    /** Only on two loops is there one that runs all leaders and no client's socket. */
-    void startCoreReservation() {
-        if (loops.size() == 2) {
-            CoreReservation.startReserving(loops.getLast(), loops.getFirst());
-        }
-    }
-
     void stopLoops() {
         // A closing peer connection reports to the replica loops, so they stop last.
         loops.forEach(NodeLoop::stopLoop);

@@ -76,7 +76,7 @@ public final class ThreadScheduling {
         }
     }
 
-    static MethodHandle findFunction(String name, FunctionDescriptor descriptor, Linker.Option... options) {
+    private static MethodHandle findFunction(String name, FunctionDescriptor descriptor, Linker.Option... options) {
         Linker linker = Linker.nativeLinker();
         return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), descriptor, options);
     }
