@@ -88,7 +88,7 @@ final class AgentHost implements NodeHost {
         memoryBudget = new RowMemoryBudget(config.getSetting(Setting.ROW_MEMORY_BYTES));
         router = new FrameRouter(nodeId, this::receiveControlFrame);
         peers = new PeerLinks(name, config, tls, loops.getPeerLoop(), router, faults);
-        cpuMeter = CpuMeter.createForProcess(config.getIntSetting(Setting.EVENT_LOOP_COUNT));
+        cpuMeter = new CpuMeter(config.getIntSetting(Setting.EVENT_LOOP_COUNT));
         thread = new AgentThread(name + "-agent", this::pollAgent);
         disk = new ThreadDisk(
                 data.openAgentFiles(),
@@ -168,9 +168,8 @@ final class AgentHost implements NodeHost {
             loopIndex++;
         }
         loopIndexesByShardId.put(shardId, loopIndex);
-        ReplicaPlacement placement = loops.getPlacement(loopIndex);
-        LeaderThread leaderThread =
-                leaderThreadsByLoop.computeIfAbsent(placement.leaderLoop(), _ -> new LeaderThread());
+        NodeLoop loop = loops.getReplicaLoop(loopIndex);
+        LeaderThread leaderThread = leaderThreadsByLoop.computeIfAbsent(loop, _ -> new LeaderThread());
         ReplicaHost.Opener opener = replicaDisk -> {
             data.openShardFiles(shardId);
             ShardReplica opened = replicaFactory.get().openReplica(shardId, state, createEnvironment(replicaDisk));
@@ -184,7 +183,7 @@ final class AgentHost implements NodeHost {
         ReplicaHost replica = new ReplicaHost(
                 shardId,
                 name,
-                placement,
+                loop,
                 data.getShardFiles(shardId),
                 opener,
                 peers.getProcess().getFatalError());

@@ -23,7 +23,7 @@ final class NodeLoop implements Executor {
     /** Other loops can queue tasks without pause, and must not postpone the poll. */
     private static final long TASK_BUDGET_NS = TimeUnit.MICROSECONDS.toNanos(500);
     /**
-     * Without leaders, most tasks are replies to what the loop has read. Reading thousands of sockets has no budget,
+     * Without replicas, most tasks are replies to what the loop has read. Reading thousands of sockets has no budget,
      * so with a small one here the loop would accept calls faster than it sends their replies.
      */
     private static final long SOCKET_LOOP_TASK_BUDGET_NS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -32,15 +32,12 @@ final class NodeLoop implements Executor {
     private static final long TIME_SLICE_NS = TimeUnit.MICROSECONDS.toNanos(1_000);
     private static final long SOCKET_LOOP_TIME_SLICE_NS = TimeUnit.MICROSECONDS.toNanos(300);
 
-    private static final long LOAD_PERIOD_NS = TimeUnit.MILLISECONDS.toNanos(200);
-
     private final ManualIoEventLoop eventLoop;
     private final Thread thread;
     private final List<ReplicaHost> replicas = new ArrayList<>();
     private final Queue<Connection> unflushedConnections = new ArrayDeque<>();
 
     private volatile long taskBudgetNs = TASK_BUDGET_NS;
-    private volatile int busyPercent;
 
     private NodeLoop(String threadName) {
         thread = new FastThreadLocalThread(this::runIterations, threadName);
@@ -56,7 +53,7 @@ final class NodeLoop implements Executor {
         return loop;
     }
 
-    /** Marks this loop as one that no leader runs on. */
+    /** Marks this loop as one that no replica runs on. */
     void dedicateToSockets() {
         taskBudgetNs = SOCKET_LOOP_TASK_BUDGET_NS;
         execute(() -> ThreadScheduling.requestTimeSlice(SOCKET_LOOP_TIME_SLICE_NS));
@@ -64,11 +61,6 @@ final class NodeLoop implements Executor {
 
     EventLoop getEventLoop() {
         return eventLoop;
-    }
-
-    /** Returns the share of a core that this loop used recently. */
-    int getBusyPercent() {
-        return busyPercent;
     }
 
     boolean isCurrentThread() {
@@ -104,9 +96,6 @@ final class NodeLoop implements Executor {
     }
 
     private void runIterations() {
-        CpuMeter meter = CpuMeter.createForThread(thread);
-        var _ = eventLoop.scheduleWithFixedDelay(
-                () -> busyPercent = meter.measureBusyPercent(), LOAD_PERIOD_NS, LOAD_PERIOD_NS, TimeUnit.NANOSECONDS);
         while (!eventLoop.isTerminated()) {
             eventLoop.run(computeWaitNs(), taskBudgetNs);
             pollReplicas();

@@ -51,10 +51,8 @@ final class NodeLoops {
         return loops.stream().filter(NodeLoop::isCurrentThread).findFirst().orElseThrow();
     }
 
-    /** Only on two loops does a replica ever run beside the clients' sockets. */
-    ReplicaPlacement getPlacement(int replicaIndex) {
-        NodeLoop replicaLoop = replicaLoops.get(replicaIndex % replicaLoops.size());
-        return new ReplicaPlacement(replicaLoop, loops.size() == 2 ? loops.getFirst() : replicaLoop);
+    NodeLoop getReplicaLoop(int replicaIndex) {
+        return replicaLoops.get(replicaIndex % replicaLoops.size());
     }
 
     void stopLoops() {

@@ -21,7 +21,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one replica running, on the loop that its placement chooses. After a failure it closes the replica and reopens
+ * Keeps one replica running on one loop. After a failure it closes the replica and reopens
  * it from its files, with backoff. Opening and closing block, so each runs on a thread of its own. All fields
  * belong to the loop's thread.
  */
@@ -41,8 +41,7 @@ final class ReplicaHost {
 
     private final int shardId;
     private final String threadPrefix;
-    private final ReplicaPlacement placement;
-    private final Mailbox mailbox;
+    private final NodeLoop loop;
     private final Inbox inbox;
     private final FileSystem files;
     private final Opener opener;
@@ -61,15 +60,14 @@ final class ReplicaHost {
     ReplicaHost(
             int shardId,
             String threadPrefix,
-            ReplicaPlacement placement,
+            NodeLoop loop,
             FileSystem files,
             Opener opener,
             CompletableFuture<String> fatalError) {
         this.shardId = shardId;
         this.threadPrefix = threadPrefix + "-shard-" + shardId;
-        this.placement = placement;
-        this.mailbox = new Mailbox(placement.clientLoop());
-        this.inbox = new Inbox(mailbox);
+        this.loop = loop;
+        this.inbox = new Inbox(loop);
         this.files = files;
         this.opener = opener;
         this.fatalError = fatalError;
@@ -80,12 +78,12 @@ final class ReplicaHost {
     }
 
     boolean isOnCurrentThread() {
-        return mailbox.getLoop().isCurrentThread();
+        return loop.isCurrentThread();
     }
 
     /** Queues task for the replica's thread. Any thread. */
     void execute(Runnable task) {
-        mailbox.execute(task);
+        loop.execute(task);
     }
 
     /** Queues task for the replica's thread, where it can wait for a poll that is due soon. Any thread. */
@@ -95,15 +93,15 @@ final class ReplicaHost {
 
     /** Any thread. */
     void startHosting() {
-        mailbox.execute(() -> {
-            mailbox.getLoop().addReplica(this);
+        loop.execute(() -> {
+            loop.addReplica(this);
             beginOpen();
         });
     }
 
     /** Closes the replica for good. Any thread. */
     CompletableFuture<?> stopHosting() {
-        mailbox.execute(() -> {
+        loop.execute(() -> {
             stopping = true;
             if (open != null) {
                 beginClose(open, "stopping");
@@ -121,13 +119,13 @@ final class ReplicaHost {
                     latestCatalog = catalog;
                     runInput(this::applyLatestCatalog);
                 },
-                mailbox);
+                loop);
     }
 
     /** Runs action on the loop. The future fails with UNAVAILABLE unless the replica is open. Any thread. */
     <T> CompletableFuture<T> submitAction(Function<ShardReplica, T> action) {
         CompletableFuture<T> result = new CompletableFuture<>();
-        mailbox.execute(() -> {
+        loop.execute(() -> {
             OpenReplica current = open;
             if (current != null) {
                 runInput(() -> result.complete(action.apply(current.replica())));
@@ -188,32 +186,9 @@ final class ReplicaHost {
             if (open != null) {
                 pollDeadlineNs = open.replica().poll();
                 inbox.setNextRunNs(pollDeadlineNs);
-                if (getPreferredLoop() != mailbox.getLoop()) {
-                    mailbox.execute(this::moveToPreferredLoop);
-                }
             }
         } catch (RuntimeException | Error e) {
             handleFailure(e);
-        }
-    }
-
-    private NodeLoop getPreferredLoop() {
-        return placement.chooseLoop(open != null && open.replica().isServing(), mailbox.getLoop());
-    }
-
-    private void moveToPreferredLoop() {
-        NodeLoop newLoop = getPreferredLoop();
-        if (!stopping && newLoop != mailbox.getLoop()) {
-            mailbox.getLoop().removeReplica(this);
-            mailbox.execute(this::joinLoop);
-            mailbox.moveTo(newLoop);
-        }
-    }
-
-    /** Runs after each move, by when the replica may have stopped or moved again. */
-    private void joinLoop() {
-        if (!stopFuture.isDone()) {
-            mailbox.getLoop().addReplica(this);
         }
     }
 
@@ -267,19 +242,18 @@ final class ReplicaHost {
     private void beginOpen() {
         reopenTimer = null;
         ThreadDisk disk = new ThreadDisk(
-                files, threadPrefix, callback -> mailbox.execute(() -> runInput(callback)), this::handleFailure);
+                files, threadPrefix, callback -> loop.execute(() -> runInput(callback)), this::handleFailure);
         startThread("open", () -> {
             try {
                 ShardReplica replica = opener.openReplica(disk);
-                mailbox.execute(
-                        () -> finishOpen(new OpenReplica(replica, disk, SystemClock.INSTANCE.getMonotonicNs())));
+                loop.execute(() -> finishOpen(new OpenReplica(replica, disk, SystemClock.INSTANCE.getMonotonicNs())));
             } catch (UnsupportedFormatException e) {
                 disk.stopTasks();
-                mailbox.execute(() -> finishClose(stopNode(e)));
+                loop.execute(() -> finishClose(stopNode(e)));
             } catch (IOException | RuntimeException | Error e) {
                 LOGGER.error("shardId={} cannot be opened from {}", shardId, files, e);
                 disk.stopTasks();
-                mailbox.execute(() -> finishClose("cannot be opened: " + e));
+                loop.execute(() -> finishClose("cannot be opened: " + e));
             }
         });
     }
@@ -305,7 +279,7 @@ final class ReplicaHost {
             } catch (InterruptedException | RuntimeException e) {
                 LOGGER.error("shardId={} did not close cleanly", shardId, e);
             }
-            mailbox.execute(() -> finishClose(reason));
+            loop.execute(() -> finishClose(reason));
         });
     }
 
@@ -314,17 +288,14 @@ final class ReplicaHost {
         if (stopping) {
             finishStop();
         } else {
-            reopenTimer = mailbox.getLoop()
-                    .getEventLoop()
+            reopenTimer = loop.getEventLoop()
                     .schedule(
-                            () -> mailbox.execute(this::beginOpen),
-                            reopenBackoff.advanceDelayMs(),
-                            TimeUnit.MILLISECONDS);
+                            () -> loop.execute(this::beginOpen), reopenBackoff.advanceDelayMs(), TimeUnit.MILLISECONDS);
         }
     }
 
     private void finishStop() {
-        mailbox.getLoop().removeReplica(this);
+        loop.removeReplica(this);
         stopFuture.complete(null);
     }
 

@@ -42,7 +42,7 @@ final class ReplicaHostTest {
     void startHost(@TempDir Path directory) throws Exception {
         LocalFileSystem files = new LocalFileSystem(directory);
         ShardReplica.format(files, List.of(0));
-        host = new ReplicaHost(0, "test", new ReplicaPlacement(loop, loop), files, this::openReplica, fatalError);
+        host = new ReplicaHost(0, "test", loop, files, this::openReplica, fatalError);
         host.startHosting();
         waitUntilServing(1);
     }
