@@ -121,6 +121,53 @@ followers now move to the less busy one. Without that move, the paid p50 was 9.4
 - **One log for all replicas of a node** (reasoned about). It could merge at most the node's three logs' syncs, two of
   which a busy node now defers, and would couple their truncation, compaction and failures.
 
+## On rented two-core machines
+
+Eight servers with TLS, `churn` at 25,000 attempts/s from 8 clients, and 667 background calls/s per server, before the
+executor and the streams were rebuilt. The scheduler's counters give the hot leader's machine:
+
+| Work | Cores | Unit cost |
+|---|---|---|
+| The network tunnel | 0.54 | 53 us for each of 10,300 packets/s. A server with 5,100 packets/s spent 0.41. |
+| The leader's loop | 0.40 | Two thirds in the engine. It waited for a core for another 0.49. |
+| Log threads and the kernel's workers | 0.33 | Alone, one sync costs 400 to 900 us of CPU, whether of 4 or of 64 KiB |
+| The clients' loop, with two followers | 0.16 | |
+| The compiler | 0.01 | |
+
+TLS is under a tenth of the loops' samples. So the counts of packets and syncs matter, and copies do not. Direct I/O
+made a sync about a fifth cheaper, within a wide spread, on these loop devices, and was left out as before (log.md).
+
+### A busy leader's node sheds its other work
+
+The old rule moved another leader only during a backlog of 10,000 calls, only if that leader was busy too, and never the
+directory. The hot node also stayed in the quorums of its two other shards whenever it answered first.
+
+A flag for "this node is hot" fails on one large machine, where every shard has 25,000 calls/s: all nodes would refuse
+leadership, and stand late in every election. So each follower reports a number, the call rate of the other leaders on its
+thread. A leader compares those: for its quorum, for its successor, and to decide whether leaving gains anything.
+
+The wake-ups of the two other log threads fell from 1,146 to 445 a second (one run each). A first experiment switched the
+reports off and on, and the directory then changed its leader 19 times during the bulk load, since every node looked idle from
+outside and busy from inside. With constant reports it reached term 5 in a load of another size.
+
+### What each mechanism gains
+
+One build switched three mechanisms by the wall clock, every 3, 6 and 12 s, so that all combinations met the same machines.
+Figures are medians of the one-second paid p99 in ms, off / on. The first column is the load above. The second has 15,000
+attempts/s, 32 clients and 5,000 background calls/s per server; its audit is void, because the next run replaced the
+cluster during it. The third is the one large machine at 50,000 attempts/s, in three runs, of which the last was saturated.
+
+| Mechanism | Rented, 96 s | Rented, more background, 96 s | One machine, 39 s each |
+|---|---|---|---|
+| The busy node is deferred, by 20 ms | 106 / 90; disk work 0.28 / 0.25 cores | | 50 / 41; 20 / 18; 382 / 365 (6 ms / 20 ms) |
+| Every deferred follower waits 20 ms | | 47 / 47; up to 0.04 cores less disk work | |
+| Followers move to the clients' loop | 101 / 90 | 46 / 48 | 38 / 45; 20 / 18; 365 / 383 |
+| Short time slices | 90 / 99 | 47 / 47 | 51 / 30; 17 / 21; 496 / 268 |
+
+Differences of a tenth are noise. Replicas no longer move between loops, which removed a queue and two classes. The time
+slices gain nothing on rented machines, and stay for the one machine, where two of these three runs and the earlier windows
+favor them. The core reservation went too (scale-runs.md). The nice value of background threads was not compared.
+
 ## The loop
 
 A `NodeLoop` reads all ready sockets, runs queued tasks, polls each replica that had input or is due, and flushes each

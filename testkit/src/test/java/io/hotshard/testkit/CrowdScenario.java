@@ -37,6 +37,7 @@ final class CrowdScenario implements AutoCloseable {
     private static final int BACKGROUND_CALLS_PER_SECOND = 333 * NODE_COUNT;
 
     private static final int FAN_COUNT = 2_000_000;
+    private static final int LOG_SEGMENT_BYTES = 512 * 1024;
     private static final long EVENT_ID = 45;
     private static final long TIMEOUT_MS = 60_000;
 
@@ -58,11 +59,10 @@ final class CrowdScenario implements AutoCloseable {
         this.crowd = crowd;
         random = new SplittableRandom(seed);
         SplittableRandom stallRandom = random.split(); // All crowds of one seed meet the same stalls.
-        ShardOptions shardOptions = ShardOptions.createDefault(EventQueue.START_WALL_TIME_MS, 1L << 30);
         cluster = new SimulatedCluster(
                 seed,
                 application,
-                new ClusterOptions(NODE_COUNT, NODE_COUNT, 3, 1, 1, 0.5, shardOptions)
+                new ClusterOptions(NODE_COUNT, NODE_COUNT, 3, 1, 1, 0.5, createShardOptions())
                         .withControlPlane(ControlOptions.createDefault(1L << 32), 0, NODE_COUNT)
                         .withRelayOptions(RelayOptions.DEFAULT));
         events = cluster.getEvents();
@@ -119,6 +119,22 @@ final class CrowdScenario implements AutoCloseable {
     @Override
     public void close() {
         cluster.close();
+    }
+
+    /** Returns the defaults, but with small log segments, since the simulated disks are in the heap. */
+    private static ShardOptions createShardOptions() {
+        ShardOptions defaults = ShardOptions.createDefault(EventQueue.START_WALL_TIME_MS, 1L << 30);
+        return new ShardOptions(
+                defaults.clusterCreationTimeMs(),
+                defaults.resultRetentionMs(),
+                defaults.maxRowMemoryBytes(),
+                defaults.resultMemoryBytes(),
+                defaults.maxQueuedBytes(),
+                defaults.minUsableDiskBytes(),
+                LOG_SEGMENT_BYTES,
+                defaults.minCheckpointIntervalBytes(),
+                defaults.electionTimeoutMs(),
+                defaults.batchIntervalUs());
     }
 
     private List<SimulatedClient> createClients(int clientCount, ClientOptions options) {
