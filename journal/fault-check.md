@@ -250,6 +250,56 @@ and routes refused the application token. No node logged an allocation violation
 In C's limits run, only 72 writes were refused for a full queue, and 74,565 timed out, against at most 6,798 on A and B.
 The cause was not examined. The two workloads choose their partitions at random, so they may have shared a shard.
 
+## Review of the logged identity
+
+The reviewer of [that design](replication.md) wrote none of it, and wrote the simulator's
+[returning machines](simulator.md#returning-machines) before reading its code.
+
+**Real processes.** Three nodes ran on one machine behind TCP forwarders, which gave two processes one address and cut the
+links. Node 2 was paused and replaced with an empty disk. {0, new 2} and then {1, old 2} each got one purchase.
+
+| Code | {0, new 2} | {1, old 2} | After the partition |
+|---|---|---|---|
+| b3c411d | Seat 0 | Seat 0 | Healthy; the first buyer's payment is gone |
+| With 5f3b9c6 | Seat 0 | `UNAVAILABLE`; old 2 exits with "this process is superseded" | Healthy; the second buyer gets seat 1 |
+
+**The proof.** Each assumption was compared with the code, and tried with an operator's steps.
+
+| Assumption | Attempt | Result |
+|---|---|---|
+| An ID is presented only after its entry commits | A replacement that only a minority has heard of | No second quorum |
+| Several registrations are as safe as one | Two or three of 3 processes, and three of 5, are replaced and return together | No second quorum |
+| A replaced directory stops counting | All three old machines restart, intact or founded again | No second quorum |
+| A former voter set has a member that refuses | One restored voter, and all nine pairs of intact, empty and newly founded ones; also for the directory | No second quorum |
+| Only the founding configuration accepts a founder | Reading | So does the first registration, until it is confirmed. The limit on suspects covers that. |
+| Only copies are suspect | Reading | So are undetected damage, and a disk that was replaced before the upgrade |
+| An incarnation is one process | Reading | A memory snapshot breaks it, and is now outside the fault model |
+| Forcing an intact majority loses nothing | Full restart of 5 voters, one empty and one restored | **False**, see below |
+
+**Findings.** The quorum rule held. The defects were around it:
+
+1. `recover` forced every replica that looked intact, so three of four could elect a leader without the only copy of a
+   commit. It was lost in 27 of 50 seeds, and in none before the change, when that shard resumed by itself. `recover` now
+   forces a bare majority that includes the most recent log, and no seed loses it.
+2. Two histories without a common voter were never reported.
+3. If the restored side's directory reached the higher version, the other nodes adopted it and deleted the only replicas
+   of the true history. A delta of one history could also name nodes that the other lacked.
+4. `RandomizedFaultTest` forced replicas whenever one was damaged, which would have hidden a verified majority that
+   fails to elect. It now checks that first.
+
+**Changed tests.** The restarts with an empty or damaged disk now expect a forced verification, and still require every
+commit. `BacklogTest` and `RestartScenarioTest` keep their limits, and measure more exactly. Three tests got another setup,
+so each was run with 200 seeds:
+
+| Failing seeds | Old test and code | Old test, new code | New test and code |
+|---|---|---|---|
+| `boundsFramesInFlightToStalledFollower` | 0 | 115 | 0 |
+| `mergesFramesForOneFollowerOnly` | 7 | 85 | 0 |
+| `changesOrderAlone` | 55 | 44 | 106 |
+
+The first two keep their assertions, and now set which follower acknowledges first. The third passed by luck of its seed
+before and after the edit, and was rejected.
+
 ## Not checked on real machines
 
 - The restored grace under repeated bursts. No run measured when refusals begin.

@@ -109,6 +109,32 @@ but closed the connection of every client whose path named a node that it did no
 ignores such pings, so the root leaves it out. The 15 seeds that run in CI missed a planted defect, a client that accepts a
 relayed reply to its earlier connection, so that rule has a scripted test.
 
+## Returning machines
+
+100,000 seeds missed two ways to sell a seat twice, because the simulator shared the assumption of the
+[proof](replication.md): a node ID was one machine, whose old process had ended before the next began. Now a node ID can
+have several machines. Each has its own endpoint, and each sender resolves the ID to one of them.
+
+The return needs several steps in order, each of which waits for a healthy cluster. So `ReturningMachines` is a sequence
+with random parameters that replaces the safety phase in a fifth of the seeds, and not one more independent fault.
+
+| Failures before replicas had a logged identity | First version | Final version |
+|---|---|---|
+| `list-append`, 1,000 seeds | 119 | 128 |
+| `ticketing`, 1,000 seeds | 126 | 134 |
+| `list-append-control`, 500 seeds | 6 | 23 |
+| Scripted cases inside the fault model | 65 of 82 | |
+
+- **The first version rarely finished a repair.** Other faults ran throughout, and one restart beside a missing voter
+  blocks a shard. Of 163 runs with a controller, 7 repaired two or more voters. Two thirds of the runs now replace their
+  voters before the other faults start, and 186 of 587 get that far. A longer wait did not help.
+- **Only one node may start an outdated directory.** Such a process is registered, catches up, and can then hold one of
+  the two copies of a commit. The run ends by destroying the old machines, so two of them would lose data by themselves.
+  Scripted cases return the disks of several nodes.
+- **Two false alarms.** A paused leader still reports healthy followers, so the simulator took a repair for finished and
+  emptied a second voter. And a process whose successor is logged still calls itself verified, so the simulator expected
+  an election from a majority that did not exist. The final column above was measured before the first correction.
+
 ## Not covered
 
 The random workloads make no exports during faults, no ID conflicts or failing scheduled calls, and reach no size or memory limit. Only

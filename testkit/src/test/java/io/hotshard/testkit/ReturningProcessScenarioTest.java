@@ -5,6 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import io.hotshard.cluster.ShardOptions;
+import io.hotshard.cluster.ShardReplica;
+import io.hotshard.replication.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -135,6 +137,29 @@ final class ReturningProcessScenarioTest {
                         .conflictingNodeIds());
     }
 
+    /** Both histories reach term 2, so their logs have different entries at equal positions. */
+    @ParameterizedTest
+    @CsvSource({"20, 1", "5, 20"})
+    void mergesNoHistoriesThatUseTheSameTerm(int originalWriteCount, int cloneWriteCount) {
+        startCluster(3);
+        List<SimulatedNode> originals = List.copyOf(cluster.getNodes());
+        originals.forEach(original -> startReplacement(original.getNodeId(), ReplacementDisk.COPY));
+        originals.getFirst().getHost(SplitBrainProbe.SHARD_ID).deliverInput(ShardReplica::startDraining);
+        resumeInPartition(originals);
+        SplitBrainProbe cloneProbe = new SplitBrainProbe(cluster);
+        IntStream.range(0, originalWriteCount).forEach(_ -> probe.assertServing(originals));
+        IntStream.range(0, cloneWriteCount).forEach(_ -> cloneProbe.assertServing(cluster.getNodes()));
+
+        SimulatedNode original = originals.getLast();
+        assertEquals(getStatus(getNode(0)).term(), getStatus(original).term());
+        original.crashProcess(false);
+        original.startProcess();
+        resumeInPartition(List.of(getNode(0), getNode(1), original));
+        ReplicaStatus status = getStatus(original);
+        assertFalse(status.verified(), status::toString);
+        assertFalse(status.conflictingNodeIds().isEmpty(), status::toString);
+    }
+
     private void checkReturnOfProcesses(int nodeCount, int firstNodeId, int replacedCount, ReplacementDisk disk) {
         startCluster(nodeCount);
         checkReturn(replaceProcesses(firstNodeId, replacedCount, disk));
@@ -192,6 +217,10 @@ final class ReturningProcessScenarioTest {
         oldMachines.forEach(machine -> cluster.getNetwork().resetRoutes(machine.getNodeId()));
         cluster.runFor(SETTLE_TIME_MS);
         probe.checkConvergence();
+    }
+
+    private static ReplicaStatus getStatus(SimulatedNode machine) {
+        return machine.getHost(SplitBrainProbe.SHARD_ID).findStatus().replica();
     }
 
     private SimulatedNode getNode(int nodeId) {
