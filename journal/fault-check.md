@@ -281,9 +281,10 @@ links. Node 2 was paused and replaced with an empty disk. {0, new 2} and then {1
 1. `recover` forced every replica that looked intact, so three of four could elect a leader without the only copy of a
    commit. It was lost in 27 of 50 seeds, and in none before the change, when that shard resumed by itself. `recover` now
    forces a bare majority that includes the most recent log, and no seed loses it.
-2. Two histories without a common voter were never reported.
+2. Two histories without a common voter were never reported. They now are, unless one side has only removed nodes.
 3. If the restored side's directory reached the higher version, the other nodes adopted it and deleted the only replicas
-   of the true history. A delta of one history could also name nodes that the other lacked.
+   of the true history. A delta of one history could also name nodes that the other lacked. A replica now has its
+   history compared before it is deleted. By reading, one that cannot open is therefore never deleted.
 4. `RandomizedFaultTest` forced replicas whenever one was damaged, which would have hidden a verified majority that
    fails to elect. It now checks that first.
 
@@ -298,7 +299,10 @@ so each was run with 200 seeds:
 | `changesOrderAlone` | 55 | 44 | 106 |
 
 The first two keep their assertions, and now set which follower acknowledges first. The third passed by luck of its seed
-before and after the edit, and was rejected.
+before and after the edit, and was rejected. Its replacement, with simultaneous disconnects, passes all 200.
+
+**Seeds.** 17,000 seeds of seven workloads passed on 3ea3b4d. After the findings were fixed, 4,800 others of five
+workloads passed on 7aa5565.
 
 ## Not checked on real machines
 

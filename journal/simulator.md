@@ -135,6 +135,10 @@ with random parameters that replaces the safety phase in a fifth of the seeds, a
   emptied a second voter. And a process whose successor is logged still calls itself verified, so the simulator expected
   an election from a majority that did not exist. The final column above was measured before the first correction.
 
+A replaced relay exposed a defect of the client. Its connection to the old machine was half-open, while the root reached
+the new one and kept offering it. Each unanswered probe closed only the connection to the root, so a healthy shard stayed
+unreachable. No answer was wrong.
+
 ## Not covered
 
 The random workloads make no exports during faults, no ID conflicts or failing scheduled calls, and reach no size or memory limit. Only
