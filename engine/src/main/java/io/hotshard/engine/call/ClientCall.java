@@ -8,6 +8,7 @@ import io.hotshard.engine.ClientConnection;
 import io.hotshard.protocol.CallFrame;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A client's attempt at a request. It is a slot that the executor reuses once the attempt has ended. */
 @SuppressWarnings("NullAway.Init")
@@ -26,6 +27,8 @@ public final class ClientCall extends FunctionCall {
     public List<Caller> retries = List.of();
     /** Whether retries can attach to this attempt. */
     public boolean waiting;
+    /** The next call in the same hash bucket, while this one is waiting. */
+    public @Nullable ClientCall nextWaitingCall;
 
     /** Whether the attempt has been answered, or has attached to another. */
     public boolean ended;
@@ -40,11 +43,11 @@ public final class ClientCall extends FunctionCall {
         this.abandonedNs = arrivalNs + 2 * MILLISECONDS.toNanos(frame.getTimeoutMs());
     }
 
-    /** Runs the function's partition selectors, which are application code. */
+    /** Runs the function's selectors, which are application code. */
     public void bindArguments(
             Catalog catalog, TransactionFunction<?, ?> function, Record arguments, int argumentBytes) {
         bindFunction(catalog, function, arguments, argumentBytes);
-        hintedPartitionHash = hashHintedPartition(function, arguments);
+        selectHints(function, arguments);
     }
 
     /** Prepares the slot for reuse. A free slot must retain no connection and no class of an application. */
@@ -84,11 +87,14 @@ public final class ClientCall extends FunctionCall {
                 && partitionHash == other.partitionHash;
     }
 
-    public long hashRequest() {
-        return (requestIdLow + partitionHash) * 0x9E3779B97F4A7C15L + requestIdHigh;
-    }
-
-    private static <A extends Record> long hashHintedPartition(TransactionFunction<A, ?> function, Record arguments) {
-        return function.hashHintedPartition(function.getArgumentType().cast(arguments));
+    private <A extends Record> void selectHints(TransactionFunction<A, ?> function, Record arguments) {
+        A typedArguments = function.getArgumentType().cast(arguments);
+        hintedPartitionHash = function.hashHintedPartition(typedArguments);
+        TransactionFunction.RowHint<A> rowHint = function.getRowHint();
+        if (rowHint == null) {
+            hintedTableId = NO_TABLE;
+        } else {
+            setHintedRow(rowHint.table().getId(), rowHint.keySelector().applyAsLong(typedArguments), 0);
+        }
     }
 }

@@ -6,6 +6,8 @@ import io.hotshard.api.TransactionFunction;
 /** A function with its decoded arguments. */
 @SuppressWarnings("NullAway.Init")
 public abstract sealed class FunctionCall extends Call permits ClientCall, DueCall {
+    public static final int NO_TABLE = 0;
+
     /** The version that decoded the call. A call that is parked during a deploy ends under it. */
     public Catalog catalog;
 
@@ -15,6 +17,18 @@ public abstract sealed class FunctionCall extends Call permits ClientCall, DueCa
     private int argumentBytes;
     /** 0 until the function asks for it. It is kept across executions. */
     public long transactionId;
+
+    /** With the two keys, names a cold row of the home partition that the next execution will probably read. */
+    public int hintedTableId = NO_TABLE;
+
+    public long hintedFirstKey;
+    public long hintedSecondKey;
+
+    public final void setHintedRow(int tableId, long firstKey, long secondKey) {
+        hintedTableId = tableId;
+        hintedFirstKey = firstKey;
+        hintedSecondKey = secondKey;
+    }
 
     /** Runs the function's home selector, which is application code. */
     final void bindFunction(Catalog catalog, TransactionFunction<?, ?> function, Record arguments, int argumentBytes) {

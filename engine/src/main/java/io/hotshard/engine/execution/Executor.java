@@ -34,7 +34,6 @@ import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.ExportFrame;
 import io.hotshard.protocol.Frames;
-import io.hotshard.storage.results.ResultStore;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -51,7 +50,7 @@ public final class Executor {
 
     private final FunctionRunner runner;
     private final RowStore rows;
-    private final ResultStore results;
+    private final CallPrefetcher prefetcher;
     private final Loans loans;
     private final WriteLimits writeLimits;
     private final CallStatistics statistics;
@@ -67,10 +66,7 @@ public final class Executor {
     private final ByteWriter result = new ByteWriter();
     private Catalog catalog;
     private final ArrayDeque<ClientCall> decodedCalls = new ArrayDeque<>();
-    /** False while calls end in their home partition, as they do once an event has sold out. */
-    private boolean hintsAreUseful;
 
-    private long lastHomeHash;
     private int observedEpoch;
 
     public Executor(
@@ -84,7 +80,7 @@ public final class Executor {
         this.catalog = context.catalog();
         this.runner = new FunctionRunner(context.clock());
         this.rows = context.store().getRows();
-        this.results = context.store().getResults();
+        this.prefetcher = new CallPrefetcher(rows, context.store().getResults(), ownership);
         this.loans = loans;
         this.writeLimits = context.writeLimits();
         this.statistics = statistics;
@@ -135,23 +131,11 @@ public final class Executor {
         ClientCall call = decoder.decodeCall(catalog, connection, frame, arrivalNs);
         if (call != null) {
             decodedCalls.add(call);
-            if (call.partitionHash != lastHomeHash) {
-                lastHomeHash = call.partitionHash;
-                rows.queuePrefetch(call.partitionHash);
-            }
-            if (!call.function.isReadOnly()) {
-                results.queuePrefetch(call.partitionHash, call.requestIdHigh, call.requestIdLow);
-            }
-            if (hintsAreUseful && ownership.isServed(call.hintedPartitionHash)) {
-                rows.queuePrefetch(call.hintedPartitionHash);
-            }
         }
     }
 
     public void prefetchDecodedCalls() {
-        rows.runPrefetches();
-        results.runPrefetches();
-        hintsAreUseful &= decodedCalls.isEmpty();
+        prefetcher.prefetchNewCalls(decodedCalls);
     }
 
     public int countDecodedCalls() {
@@ -165,7 +149,9 @@ public final class Executor {
         }
         dispatchClientCall(call);
         decoder.recycleIfEnded(call);
-        hintsAreUseful |= !transaction.getLendableAccesses().isEmpty();
+        if (!transaction.getLendableAccesses().isEmpty()) {
+            prefetcher.enablePartitionHints();
+        }
     }
 
     public void startExport(ClientConnection connection, ExportFrame frame, long arrivalNs) {
@@ -184,7 +170,7 @@ public final class Executor {
 
     /** Loads what the next callCount awakened calls will touch into the processor's cache. */
     public void prefetchAwakenedCalls(int callCount) {
-        parkedCalls.prefetchAwakenedCalls(callCount, results);
+        prefetcher.prefetchAwakenedCalls(parkedCalls.getAwakenedCalls(), callCount);
     }
 
     /** Continues one call whose row or disk lookup has arrived. */

@@ -8,11 +8,10 @@ import io.hotshard.engine.loan.Loans;
 import io.hotshard.engine.loan.Reservation;
 import io.hotshard.engine.loan.RowKeys;
 import io.hotshard.engine.transaction.LendableAccesses;
-import io.hotshard.storage.results.ResultStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
@@ -64,10 +63,6 @@ final class ParkedCalls {
     private int callCount;
     private long parkedBytes;
     private long dueCallBytes;
-
-    /** Written so that the compiler keeps the prefetching loads. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSink;
 
     ParkedCalls(Loans loans) {
         this.loans = loans;
@@ -135,18 +130,8 @@ final class ParkedCalls {
         return !awakenedCalls.isEmpty();
     }
 
-    /** A call's objects leave the processor's cache while it waits. In this short loop their misses overlap. */
-    void prefetchAwakenedCalls(int callCount, ResultStore results) {
-        long sum = 0;
-        Iterator<Call> iterator = awakenedCalls.iterator();
-        for (int index = 0; index < callCount && iterator.hasNext(); index++) {
-            if (iterator.next() instanceof ClientCall call && call.reservation != null) {
-                sum += call.callId + call.ownershipEpoch;
-                results.queuePrefetch(call.partitionHash, call.requestIdHigh, call.requestIdLow);
-            }
-        }
-        results.runPrefetches();
-        prefetchSink = sum;
+    Collection<Call> getAwakenedCalls() {
+        return awakenedCalls;
     }
 
     Call takeAwakenedCall() {

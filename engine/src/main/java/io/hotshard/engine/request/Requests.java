@@ -17,7 +17,6 @@ import io.hotshard.storage.results.ResultStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,8 +40,7 @@ public final class Requests {
     private final CommitPipeline pipeline;
     private final ShardMetadata metadata;
     private final CallStatistics statistics;
-    /** By the hash of the request. Requests whose hashes collide take turns. */
-    private final Long2ObjectHashMap<ClientCall> waitingCalls = new Long2ObjectHashMap<>();
+    private final WaitingCalls waitingCalls = new WaitingCalls();
 
     private final List<ClientCall> callsAwaitingDisk = new ArrayList<>();
     private final ArrayDeque<DiskLookup> completedLookups = new ArrayDeque<>();
@@ -61,7 +59,7 @@ public final class Requests {
         if (!checkTimestamp(call)) {
             return false;
         }
-        ClientCall original = waitingCalls.isEmpty() ? null : waitingCalls.get(call.hashRequest());
+        ClientCall original = waitingCalls.findAttempt(call);
         if (original != null && original != call) {
             attachRetry(original, call);
             return false;
@@ -97,7 +95,7 @@ public final class Requests {
     public void markWaiting(ClientCall call) {
         if (!call.waiting && !call.function.isReadOnly()) {
             call.waiting = true;
-            waitingCalls.put(call.hashRequest(), call);
+            waitingCalls.addCall(call);
         }
     }
 
@@ -177,7 +175,7 @@ public final class Requests {
         call.ended = true;
         pipeline.addReply(call.connection, call.callId, call.arrivalNs, reply, offset, length);
         if (call.waiting) {
-            waitingCalls.remove(call.hashRequest());
+            waitingCalls.removeCall(call);
             for (int index = 0; index < call.retries.size(); index++) {
                 sendReply(call.retries.get(index), reply, offset, length);
             }
@@ -194,7 +192,7 @@ public final class Requests {
     }
 
     private void attachRetry(ClientCall original, ClientCall retry) {
-        if (retry.fingerprint != original.fingerprint || !retry.isSameRequest(original)) {
+        if (retry.fingerprint != original.fingerprint) {
             // The original may yet be refused, so this is not a conflict until it has a result.
             failCall(retry, createOverloadError("a call with this request ID and other arguments is in progress"));
             return;

@@ -117,6 +117,9 @@ public final class Transaction extends AbstractTransactionContext {
             return readWrite(table, partitionId, write);
         }
         ByteReader value = readValue(accessIndex, partitionHash, table.getId(), firstKey, secondKey);
+        if (!table.isLendable()) {
+            getCall().setHintedRow(table.getId(), firstKey, secondKey);
+        }
         if (value == null) {
             return null;
         }

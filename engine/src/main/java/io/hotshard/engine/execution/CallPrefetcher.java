@@ -1,0 +1,87 @@
+package io.hotshard.engine.execution;
+
+import io.hotshard.engine.call.Call;
+import io.hotshard.engine.call.ClientCall;
+import io.hotshard.engine.call.FunctionCall;
+import io.hotshard.engine.move.Ownership;
+import io.hotshard.storage.results.ResultStore;
+import io.hotshard.storage.rows.RowStore;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Iterator;
+
+/** Loads what a group of calls will access into the processor's cache, so that their cache misses overlap. */
+final class CallPrefetcher {
+    private final RowStore rows;
+    private final ResultStore results;
+    private final Ownership ownership;
+    /** False while calls end in their home partition, as they do once an event has sold out. */
+    private boolean usesPartitionHints;
+
+    private long lastHomeHash;
+
+    /** Written so that the compiler keeps the prefetching loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
+
+    CallPrefetcher(RowStore rows, ResultStore results, Ownership ownership) {
+        this.rows = rows;
+        this.results = results;
+        this.ownership = ownership;
+    }
+
+    /** Reports that a call has accessed a lendable row, as the calls of the next group then probably will. */
+    void enablePartitionHints() {
+        usesPartitionHints = true;
+    }
+
+    void prefetchNewCalls(ArrayDeque<ClientCall> calls) {
+        for (ClientCall call : calls) {
+            queuePrefetches(call);
+            if (call.partitionHash != lastHomeHash) {
+                lastHomeHash = call.partitionHash;
+                rows.queuePrefetch(call.partitionHash);
+            }
+            if (usesPartitionHints
+                    && call.hintedPartitionHash != call.partitionHash
+                    && ownership.isServed(call.hintedPartitionHash)) {
+                rows.queuePrefetch(call.hintedPartitionHash);
+            }
+        }
+        usesPartitionHints &= calls.isEmpty();
+        runPrefetches();
+    }
+
+    /** Covers the first callCount calls. Their own objects have left the cache too, and the first loop loads them. */
+    void prefetchAwakenedCalls(Collection<Call> calls, int callCount) {
+        long sum = 0;
+        Iterator<Call> iterator = calls.iterator();
+        for (int index = 0; index < callCount && iterator.hasNext(); index++) {
+            if (iterator.next() instanceof ClientCall call) {
+                sum += call.requestIdLow + (call.isValid() ? 1 : 0) + (call.nextWaitingCall == null ? 1 : 0);
+            }
+        }
+        prefetchSink = sum;
+        iterator = calls.iterator();
+        for (int index = 0; index < callCount && iterator.hasNext(); index++) {
+            if (iterator.next() instanceof ClientCall call) {
+                queuePrefetches(call);
+            }
+        }
+        runPrefetches();
+    }
+
+    private void queuePrefetches(ClientCall call) {
+        if (!call.function.isReadOnly()) {
+            results.queuePrefetch(call.partitionHash, call.requestIdHigh, call.requestIdLow);
+        }
+        if (call.hintedTableId != FunctionCall.NO_TABLE) {
+            rows.queuePrefetch(call.partitionHash, call.hintedTableId, call.hintedFirstKey, call.hintedSecondKey);
+        }
+    }
+
+    private void runPrefetches() {
+        rows.runPrefetches();
+        results.runPrefetches();
+    }
+}
