@@ -8,7 +8,7 @@ public interface Codec<T> extends Decoder<T> {
     void encode(T value, ByteWriter writer);
 
     /**
-     * Returns an upper bound of value's encoded size if its encoding decodes to the same contents. Otherwise returns at
+     * Returns an upper bound of value's encoded size if it has only immutable lists and decodes to the same contents. Otherwise returns at
      * least UNMEASURABLE, or throws what {@link #encode} would.
      */
     default long measureMaxBytes(T value) {

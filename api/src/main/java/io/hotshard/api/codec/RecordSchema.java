@@ -60,6 +60,15 @@ public record RecordSchema(Class<?> recordType, List<Component> components) {
         return types;
     }
 
+    boolean hasArrays() {
+        for (Component component : components) {
+            if (component.type().hasArrays()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     boolean isMutable() {
         for (Component component : components) {
             if (component.type().isMutable()) {

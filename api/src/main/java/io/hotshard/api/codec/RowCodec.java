@@ -5,11 +5,11 @@ package io.hotshard.api.codec;
  * because its call sites see every table's codec, and a virtual call is cheaper than an interface call.
  */
 public abstract class RowCodec<R> extends GeneratedCodec {
-    private final boolean mutable;
+    private final boolean hasArrays;
 
     protected RowCodec(RecordSchema schema, Mode mode) {
         super(schema, mode);
-        mutable = schema.isMutable();
+        hasArrays = schema.hasArrays();
     }
 
     public abstract long getPartitionId(R row);
@@ -28,9 +28,10 @@ public abstract class RowCodec<R> extends GeneratedCodec {
     public abstract long measureMaxBytes(R row);
 
     /** Returns what {@link Codec#copyValue} does. */
-    public final R copyRow(R row) {
-        return mutable ? copyValue(row) : row;
-    }
+    public abstract R copyValue(R row);
 
-    protected abstract R copyValue(R row);
+    /** Copies row only if its type holds arrays. That suffices for a row that is measurable, as its lists are immutable. */
+    public final R copyRow(R row) {
+        return hasArrays ? copyValue(row) : row;
+    }
 }

@@ -38,6 +38,13 @@ public record ValueType(
         };
     }
 
+    boolean hasArrays() {
+        ValueType innermost = getInnermostType();
+        return innermost.kind == Kind.RECORD
+                ? RecordSchema.getSchema(innermost.javaType).hasArrays()
+                : innermost.javaType.isArray();
+    }
+
     public ValueType requireElementType() {
         return Objects.requireNonNull(elementType, "elementType");
     }

@@ -3,6 +3,7 @@ package io.hotshard.engine.transaction;
 import io.hotshard.api.Limits;
 import io.hotshard.api.Table;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.Codec;
 import io.hotshard.api.codec.RowCodec;
 import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.RowKey;
@@ -125,6 +126,11 @@ public final class RowCache {
         }
         R copy = codec.copyRow(row);
         long maxBytes = codec.measureMaxBytes(copy);
+        if (maxBytes >= Codec.UNMEASURABLE) {
+            // The row may hold a mutable list.
+            copy = codec.copyValue(row);
+            maxBytes = codec.measureMaxBytes(copy);
+        }
         if (maxBytes > Limits.MAX_ROW_BYTES) {
             return false;
         }
