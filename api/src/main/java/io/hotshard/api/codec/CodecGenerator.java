@@ -2,14 +2,17 @@ package io.hotshard.api.codec;
 
 import static org.objectweb.asm.Opcodes.ACC_FINAL;
 import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.GETSTATIC;
 import static org.objectweb.asm.Opcodes.I2L;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
 import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 import static org.objectweb.asm.Opcodes.L2I;
 import static org.objectweb.asm.Opcodes.LADD;
@@ -17,6 +20,7 @@ import static org.objectweb.asm.Opcodes.LCONST_0;
 import static org.objectweb.asm.Opcodes.LLOAD;
 import static org.objectweb.asm.Opcodes.LRETURN;
 import static org.objectweb.asm.Opcodes.NEW;
+import static org.objectweb.asm.Opcodes.PUTSTATIC;
 import static org.objectweb.asm.Opcodes.RETURN;
 import static org.objectweb.asm.Opcodes.V17;
 
@@ -31,14 +35,16 @@ import org.objectweb.asm.Type;
 
 /**
  * Writes the subclass of {@link GeneratedCodec} for one record. Primitive components go straight to the reader or
- * writer. Every other component has its own call site of a value codec, which is monomorphic and so is inlined.
+ * writer. Every other component has its value codec in a static final field. Those codecs are records, so the compiler treats the whole tree of them as a constant, and inlines it.
  */
 final class CodecGenerator {
     private static final List<String> KEY_GETTER_NAMES = List.of("getPartitionId", "getFirstKey", "getSecondKey");
+    private static final String CODEC_DESCRIPTOR = Type.getDescriptor(Codec.class);
 
     private final RecordSchema schema;
     private final List<Component> keyComponents;
     private final String recordName;
+    private final String codecName;
     private final Class<?> superclass;
     private final ClassWriter classWriter = new ClassWriter(ClassWriter.COMPUTE_MAXS);
 
@@ -47,10 +53,11 @@ final class CodecGenerator {
         this.schema = schema;
         this.keyComponents = keyComponents;
         this.recordName = Type.getInternalName(schema.recordType());
+        this.codecName = recordName.concat("Codec");
         this.superclass = superclass;
         String superclassName = Type.getInternalName(superclass);
-        classWriter.visit(
-                V17, ACC_PUBLIC | ACC_FINAL, recordName.concat("Codec"), null, superclassName, interfaceNames);
+        classWriter.visit(V17, ACC_PUBLIC | ACC_FINAL, codecName, null, superclassName, interfaceNames);
+        generateComponentCodecs();
         generateConstructor();
         generateMeasurer();
         generateCopier();
@@ -79,6 +86,27 @@ final class CodecGenerator {
     private Constructor<?> defineClass() {
         return Nestmates.defineNestmate(schema.recordType(), classWriter.toByteArray())
                 .getConstructors()[0];
+    }
+
+    private void generateComponentCodecs() {
+        MethodVisitor code = classWriter.visitMethod(ACC_STATIC, "<clinit>", "()V", null, null);
+        for (int index = 0; index < schema.components().size(); index++) {
+            Component component = schema.components().get(index);
+            if (!component.type().javaType().isPrimitive()) {
+                classWriter.visitField(ACC_STATIC | ACC_FINAL, component.getName(), CODEC_DESCRIPTOR, null, null);
+                code.visitLdcInsn(Type.getObjectType(recordName));
+                code.visitLdcInsn(index);
+                code.visitMethodInsn(
+                        INVOKESTATIC,
+                        Type.getInternalName(GeneratedCodec.class),
+                        "createComponentCodec",
+                        MethodType.methodType(Codec.class, Class.class, int.class)
+                                .toMethodDescriptorString(),
+                        false);
+                code.visitFieldInsn(PUTSTATIC, codecName, component.getName(), CODEC_DESCRIPTOR);
+            }
+        }
+        endMethod(code, RETURN);
     }
 
     private void generateConstructor() {
@@ -226,10 +254,8 @@ final class CodecGenerator {
                 Type.getDescriptor(component.type().javaType()));
     }
 
-    private static void emitComponentCodec(MethodVisitor code, int index) {
-        code.visitVarInsn(ALOAD, 0);
-        code.visitLdcInsn(index);
-        emitCall(code, GeneratedCodec.class, "getComponentCodec", Codec.class, int.class);
+    private void emitComponentCodec(MethodVisitor code, int index) {
+        code.visitFieldInsn(GETSTATIC, codecName, schema.components().get(index).getName(), CODEC_DESCRIPTOR);
     }
 
     private static void emitComponentReader(MethodVisitor code, int index, int readerSlot) {

@@ -1,7 +1,6 @@
 package io.hotshard.api.codec;
 
 import io.hotshard.api.codec.RecordSchema.Component;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,20 +23,15 @@ public abstract class GeneratedCodec {
 
     private final RecordSchema schema;
     private final Mode mode;
-    private final Codec<?>[] componentCodecs;
 
     protected GeneratedCodec(RecordSchema schema, Mode mode) {
         this.schema = schema;
         this.mode = mode;
-        List<Component> components = schema.components();
-        componentCodecs = new Codec<?>[components.size()];
-        for (int i = 0; i < componentCodecs.length; i++) {
-            componentCodecs[i] = ValueCodecs.createCodec(components.get(i).type(), components.get(i));
-        }
     }
 
-    protected final Codec<?> getComponentCodec(int componentIndex) {
-        return componentCodecs[componentIndex];
+    protected static Codec<?> createComponentCodec(Class<?> recordType, int componentIndex) {
+        Component component = RecordSchema.getSchema(recordType).components().get(componentIndex);
+        return ValueCodecs.createCodec(component.type(), component);
     }
 
     /** Returns the reader from which to decode a component. */

@@ -2,7 +2,6 @@ package io.hotshard.api.codec;
 
 import io.hotshard.api.codec.GeneratedCodec.Mode;
 import io.hotshard.api.codec.RecordSchema.Component;
-import io.hotshard.api.codec.ValueType.Kind;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -18,7 +17,9 @@ final class ValueCodecs {
     @SuppressWarnings("unchecked")
     static Codec<Object> createCodec(ValueType type, Component component) {
         Codec<?> codec = switch (type.kind()) {
-            case BOOLEAN, INT, LONG, DOUBLE, STRING, BYTE_ARRAY -> new ScalarCodec(type.kind());
+            case BOOLEAN, INT, LONG, DOUBLE -> new BoxedCodec(type.javaType());
+            case STRING -> new StringCodec();
+            case BYTE_ARRAY -> new ByteArrayCodec();
             case INT_ARRAY -> new IntArrayCodec();
             case LONG_ARRAY -> new LongArrayCodec();
             case ENUM -> new EnumCodec((Enum<?>[]) type.javaType().getEnumConstants());
@@ -28,55 +29,76 @@ final class ValueCodecs {
         return type.optional() ? new OptionalCodec((Codec<Object>) codec) : (Codec<Object>) codec;
     }
 
-    private record ScalarCodec(Kind kind) implements Codec<Object> {
+    /** It compares classes, because the compiler cannot fold a switch on an enum constant. */
+    private record BoxedCodec(Class<?> type) implements Codec<Object> {
         @Override
         public void encode(Object value, ByteWriter writer) {
-            switch (kind) {
-                case BOOLEAN -> writer.writeBoolean((Boolean) value);
-                case INT -> writer.writeSignedVarInt((Integer) value);
-                case LONG -> writer.writeSignedVarLong((Long) value);
-                case DOUBLE -> writer.writeDouble((Double) value);
-                case STRING -> writer.writeString((String) value);
-                case BYTE_ARRAY -> writer.writeSizedBytes((byte[]) value);
-                default -> throw new IllegalStateException("kind=" + kind + " is not scalar");
+            if (type == Long.class) {
+                writer.writeSignedVarLong((Long) value);
+            } else if (type == Integer.class) {
+                writer.writeSignedVarInt((Integer) value);
+            } else if (type == Double.class) {
+                writer.writeDouble((Double) value);
+            } else {
+                writer.writeBoolean((Boolean) value);
             }
         }
 
         @Override
         public Object decode(ByteReader reader) {
-            return switch (kind) {
-                case BOOLEAN -> reader.readBoolean();
-                case INT -> reader.readSignedVarInt();
-                case LONG -> reader.readSignedVarLong();
-                case DOUBLE -> reader.readDouble();
-                case STRING -> reader.readString();
-                case BYTE_ARRAY -> reader.readSizedBytes();
-                default -> throw new IllegalStateException("kind=" + kind + " is not scalar");
-            };
+            if (type == Long.class) {
+                return reader.readSignedVarLong();
+            } else if (type == Integer.class) {
+                return reader.readSignedVarInt();
+            } else if (type == Double.class) {
+                return reader.readDouble();
+            }
+            return reader.readBoolean();
         }
 
         @Override
         public long measureMaxBytes(Object value) {
-            return ByteWriter.MAX_VAR_LONG_BYTES
-                    + switch (kind) {
-                        case BOOLEAN -> value instanceof Boolean ? 0 : UNMEASURABLE;
-                        case INT -> value instanceof Integer ? 0 : UNMEASURABLE;
-                        case LONG -> value instanceof Long ? 0 : UNMEASURABLE;
-                        case DOUBLE -> value instanceof Double ? 0 : UNMEASURABLE;
-                        case STRING -> measureString((String) value);
-                        case BYTE_ARRAY -> ((byte[]) value).length;
-                        default -> throw new IllegalStateException("kind=" + kind + " is not scalar");
-                    };
+            return type.isInstance(value) ? ByteWriter.MAX_VAR_LONG_BYTES : UNMEASURABLE;
+        }
+    }
+
+    private static final class ByteArrayCodec implements Codec<byte[]> {
+        @Override
+        public void encode(byte[] values, ByteWriter writer) {
+            writer.writeSizedBytes(values);
         }
 
         @Override
-        public Object copyValue(Object value) {
-            return value instanceof byte[] bytes ? bytes.clone() : value;
+        public byte[] decode(ByteReader reader) {
+            return reader.readSizedBytes();
+        }
+
+        @Override
+        public long measureMaxBytes(byte[] values) {
+            return ByteWriter.MAX_VAR_LONG_BYTES + (long) values.length;
+        }
+
+        @Override
+        public byte[] copyValue(byte[] values) {
+            return values.clone();
+        }
+    }
+
+    private static final class StringCodec implements Codec<String> {
+        @Override
+        public void encode(String text, ByteWriter writer) {
+            writer.writeString(text);
+        }
+
+        @Override
+        public String decode(ByteReader reader) {
+            return reader.readString();
         }
 
         /** UTF-8 replaces an unpaired surrogate. */
-        private static long measureString(String text) {
-            long byteCount = 0;
+        @Override
+        public long measureMaxBytes(String text) {
+            long byteCount = ByteWriter.MAX_VAR_LONG_BYTES;
             for (int index = 0; index < text.length(); ) {
                 int codePoint = text.codePointAt(index);
                 if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
@@ -165,22 +187,16 @@ final class ValueCodecs {
         }
     }
 
-    private static final class ListCodec implements Codec<List<?>> {
+    private record ListCodec(
+            Codec<Object> elementCodec, boolean elementsOptional, boolean elementsMutable, Component component)
+            implements Codec<List<?>> {
         /** The classes of List.of, List.copyOf and Stream.toList. An unmodifiable view can still change. */
         private static final Class<?> SHORT_IMMUTABLE_LIST = List.of(0).getClass();
 
         private static final Class<?> IMMUTABLE_LIST = List.of().getClass();
 
-        private final Codec<Object> elementCodec;
-        private final boolean elementsOptional;
-        private final boolean elementsMutable;
-        private final Component component;
-
         ListCodec(ValueType elementType, Component component) {
-            this.elementCodec = createCodec(elementType, component);
-            this.elementsOptional = elementType.optional();
-            this.elementsMutable = elementType.isMutable();
-            this.component = component;
+            this(createCodec(elementType, component), elementType.optional(), elementType.isMutable(), component);
         }
 
         @Override
