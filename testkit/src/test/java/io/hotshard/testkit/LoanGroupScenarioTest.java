@@ -108,9 +108,9 @@ final class LoanGroupScenarioTest {
         HeldFrames grants =
                 network.holdFrames(frame -> frame.senderShardId() == THIRD && frame.hasMessage(Grant.class));
         stallHomeExecutor(5);
-        DirectCall increment = scenario.sendCall(INCREMENT, HOME, second, first);
+        DirectCall increment = scenario.sendCall(INCREMENT, HOME, second, first, scenario.getCounterId(HOME, 0));
         DirectCall holdingCall = scenario.sendCall(INCREMENT, HOME, first, scenario.getCounterId(THIRD, 0));
-        assertEquals(List.of(1L, 1L), increment.awaitCounts());
+        assertEquals(List.of(1L, 1L, 1L), increment.awaitCounts());
         grants.waitForFrames(1);
         assertEquals(2, countMessages(Grant.class), "one grant from each owner");
         stallHomeExecutor(STALL_MS);

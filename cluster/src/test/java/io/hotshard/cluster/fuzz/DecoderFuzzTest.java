@@ -47,12 +47,13 @@ final class DecoderFuzzTest {
         keys.addKey(7, 1, -2, 3);
         keys.addKey(7, 2, 0, 0);
         return List.of(
-                new LoanMessage.Acquire(1, 2, 0b101, keys),
+                new LoanMessage.Acquire(1, 2, 0b11, keys),
                 new LoanMessage.Grant(1, 2, 3, true, 0b101, new byte[] {1, 2, 7, 7, 0}),
                 new LoanMessage.Contention(1, 2, 0b100, 3),
                 new LoanMessage.Return(1, new byte[] {0, 0x40, 1, (byte) 0x82, 1, 2, 7, 7}),
                 new LoanMessage.Return(1, new byte[] {1, 3, 1, 2, 7, 7, 0, 2, 0}),
                 new LoanMessage.ReturnAck(1),
+                new LoanMessage.Decline(1, 2),
                 new LoanMessage.Recall(1, 2, 3, 0b101),
                 new LoanMessage.Redirect(1, 2, 0b100, RANGE),
                 new MoveMessage.Begin(1, RANGE),

@@ -19,7 +19,8 @@ import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The borrower's side of loans. It has one request per row, however many calls need that row.
+ * The borrower's side of loans. A call first tries an {@link OptimisticGroup} if it can. Otherwise its rows are tracked,
+ * and each has one request, however many calls need it.
  *
  * <p>Only the {@link Outbox} is replicated. Requests and present rows end with the leader's term, so to a later leader a
  * row is returned, with the value that the outbox holds, or unchanged if it has none.
@@ -39,6 +40,7 @@ final class Borrower {
     /** The rows changed since the last {@link #logPresentRows}. Most have been returned, and so logged, by then. */
     private final List<BorrowedRow> changedRows = new ArrayList<>();
 
+    private final ByteReader valueReader = new ByteReader();
     private int changedBytes;
     private int presentRowCount;
     private long nextSweepNs;
@@ -74,8 +76,63 @@ final class Borrower {
 
     @Nullable
     BorrowedRow findPresentRow(long partitionHash, int tableId, long firstKey, long secondKey) {
-        BorrowedRow row = presentRowCount == 0 ? null : rows.findRow(partitionHash, tableId, firstKey, secondKey);
+        BorrowedRow row = rows.findRow(partitionHash, tableId, firstKey, secondKey);
         return row != null && row.isPresent() ? row : null;
+    }
+
+    /** Requests keys, which all belong to ownerShardId, unless one is tracked. Returns whether it did. */
+    boolean tryRequestOptimistically(Reservation reservation, RowKeys keys, int ownerShardId) {
+        for (int index = 0; index < keys.getKeyCount(); index++) {
+            if (rows.findRow(keys, index) != null) {
+                return false;
+            }
+        }
+        getOwner(ownerShardId).requestOptimistically(reservation, keys, nowNs);
+        return true;
+    }
+
+    /** Makes a woken call of an optimistic group claim those of its rows that are here, and defer the others. */
+    void claimGroupRows(Reservation reservation) {
+        OptimisticGroup group = reservation.group;
+        if (group == null) {
+            return;
+        }
+        reservation.group = null;
+        RowKeys keys = group.keys;
+        for (long mask = reservation.groupRowMask; mask != 0; mask &= mask - 1) {
+            int index = Long.numberOfTrailingZeros(mask);
+            BorrowedRow row = rows.findRow(keys, index);
+            if (row != null && row.isPresent()) {
+                // Only an owner that has lost its history grants a present row again. It will recall that loan.
+                dropUntrackedRow(group, 1L << index);
+                reservation.claimRow(row);
+            } else if ((group.presentRowMask & (1L << index)) != 0) {
+                reservation.claimRow(trackGrantedRow(group, index, row));
+            } else {
+                reservation.deferKey(
+                        keys.getPartitionHash(index),
+                        keys.getTableId(index),
+                        keys.getFirstKey(index),
+                        keys.getSecondKey(index));
+            }
+        }
+    }
+
+    private void dropUntrackedRow(RowGroup group, long rowBit) {
+        presentRowCount -= Long.bitCount(group.presentRowMask & rowBit);
+        group.owner.removeRows(group, rowBit);
+    }
+
+    /** The calls that wait for pendingRow, which has the same key, share the grant. */
+    private BorrowedRow trackGrantedRow(OptimisticGroup group, int rowIndex, @Nullable BorrowedRow pendingRow) {
+        if (pendingRow != null) {
+            removeFromGroup(pendingRow);
+        }
+        BorrowedRow row = pendingRow != null ? pendingRow : rows.addRow(group.keys, rowIndex);
+        group.trackRow(rowIndex, row);
+        row.limitRetention(group.contenderTimestamp);
+        acceptRow(row, group.getGrant(), group.seekValue(rowIndex, valueReader));
+        return row;
     }
 
     /**
@@ -84,9 +141,8 @@ final class Borrower {
      */
     @Nullable
     BorrowedRow requestRow(RowKeys keys, int index, int ownerShardId, long timestamp) {
-        long partitionHash = keys.getPartitionHash(index);
-        int tableId = keys.getTableId(index);
-        BorrowedRow row = rows.findRow(partitionHash, tableId, keys.getFirstKey(index), keys.getSecondKey(index));
+
+        BorrowedRow row = rows.findRow(keys, index);
         if (row != null && row.isPresent()) {
             return row;
         }
@@ -94,7 +150,7 @@ final class Borrower {
             return null;
         }
         if (row == null) {
-            row = rows.addRow(partitionHash, tableId, keys.getFirstKey(index), keys.getSecondKey(index));
+            row = rows.addRow(keys, index);
             getOwner(ownerShardId).requestRow(row, timestamp, nowNs);
         } else if (timestamp < row.getGroup().timestamp || ownerShardId != row.getOwnerShardId()) {
             replaceRequest(row, getOwner(ownerShardId), Math.min(timestamp, row.getGroup().timestamp));
@@ -117,7 +173,7 @@ final class Borrower {
         if (row.hasClaims()) {
             replaceRequest(row, owner, row.findOldestClaimTimestamp());
         } else {
-            owner.removeRow(row);
+            removeFromGroup(row);
             row.setGroup(null);
             rows.removeRow(row);
         }
@@ -135,23 +191,58 @@ final class Borrower {
 
     /** Returns the mask of the grant's rows that were pending. */
     private long acceptGrant(RowGroup group, Grant grant) {
+        if (group.pendingRowMask == 0) {
+            return 0;
+        }
         long acceptedRowMask = group.owner.acceptRows(group, grant.rowMask());
         presentRowCount += Long.bitCount(acceptedRowMask);
+        if (group instanceof OptimisticGroup optimisticGroup) {
+            optimisticGroup.setGrant(grant);
+            wakeCalls(optimisticGroup);
+        } else {
+            acceptTrackedRows(group, grant, acceptedRowMask);
+        }
+        return acceptedRowMask;
+    }
+
+    /** Ends the group's acquire. The rows that are still pending were declined. */
+    private void wakeCalls(OptimisticGroup group) {
+        long contendedRowMask = group.findContendedRows(group.pendingRowMask);
+        group.owner.removeRows(group, group.pendingRowMask);
+        for (Reservation reservation : group.reservations) {
+            reservation.endWait();
+            if ((reservation.groupRowMask & contendedRowMask) != 0) {
+                // A row that several of the calls need must stay until the last has run.
+                claimGroupRows(reservation);
+            }
+        }
+    }
+
+    private void acceptTrackedRows(RowGroup group, Grant grant, long acceptedRowMask) {
         ByteReader values = new ByteReader(grant.values());
         for (long mask = grant.rowMask(); mask != 0; mask &= mask - 1) {
             if ((Long.lowestOneBit(mask) & acceptedRowMask) == 0) {
                 LoanMessage.skipValue(values);
             } else {
-                BorrowedRow row = group.getFirstRow(mask);
-                // Later calls can use the row, but a stream of them must not keep it here.
-                row.limitRetention(timestamps.getCurrentTimestamp() + 1);
-                row.acceptGrant(grant, values);
+                acceptRow(group.getFirstRow(mask), grant, values);
             }
         }
         for (long mask = acceptedRowMask; mask != 0; mask &= mask - 1) {
             releaseUnlessRetained(group.getFirstRow(mask));
         }
-        return acceptedRowMask;
+    }
+
+    private void acceptRow(BorrowedRow row, Grant grant, ByteReader values) {
+        // Later calls can use the row, but a stream of them must not keep it here.
+        row.limitRetention(timestamps.getCurrentTimestamp() + 1);
+        row.acceptGrant(grant, values);
+    }
+
+    void handleDecline(ShardLink link, LoanMessage.Decline decline) {
+        if (findGroup(link, decline.borrowerTerm(), decline.acquireNumber()) instanceof OptimisticGroup group
+                && group.pendingRowMask != 0) {
+            wakeCalls(group);
+        }
     }
 
     void handleContention(ShardLink link, Contention contention) {
@@ -159,10 +250,12 @@ final class Borrower {
         if (group == null) {
             return;
         }
-        // The message can overtake the grant.
-        for (long mask = contention.rowMask() & (group.pendingRowMask | group.presentRowMask);
-                mask != 0;
-                mask &= mask - 1) {
+        if (group instanceof OptimisticGroup optimisticGroup) {
+            optimisticGroup.contenderTimestamp = Math.min(optimisticGroup.contenderTimestamp, contention.timestamp());
+        }
+        // Pending rows are included, since the message can overtake the grant.
+
+        for (long mask = contention.rowMask() & group.trackedRowMask; mask != 0; mask &= mask - 1) {
             BorrowedRow row = group.getFirstRow(mask);
 
             row.limitRetention(contention.timestamp());
@@ -173,8 +266,11 @@ final class Borrower {
     void handleRecall(ShardLink link, Recall recall) {
         RemoteOwner owner = getOwner(link.getShardId());
         RowGroup group = findGroup(link, recall.borrowerTerm(), recall.acquireNumber());
-        if (group != null) {
-            // The grant may still arrive, and must not match once the rows are returned.
+
+        // The grant may still arrive, and must not match once the rows are returned.
+        if (group instanceof OptimisticGroup optimisticGroup && group.pendingRowMask != 0) {
+            wakeCalls(optimisticGroup);
+        } else if (group != null) {
             for (long mask = recall.rowMask() & group.pendingRowMask; mask != 0; mask &= mask - 1) {
                 replaceRequest(group.getFirstRow(mask), owner, group.timestamp);
             }
@@ -187,9 +283,10 @@ final class Borrower {
     @Nullable
     Reservation findRedirectedCall(ShardLink link, Redirect redirect) {
         RowGroup group = findGroup(link, redirect.borrowerTerm(), redirect.acquireNumber());
-        return group == null || (redirect.rowMask() & group.pendingRowMask) == 0
+        return group == null || (redirect.rowMask() & group.pendingRowMask & group.trackedRowMask) == 0
                 ? null
-                : group.getFirstRow(redirect.rowMask() & group.pendingRowMask).getFirstClaimant();
+                : group.getFirstRow(redirect.rowMask() & group.pendingRowMask & group.trackedRowMask)
+                        .getFirstClaimant();
     }
 
     void handleReturnAck(ShardLink link, long outboxKey) {
@@ -250,8 +347,12 @@ final class Borrower {
     }
 
     private void replaceRequest(BorrowedRow row, RemoteOwner owner, long timestamp) {
-        row.getGroup().owner.removeRow(row);
+        removeFromGroup(row);
         owner.requestRow(row, timestamp, nowNs);
+    }
+
+    private static void removeFromGroup(BorrowedRow row) {
+        row.getGroup().owner.removeRows(row.getGroup(), 1L << row.rowIndex);
     }
 
     private @Nullable RowGroup findGroup(ShardLink link, long borrowerTerm, long acquireNumber) {

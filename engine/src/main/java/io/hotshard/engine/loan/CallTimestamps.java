@@ -36,7 +36,9 @@ final class CallTimestamps {
 
     /** Makes new timestamps later than another shard's timestamp, even if that shard's clock is ahead. */
     void observeTimestamp(long timestamp) {
-        latestTimeMs = Math.max(latestTimeMs, timestamp >> SHARD_ID_BITS);
+        if (timestamp != NONE) {
+            latestTimeMs = Math.max(latestTimeMs, timestamp >> SHARD_ID_BITS);
+        }
     }
 
     void assignTimestamp(Reservation reservation, long nowNs) {

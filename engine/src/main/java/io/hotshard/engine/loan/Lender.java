@@ -3,6 +3,7 @@ package io.hotshard.engine.loan;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.EffectWriter;
+import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.SystemTables;
 import io.hotshard.engine.link.ShardLink;
@@ -21,6 +22,7 @@ import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,10 +47,11 @@ final class Lender {
     private final ShardMetadata metadata;
     private final BooleanSupplier canGrow;
     private final long lastIdOfEarlierTerms;
-    private final OwnedRows ownedRows = new OwnedRows(this);
+
     private final Long2ObjectHashMap<Loan> loansById = new Long2ObjectHashMap<>();
+    private final OwnedRows ownedRows = new OwnedRows(this, loansById::get);
     private final List<OwnedRow> returnedRows = new ArrayList<>();
-    private final RowKeys scratchKeys = new RowKeys(2);
+
     private final ByteWriter scratch = new ByteWriter();
     private final ByteWriter grantedValues = new ByteWriter();
 
@@ -72,7 +75,11 @@ final class Lender {
         this.canGrow = canGrow;
         this.lastIdOfEarlierTerms = metadata.getLastId();
         rows.scanPartition(SystemTables.PARTITION_HASH, SystemTables.LOANS, 0, 0, (_, _, loanId, _, value, length) -> {
-            loansById.put(loanId, Loan.decode(loanId, new ByteReader(value, 0, length), ownedRows));
+            Loan loan = Loan.decode(loanId, new ByteReader(value, 0, length));
+            loansById.put(loanId, loan);
+            for (long mask = loan.rowMask; mask != 0; mask &= mask - 1) {
+                ownedRows.addLentRow(loan, Long.numberOfTrailingZeros(mask));
+            }
             return true;
         });
     }
@@ -81,10 +88,8 @@ final class Lender {
         nowNs = newNowNs;
     }
 
-    @Nullable
-    Loan findLoan(long partitionHash, int tableId, long firstKey, long secondKey) {
-        OwnedRow row = ownedRows.findRow(partitionHash, tableId, firstKey, secondKey);
-        return row == null ? null : row.loan;
+    Stream<RowKey> streamLentKeys() {
+        return loansById.values().stream().flatMap(Loan::streamLentKeys);
     }
 
     OwnedRows getOwnedRows() {
@@ -93,7 +98,7 @@ final class Lender {
 
     int countLentRows() {
         return loansById.values().stream()
-                .mapToInt(loan -> Long.bitCount(loan.getRowMask()))
+                .mapToInt(loan -> Long.bitCount(loan.rowMask))
                 .sum();
     }
 
@@ -106,7 +111,40 @@ final class Lender {
 
     void handleAcquire(ShardLink link, Acquire acquire) {
         RowKeys keys = acquire.keys();
-        for (int index = 0; index < keys.getKeyCount(); index++) {
+        boolean canWait = acquire.timestamp() != CallTimestamps.NONE;
+        boolean isAnswered = false;
+        prefetchRows(keys, acquire.rowMask());
+        for (long mask = acquire.rowMask(); mask != 0; mask &= mask - 1) {
+            int index = Long.numberOfTrailingZeros(mask);
+            OwnedRow row = ownedRows.findBusyRow(keys, index);
+            if (row == null
+                    && !isHeldByScan(keys.getPartitionHash(index), keys.getTableId(index), acquire.timestamp())) {
+                lendRow(link, acquire, index);
+            } else if (row != null && isRepetition(row.loan, link, acquire)) {
+                isAnswered = true;
+            } else if (canWait) {
+                addWaiter(ownedRows.getOrAddRow(keys, index), link, acquire, index);
+            }
+        }
+        if (!canWait && !isAnswered && unsentLoan == null) {
+            links.sendAfterCommit(link, new LoanMessage.Decline(acquire.acquireNumber(), link.getTerm()));
+        }
+        sendGrant();
+    }
+
+    private void addWaiter(OwnedRow row, ShardLink link, Acquire acquire, int rowIndex) {
+
+        row.addWaiter(new Waiter(link, link.getTerm(), acquire, rowIndex));
+        // The calls of one shard share a row, and so never contend for it.
+        if (row.loan != null && row.loan.borrowerShardId != link.getShardId()) {
+            reportContention(row, acquire.timestamp());
+        }
+        serveWaiters(row);
+    }
+
+    private void prefetchRows(RowKeys keys, long rowMask) {
+        for (long mask = rowMask; mask != 0; mask &= mask - 1) {
+            int index = Long.numberOfTrailingZeros(mask);
             rows.queuePrefetch(
                     keys.getPartitionHash(index),
                     keys.getTableId(index),
@@ -114,29 +152,13 @@ final class Lender {
                     keys.getSecondKey(index));
         }
         rows.runPrefetches();
-        long mask = acquire.rowMask();
-        for (int index = 0; mask != 0; index++, mask &= mask - 1) {
-            OwnedRow row = ownedRows.getOrAddRow(keys, index);
-            int rowIndex = Long.numberOfTrailingZeros(mask);
-            if (row.loan == null && !row.hasClaims() && !row.hasWaiters() && !isHeldByScan(row, acquire.timestamp())) {
-                lendRow(row, link, acquire.acquireNumber(), rowIndex);
-            } else if (!isRepetition(row.loan, link, acquire)) {
-                row.addWaiter(new Waiter(link, link.getTerm(), acquire.acquireNumber(), rowIndex, acquire.timestamp()));
-                // A borrower requests a row again only after it has released it.
-                if (row.loan != null && row.loan.borrowerShardId != link.getShardId()) {
-                    reportContention(row, acquire.timestamp());
-                }
-            }
-            serveWaiters(row);
-        }
-        sendGrant();
     }
 
     private static boolean isRepetition(@Nullable Loan loan, ShardLink link, Acquire acquire) {
         return loan != null
                 && loan.borrowerShardId == link.getShardId()
                 && loan.borrowerTerm == link.getTerm()
-                && loan.acquireNumber >= acquire.acquireNumber();
+                && loan.acquireNumber == acquire.acquireNumber();
     }
 
     void handleReturn(ShardLink link, Return loanReturn) {
@@ -182,24 +204,28 @@ final class Lender {
                         loan.borrowerShardId);
                 return false;
             }
-            for (long mask = loan.getRowMask(); mask != 0; mask &= mask - 1) {
-                OwnedRow row = loan.getFirstRow(mask);
-                rows.queuePrefetch(row.partitionHash, row.tableId, row.firstKey, row.secondKey);
-            }
-            rows.runPrefetches();
+            prefetchRows(loan.keys, loan.rowMask);
         }
         return true;
     }
 
     /** Ignores the rows that were returned before. */
     private void applyEntry(Loan loan, ReturnedRows returned) {
-        for (long mask = returned.getRowMask() & loan.getRowMask(); mask != 0; mask &= mask - 1) {
-            OwnedRow row = loan.getFirstRow(mask);
-            returned.applyChange(row, effects);
-            row.loan = null;
-            returnedRows.add(row);
+        for (long mask = returned.getRowMask() & loan.rowMask; mask != 0; mask &= mask - 1) {
+            int index = Long.numberOfTrailingZeros(mask);
+            RowKeys keys = loan.keys;
+            returned.applyChange(keys, index, effects);
+            OwnedRow row = ownedRows.findRow(
+                    keys.getPartitionHash(index),
+                    keys.getTableId(index),
+                    keys.getFirstKey(index),
+                    keys.getSecondKey(index));
+            if (row != null) {
+                row.loan = null;
+                returnedRows.add(row);
+            }
         }
-        loan.removeRows(returned.getRowMask());
+        loan.rowMask &= ~returned.getRowMask();
     }
 
     void handleReleasedClaim(OwnedRow row) {
@@ -216,10 +242,10 @@ final class Lender {
         while (row.loan == null
                 && row.hasWaiters()
                 && !row.isRetained()
-                && !isHeldByScan(row, row.getContenderTimestamp())) {
+                && !isHeldByScan(row.partitionHash, row.tableId, row.getContenderTimestamp())) {
             Waiter waiter = row.takeOldestWaiter();
             if (waiter.borrowerTerm() == waiter.link().getTerm()) {
-                lendRow(row, waiter.link(), waiter.acquireNumber(), waiter.rowIndex());
+                lendRow(waiter.link(), waiter.acquire(), waiter.rowIndex());
                 reportContention(row, Math.min(row.getContenderTimestamp(), row.findOldestClaimTimestamp()));
             }
         }
@@ -231,9 +257,9 @@ final class Lender {
         }
     }
 
-    /** Returns whether a parked scan of the row's table and partition is older than timestamp. */
-    private boolean isHeldByScan(OwnedRow row, long timestamp) {
-        OwnedRow startRow = ownedRows.findRow(row.partitionHash, row.tableId, Long.MIN_VALUE, Long.MIN_VALUE);
+    /** Returns whether a parked scan of this table and partition is older than timestamp. */
+    private boolean isHeldByScan(long partitionHash, int tableId, long timestamp) {
+        OwnedRow startRow = ownedRows.findRow(partitionHash, tableId, Long.MIN_VALUE, Long.MIN_VALUE);
         return startRow != null && startRow.findOldestClaimTimestamp() < timestamp;
     }
 
@@ -267,27 +293,30 @@ final class Lender {
 
     private void recallLoan(Loan loan) {
         ShardLink link = links.getLink(loan.borrowerShardId);
-        links.sendAfterCommit(link, new Recall(loan.loanId, loan.borrowerTerm, loan.acquireNumber, loan.getRowMask()));
+        links.sendAfterCommit(link, new Recall(loan.loanId, loan.borrowerTerm, loan.acquireNumber, loan.rowMask));
         link.expectReply(nowNs);
         loan.nextRecallNs = nowNs + RECALL_INTERVAL_NS;
     }
 
     /** Adds a free row to the unsent loan, or redirects the request if this shard does not serve the row. */
-    private void lendRow(OwnedRow row, ShardLink link, long acquireNumber, int rowIndex) {
-        if (!ownership.isServed(row.partitionHash)) {
-            ShardRange range = ownership.findRedirect(row.partitionHash);
+    private void lendRow(ShardLink link, Acquire acquire, int rowIndex) {
+        long acquireNumber = acquire.acquireNumber();
+        long partitionHash = acquire.keys().getPartitionHash(rowIndex);
+        if (!ownership.isServed(partitionHash)) {
+            ShardRange range = ownership.findRedirect(partitionHash);
             links.sendAfterCommit(link, new Redirect(acquireNumber, link.getTerm(), 1L << rowIndex, range));
             return;
         }
         Loan loan = unsentLoan;
-        if (loan == null || loan.acquireNumber != acquireNumber || loan.borrowerShardId != link.getShardId()) {
+        if (loan == null || loan.keys != acquire.keys()) {
             sendGrant();
-            loan = new Loan(metadata.allocateId(), link.getShardId(), link.getTerm(), acquireNumber);
+            loan = new Loan(metadata.allocateId(), link.getShardId(), link.getTerm(), acquireNumber, acquire.keys());
             loan.nextRecallNs = nowNs + RECALL_INTERVAL_NS;
             loansById.put(loan.loanId, loan);
             unsentLoan = loan;
         }
-        loan.addRow(rowIndex, row);
+        loan.rowMask |= 1L << rowIndex;
+        ownedRows.addLentRow(loan, rowIndex);
     }
 
     /** Logs the unsent loan, if there is one, and grants it once the open batch has committed. */
@@ -298,10 +327,16 @@ final class Lender {
         }
         unsentLoan = null;
         grantedValues.clear();
-        for (long mask = loan.getRowMask(); mask != 0; mask &= mask - 1) {
-            OwnedRow row = loan.getFirstRow(mask);
+        RowKeys keys = loan.keys;
+        for (long mask = loan.rowMask; mask != 0; mask &= mask - 1) {
+            int index = Long.numberOfTrailingZeros(mask);
             scratch.clear();
-            int length = rows.get(row.partitionHash, row.tableId, row.firstKey, row.secondKey, scratch);
+            int length = rows.get(
+                    keys.getPartitionHash(index),
+                    keys.getTableId(index),
+                    keys.getFirstKey(index),
+                    keys.getSecondKey(index),
+                    scratch);
             LoanMessage.writeValue(grantedValues, scratch.getArray(), 0, length);
         }
         logLoan(loan);
@@ -310,19 +345,19 @@ final class Lender {
                 loan.borrowerTerm,
                 loan.acquireNumber,
                 canGrow.getAsBoolean(),
-                loan.getRowMask(),
+                loan.rowMask,
                 grantedValues.toByteArray());
-        links.sendAfterCommit(links.getLink(loan.borrowerShardId), grant, Long.bitCount(loan.getRowMask()));
+        links.sendAfterCommit(links.getLink(loan.borrowerShardId), grant, Long.bitCount(loan.rowMask));
     }
 
     /** Logs which of the loan's rows are lent, and ends the loan if none is. */
     private void logLoan(Loan loan) {
-        if (loan.getRowMask() == 0) {
+        if (loan.rowMask == 0) {
             loansById.remove(loan.loanId);
             effects.deleteSystemRow(SystemTables.LOANS, loan.loanId, 0);
         } else {
             scratch.clear();
-            loan.encode(scratch, scratchKeys);
+            loan.encode(scratch);
             effects.putSystemRow(SystemTables.LOANS, loan.loanId, 0, scratch);
         }
     }

@@ -2,83 +2,78 @@ package io.hotshard.engine.loan;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
-import java.util.Arrays;
+import io.hotshard.engine.batch.RowKey;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The owner's record of the rows of one acquire that it granted together. Each keeps its index in that acquire, and is
  * returned by itself. The LOANS system table holds:
  *
  * <pre>
- * borrowerShardId:var borrowerTerm:var acquireNumber:var keyCount:var key* [rowMask:var]
+ * borrowerShardId:var borrowerTerm:var acquireNumber:var 0:1 rowMask:var key*
  * </pre>
  *
- * Without rowMask, as in system schema 1, the indexes are consecutive from 0.
+ * System schema 1 has the number of keys in place of the 0, no rowMask, and consecutive indexes.
  */
 final class Loan {
     final long loanId;
     final int borrowerShardId;
     final long borrowerTerm;
     final long acquireNumber;
+
+    /** By row index. */
+    final RowKeys keys;
+
+    /** A bit for the index of each row that is still lent. */
+    long rowMask;
+
+    /** The rows under whose partition {@link OwnedRows} has indexed this loan. */
+    long indexedRowMask;
+
     long nextRecallNs;
 
-    private OwnedRow[] rows = new OwnedRow[4];
-    private long rowMask;
-
-    Loan(long loanId, int borrowerShardId, long borrowerTerm, long acquireNumber) {
+    Loan(long loanId, int borrowerShardId, long borrowerTerm, long acquireNumber, RowKeys keys) {
         this.loanId = loanId;
         this.borrowerShardId = borrowerShardId;
         this.borrowerTerm = borrowerTerm;
         this.acquireNumber = acquireNumber;
+        this.keys = keys;
     }
 
-    /** Returns a bit for the index of each row that is still lent. */
-    long getRowMask() {
-        return rowMask;
-    }
-
-    /** Returns the row of the lowest bit of mask. */
-    OwnedRow getFirstRow(long mask) {
-        return rows[Long.numberOfTrailingZeros(mask)];
-    }
-
-    void addRow(int rowIndex, OwnedRow row) {
-        if (rowIndex >= rows.length) {
-            rows = Arrays.copyOf(rows, LoanMessage.MAX_ROW_COUNT);
-        }
-        rows[rowIndex] = row;
-        rowMask |= 1L << rowIndex;
-        row.loan = this;
-        row.rowIndex = rowIndex;
-        row.reportedTimestamp = CallTimestamps.NONE;
-        row.setPresent(false);
-    }
-
-    void removeRows(long mask) {
-        rowMask &= ~mask;
-    }
-
-    /** Overwrites scratchKeys. */
-    void encode(ByteWriter writer, RowKeys scratchKeys) {
-        scratchKeys.clear();
+    /** Returns the index of the lent row with this key, or -1. */
+    int findRowIndex(long partitionHash, int tableId, long firstKey, long secondKey) {
         for (long mask = rowMask; mask != 0; mask &= mask - 1) {
-            scratchKeys.addKeyOfRow(getFirstRow(mask));
+            int rowIndex = Long.numberOfTrailingZeros(mask);
+            if (keys.hasKeyAt(rowIndex, partitionHash, tableId, firstKey, secondKey)) {
+                return rowIndex;
+            }
         }
+        return -1;
+    }
+
+    Stream<RowKey> streamLentKeys() {
+        return LongStream.iterate(rowMask, mask -> mask != 0, mask -> mask & (mask - 1))
+                .mapToObj(mask -> keys.getKey(Long.numberOfTrailingZeros(mask)));
+    }
+
+    void encode(ByteWriter writer) {
         writer.writeVarLong(borrowerShardId);
         writer.writeVarLong(borrowerTerm);
         writer.writeVarLong(acquireNumber);
-        writer.writeVarLong(scratchKeys.getKeyCount());
-        scratchKeys.encode(writer);
+        writer.writeByte(0);
         writer.writeVarLong(rowMask);
+        keys.encode(writer, rowMask);
     }
 
-    /** Marks the loan's rows as lent in ownedRows. */
-    static Loan decode(long loanId, ByteReader reader, OwnedRows ownedRows) {
-        Loan loan = new Loan(loanId, reader.readVarInt(), reader.readVarLong(), reader.readVarLong());
-        RowKeys keys = RowKeys.decode(reader, reader.readLength());
-        long mask = reader.hasRemaining() ? reader.readVarLong() : LoanMessage.ALL_ROWS;
-        for (int index = 0; index < keys.getKeyCount(); index++, mask &= mask - 1) {
-            loan.addRow(Long.numberOfTrailingZeros(mask), ownedRows.getOrAddRow(keys, index));
-        }
+    static Loan decode(long loanId, ByteReader reader) {
+        int borrowerShardId = reader.readVarInt();
+        long borrowerTerm = reader.readVarLong();
+        long acquireNumber = reader.readVarLong();
+        int keyCount = reader.readVarInt();
+        long rowMask = keyCount == 0 ? reader.readVarLong() : LoanMessage.getMaskOfFirstRows(keyCount);
+        Loan loan = new Loan(loanId, borrowerShardId, borrowerTerm, acquireNumber, RowKeys.decode(reader, rowMask));
+        loan.rowMask = rowMask;
         return loan;
     }
 }

@@ -20,6 +20,7 @@ public sealed interface LoanMessage extends LinkMessage {
     int RECALL = 4;
     int REDIRECT = 5;
     int CONTENTION = 6;
+    int DECLINE = 7;
 
     int MAX_ROW_COUNT = Long.SIZE;
     long ALL_ROWS = -1;
@@ -27,7 +28,8 @@ public sealed interface LoanMessage extends LinkMessage {
     /**
      * Borrower to owner: lend each of these rows once it is free and no older call waits for it.
      *
-     * @param keys one for each bit of rowMask, from the lowest on
+     * @param timestamp NONE to ask for one grant of only the rows that are free now
+     * @param keys by row index
      */
     record Acquire(long acquireNumber, long timestamp, long rowMask, RowKeys keys) implements LoanMessage {
         @Override
@@ -36,13 +38,13 @@ public sealed interface LoanMessage extends LinkMessage {
             writer.writeVarLong(acquireNumber);
             writer.writeLong(timestamp);
             writer.writeVarLong(rowMask);
-            keys.encode(writer);
+            keys.encode(writer, rowMask);
         }
 
         private static Acquire decode(long acquireNumber, ByteReader reader) {
-            long timestamp = readTimestamp(reader);
+            long timestamp = reader.readLong();
             long rowMask = reader.readVarLong();
-            return new Acquire(acquireNumber, timestamp, rowMask, RowKeys.decode(reader, Long.bitCount(rowMask)));
+            return new Acquire(acquireNumber, timestamp, rowMask, RowKeys.decode(reader, rowMask));
         }
     }
 
@@ -54,6 +56,7 @@ public sealed interface LoanMessage extends LinkMessage {
      */
     record Grant(long loanId, long borrowerTerm, long acquireNumber, boolean canGrow, long rowMask, byte[] values)
             implements LoanMessage {
+
         @Override
         public void encode(ByteWriter writer) {
             writer.writeByte(GRANT);
@@ -76,6 +79,16 @@ public sealed interface LoanMessage extends LinkMessage {
             }
             byte[] values = Arrays.copyOfRange(reader.getArray(), offset, reader.getPosition());
             return new Grant(loanId, borrowerTerm, acquireNumber, canGrow, rowMask, values);
+        }
+    }
+
+    /** Owner to borrower: no row of this acquire is free, and it cannot wait. */
+    record Decline(long acquireNumber, long borrowerTerm) implements LoanMessage {
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeByte(DECLINE);
+            writer.writeVarLong(acquireNumber);
+            writer.writeVarLong(borrowerTerm);
         }
     }
 
@@ -153,7 +166,8 @@ public sealed interface LoanMessage extends LinkMessage {
         return switch (type) {
             case ACQUIRE -> Acquire.decode(id, reader);
             case GRANT -> Grant.decode(id, reader);
-            case CONTENTION -> new Contention(id, reader.readVarLong(), reader.readVarLong(), readTimestamp(reader));
+            case DECLINE -> new Decline(id, reader.readVarLong());
+            case CONTENTION -> new Contention(id, reader.readVarLong(), reader.readVarLong(), reader.readLong());
             case RETURN -> Return.decode(id, reader);
             case RETURN_ACK -> new ReturnAck(id);
             case RECALL -> new Recall(id, reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
@@ -180,11 +194,8 @@ public sealed interface LoanMessage extends LinkMessage {
         return length;
     }
 
-    private static long readTimestamp(ByteReader reader) {
-        long timestamp = reader.readLong();
-        if (timestamp == CallTimestamps.NONE) {
-            throw new MalformedDataException("a loan message has the reserved timestamp=" + timestamp);
-        }
-        return timestamp;
+    /** rowCount is from 1 to MAX_ROW_COUNT. */
+    static long getMaskOfFirstRows(int rowCount) {
+        return ALL_ROWS >>> (MAX_ROW_COUNT - rowCount);
     }
 }

@@ -12,7 +12,6 @@ import io.hotshard.protocol.ShardRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +58,7 @@ public final class Loans implements ShardLinks.LeaderListener {
     }
 
     public boolean isLent(long partitionHash, int tableId, long firstKey, long secondKey) {
-        return lender.findLoan(partitionHash, tableId, firstKey, secondKey) != null;
+        return lender.getOwnedRows().findLoan(partitionHash, tableId, firstKey, secondKey) != null;
     }
 
     /** Returns the row of another shard if it is here. Any call can use it, until the next release or message. */
@@ -70,14 +69,13 @@ public final class Loans implements ShardLinks.LeaderListener {
     /** Returns the other shard that has the missing row with the key at index. */
     public int getHoldingShardId(RowKeys keys, int index) {
         long partitionHash = keys.getPartitionHash(index);
-        Loan loan = lender.findLoan(
-                partitionHash, keys.getTableId(index), keys.getFirstKey(index), keys.getSecondKey(index));
+        Loan loan = lender.getOwnedRows()
+                .findLoan(partitionHash, keys.getTableId(index), keys.getFirstKey(index), keys.getSecondKey(index));
         return loan != null ? loan.borrowerShardId : ownership.findRemoteShardId(partitionHash);
     }
 
     public boolean hasLentRows(ShardRange range) {
-        return streamLentKeys(lender.getOwnedRows().listRows())
-                .anyMatch(key -> range.containsHash(key.partitionHash()));
+        return lender.streamLentKeys().anyMatch(key -> range.containsHash(key.partitionHash()));
     }
 
     /** Returns whether a row of key's table and partition, absent ones included, is lent, claimed or waited for. */
@@ -89,7 +87,9 @@ public final class Loans implements ShardLinks.LeaderListener {
 
     /** Returns the highest lent key from firstKey through lastKey, which are in one table and partition. */
     public @Nullable RowKey findLastLentKey(RowKey firstKey, RowKey lastKey) {
-        return streamLentKeys(lender.getOwnedRows().listRowsOfTable(firstKey.partitionHash(), firstKey.tableId()))
+        return lender.getOwnedRows().listRowsOfTable(firstKey.partitionHash(), firstKey.tableId()).stream()
+                .filter(row -> row.loan != null)
+                .map(row -> new RowKey(row.partitionHash, row.tableId, row.firstKey, row.secondKey))
                 .filter(key -> key.compareTo(firstKey) >= 0 && key.compareTo(lastKey) <= 0)
                 .max(RowKey::compareTo)
                 .orElse(null);
@@ -97,14 +97,10 @@ public final class Loans implements ShardLinks.LeaderListener {
 
     /** Returns the lowest lent key of startKey's table, in any partition, from startKey on. */
     public @Nullable RowKey findFirstLentKey(RowKey startKey) {
-        return streamLentKeys(lender.getOwnedRows().listRows())
+        return lender.streamLentKeys()
                 .filter(key -> key.tableId() == startKey.tableId() && key.compareTo(startKey) >= 0)
                 .min(RowKey::compareTo)
                 .orElse(null);
-    }
-
-    private static Stream<RowKey> streamLentKeys(List<OwnedRow> rows) {
-        return rows.stream().filter(row -> row.loan != null).map(OwnedRow::getKey);
     }
 
     /** Logs the changes of borrowed rows. It must precede the end of each batch, since they commit with it. */
@@ -121,6 +117,11 @@ public final class Loans implements ShardLinks.LeaderListener {
     public void reserveRows(Reservation reservation, RowKeys keys) {
         if (reservation.timestamp == CallTimestamps.NONE) {
             timestamps.assignTimestamp(reservation, nowNs);
+            int ownerShardId = findSoleOwnerShardId(keys);
+            if (ownerShardId != Frames.NO_SHARD && borrower.tryRequestOptimistically(reservation, keys, ownerShardId)) {
+                reservation.setAwaitedShardId(ownerShardId);
+                return;
+            }
         }
         reservation.releaseClaimsExcept(keys);
         if (claimRows(reservation, keys)) {
@@ -128,8 +129,26 @@ public final class Loans implements ShardLinks.LeaderListener {
         }
     }
 
+    /** Returns the other shard that owns all of keys, or NO_SHARD. */
+    private int findSoleOwnerShardId(RowKeys keys) {
+        long firstHash = keys.getPartitionHash(0);
+        int ownerShardId = findOwnerShardId(firstHash);
+        for (int index = 1; index < keys.getKeyCount(); index++) {
+            long partitionHash = keys.getPartitionHash(index);
+            if (partitionHash != firstHash && findOwnerShardId(partitionHash) != ownerShardId) {
+                return Frames.NO_SHARD;
+            }
+        }
+        return ownerShardId;
+    }
+
+    private int findOwnerShardId(long partitionHash) {
+        return isOwned(partitionHash) ? Frames.NO_SHARD : ownership.findRemoteShardId(partitionHash);
+    }
+
     /** Returns true if a woken call has all its rows, and otherwise starts another wait. */
     public boolean continueReservation(Reservation reservation) {
+        borrower.claimGroupRows(reservation);
         RowKeys deferredKeys = reservation.takeDeferredKeys();
         return deferredKeys == null || claimRows(reservation, deferredKeys);
     }
@@ -148,6 +167,7 @@ public final class Loans implements ShardLinks.LeaderListener {
     /** Ends the reservation of a woken call. */
     public void releaseReservation(Reservation reservation) {
         timestamps.recordWait(reservation, nowNs);
+        borrower.claimGroupRows(reservation);
         reservation.reset();
     }
 
@@ -210,6 +230,7 @@ public final class Loans implements ShardLinks.LeaderListener {
                 lender.handleAcquire(link, acquire);
             }
             case LoanMessage.Grant grant -> borrower.handleGrant(link, grant);
+            case LoanMessage.Decline decline -> borrower.handleDecline(link, decline);
             case LoanMessage.Contention contention -> {
                 timestamps.observeTimestamp(contention.timestamp());
                 borrower.handleContention(link, contention);

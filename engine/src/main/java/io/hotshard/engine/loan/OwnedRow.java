@@ -6,10 +6,10 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A row of this shard that is lent, claimed or waited for. Other rows have no such object. */
+/** A row of this shard that {@link OwnedRows} tracks. */
 final class OwnedRow extends TrackedRow {
     /** Another shard's request for the row, which is at rowIndex of its acquire. */
-    record Waiter(ShardLink link, long borrowerTerm, long acquireNumber, int rowIndex, long timestamp) {}
+    record Waiter(ShardLink link, long borrowerTerm, LoanMessage.Acquire acquire, int rowIndex) {}
 
     @Nullable
     Loan loan;
@@ -43,6 +43,13 @@ final class OwnedRow extends TrackedRow {
         lender.handleReleasedClaim(this);
     }
 
+    void markLent(Loan newLoan, int newRowIndex) {
+        loan = newLoan;
+        rowIndex = newRowIndex;
+        reportedTimestamp = CallTimestamps.NONE;
+        setPresent(false);
+    }
+
     boolean hasWaiters() {
         return getContenderTimestamp() != CallTimestamps.NONE;
     }
@@ -52,22 +59,25 @@ final class OwnedRow extends TrackedRow {
         for (Waiter other : waiters) {
             if (other.link == waiter.link
                     && other.borrowerTerm == waiter.borrowerTerm
-                    && other.acquireNumber >= waiter.acquireNumber) {
+                    && other.acquire.acquireNumber() >= waiter.acquire.acquireNumber()) {
                 return;
             }
         }
         waiters.removeIf(other -> other.link == waiter.link);
         int index = waiters.size();
-        while (index > 0 && waiters.get(index - 1).timestamp > waiter.timestamp) {
+        while (index > 0 && waiters.get(index - 1).acquire.timestamp() > waiter.acquire.timestamp()) {
             index--;
         }
         waiters.add(index, waiter);
-        setContenderTimestamp(waiters.getFirst().timestamp);
+        setContenderTimestamp(waiters.getFirst().acquire.timestamp());
     }
 
     Waiter takeOldestWaiter() {
         Waiter waiter = waiters.removeFirst();
-        setContenderTimestamp(waiters.isEmpty() ? CallTimestamps.NONE : waiters.getFirst().timestamp);
+        setContenderTimestamp(
+                waiters.isEmpty()
+                        ? CallTimestamps.NONE
+                        : waiters.getFirst().acquire.timestamp());
         return waiter;
     }
 }

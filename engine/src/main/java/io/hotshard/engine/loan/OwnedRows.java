@@ -3,19 +3,29 @@ package io.hotshard.engine.loan;
 import io.hotshard.engine.batch.RowKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
+import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The {@link OwnedRow}s of a shard, by key and, for scans, by partition and table. A partition usually has one or two,
- * and under contention thousands.
+ * Knows which of a shard's rows are lent, claimed or waited for.
+ *
+ * <p>Usually a partition's lent rows are all in one loan, and no other call needs them. They then cost one entry of a
+ * compact map. Any other row is tracked as an {@link OwnedRow}, by key and, for scans, by partition and table. Under
+ * contention a partition has thousands.
  */
 final class OwnedRows {
+    private static final long NO_LOAN_ID = 0;
+
+    private final LongFunction<@Nullable Loan> loanFinder;
+    private final Long2LongHashMap loanIdsByPartition = new Long2LongHashMap(64, 0.4f, NO_LOAN_ID);
     private final RowTable<OwnedRow> rowsByKey;
 
     /** Each bucket is a doubly linked list. */
     private @Nullable OwnedRow[] rowsByTable = new OwnedRow[64];
 
-    OwnedRows(Lender lender) {
+    OwnedRows(Lender lender, LongFunction<@Nullable Loan> loanFinder) {
+        this.loanFinder = loanFinder;
         rowsByKey = new RowTable<>(() -> new OwnedRow(lender));
     }
 
@@ -24,20 +34,58 @@ final class OwnedRows {
         return rowsByKey.findRow(partitionHash, tableId, firstKey, secondKey);
     }
 
-    OwnedRow getOrAddRow(RowKeys keys, int index) {
-        long partitionHash = keys.getPartitionHash(index);
-        int tableId = keys.getTableId(index);
-        OwnedRow row = findRow(partitionHash, tableId, keys.getFirstKey(index), keys.getSecondKey(index));
-        if (row == null) {
-            if (4 * rowsByKey.getRowCount() == rowsByTable.length) {
-                rowsByTable = new OwnedRow[2 * rowsByTable.length];
-                listRows().forEach(this::linkRow);
+    @Nullable
+    Loan findLoan(long partitionHash, int tableId, long firstKey, long secondKey) {
+        OwnedRow row = findRow(partitionHash, tableId, firstKey, secondKey);
+        if (row != null) {
+            return row.loan;
+        }
+        Loan loan = findIndexedLoan(partitionHash);
+        return loan != null && loan.findRowIndex(partitionHash, tableId, firstKey, secondKey) >= 0 ? loan : null;
+    }
+
+    /** Returns the row if it is lent, claimed or waited for, and tracks it from now on. */
+    @Nullable
+    OwnedRow findBusyRow(RowKeys keys, int index) {
+        OwnedRow row = rowsByKey.findRow(keys, index);
+        Loan loan = row == null ? findIndexedLoan(keys.getPartitionHash(index)) : null;
+        if (loan != null) {
+            int rowIndex = loan.findRowIndex(
+                    keys.getPartitionHash(index),
+                    keys.getTableId(index),
+                    keys.getFirstKey(index),
+                    keys.getSecondKey(index));
+            if (rowIndex >= 0) {
+                row = addRow(keys, index);
+                row.markLent(loan, rowIndex);
             }
-            row = rowsByKey.addRow(partitionHash, tableId, keys.getFirstKey(index), keys.getSecondKey(index));
-            row.setPresent(true);
-            linkRow(row);
         }
         return row;
+    }
+
+    OwnedRow getOrAddRow(RowKeys keys, int index) {
+        OwnedRow row = findBusyRow(keys, index);
+        return row != null ? row : addRow(keys, index);
+    }
+
+    void addLentRow(Loan loan, int rowIndex) {
+        OwnedRow row = rowsByKey.findRow(loan.keys, rowIndex);
+        if (row != null) {
+            row.markLent(loan, rowIndex);
+            return;
+        }
+        long indexedLoanId = loanIdsByPartition.putIfAbsent(loan.keys.getPartitionHash(rowIndex), loan.loanId);
+        if (indexedLoanId == NO_LOAN_ID) {
+            loan.indexedRowMask |= 1L << rowIndex;
+        } else if (indexedLoanId != loan.loanId) {
+            addRow(loan.keys, rowIndex).markLent(loan, rowIndex);
+        }
+    }
+
+    void removeLoan(Loan loan) {
+        for (long mask = loan.indexedRowMask; mask != 0; mask &= mask - 1) {
+            loanIdsByPartition.remove(loan.keys.getPartitionHash(Long.numberOfTrailingZeros(mask)));
+        }
     }
 
     void removeRow(OwnedRow row) {
@@ -52,7 +100,14 @@ final class OwnedRows {
         rowsByKey.removeRow(row);
     }
 
+    /** Returns the rows that are lent, claimed or waited for, and tracks them from now on. */
     List<OwnedRow> listRowsOfTable(long partitionHash, int tableId) {
+        Loan loan = findIndexedLoan(partitionHash);
+        for (int index = 0; loan != null && index < loan.keys.getKeyCount(); index++) {
+            if (loan.keys.getPartitionHash(index) == partitionHash) {
+                findBusyRow(loan.keys, index);
+            }
+        }
         List<OwnedRow> rows = new ArrayList<>();
         for (OwnedRow row = rowsByTable[getBucket(partitionHash, tableId)]; row != null; row = row.nextOfTable) {
             if (row.partitionHash == partitionHash && row.tableId == tableId) {
@@ -62,8 +117,20 @@ final class OwnedRows {
         return rows;
     }
 
-    List<OwnedRow> listRows() {
-        return rowsByKey.listRows();
+    private @Nullable Loan findIndexedLoan(long partitionHash) {
+        long loanId = loanIdsByPartition.isEmpty() ? NO_LOAN_ID : loanIdsByPartition.get(partitionHash);
+        return loanId == NO_LOAN_ID ? null : loanFinder.apply(loanId);
+    }
+
+    private OwnedRow addRow(RowKeys keys, int index) {
+        if (4 * rowsByKey.getRowCount() == rowsByTable.length) {
+            rowsByTable = new OwnedRow[2 * rowsByTable.length];
+            rowsByKey.listRows().forEach(this::linkRow);
+        }
+        OwnedRow row = rowsByKey.addRow(keys, index);
+        row.setPresent(true);
+        linkRow(row);
+        return row;
     }
 
     private void linkRow(OwnedRow row) {

@@ -19,11 +19,13 @@ final class RemoteOwner {
     /** Recalls are answered together, since that takes a pass over all groups and outbox rows. */
     private final Map<Long, Long> recalledRowMasksByLoanId = new TreeMap<>();
 
-    private final RowKeys scratchKeys = new RowKeys(2);
-    private final Runnable unsentGroupSender = this::sendUnsentGroup;
+    private final Runnable unsentGroupSender = this::sendUnsentGroups;
 
-    /** Collects rows until the link sends its next frame. */
+    // These collect rows until the link sends its next frame.
     private @Nullable RowGroup unsentGroup;
+    private @Nullable OptimisticGroup unsentOptimisticGroup;
+
+    private int lastOptimisticRowCount;
 
     private long lastAcquireNumber;
 
@@ -48,16 +50,30 @@ final class RemoteOwner {
 
     void requestRow(BorrowedRow row, long timestamp, long nowNs) {
         RowGroup group = unsentGroup;
-        if (group == null || group.isFull() || group.timestamp != timestamp) {
-            sendUnsentGroup();
-            group = new RowGroup(this, ++lastAcquireNumber, timestamp);
-            groupsByAcquireNumber.put(group.acquireNumber, group);
+        if (group == null || !group.hasCapacity(1) || group.timestamp != timestamp) {
+            sendUnsentGroup(group);
+            group = new RowGroup(this, ++lastAcquireNumber, timestamp, 1);
             unsentGroup = group;
-            link.runBeforeFlush(unsentGroupSender);
-            link.expectReply(nowNs);
+            addGroup(group, nowNs);
         }
-        group.addRow(row);
+        group.addPendingRow(row);
         pendingRowCount++;
+    }
+
+    void requestOptimistically(Reservation reservation, RowKeys keys, long nowNs) {
+        OptimisticGroup group = unsentOptimisticGroup;
+        if (group == null || !group.hasCapacity(keys.getKeyCount())) {
+            sendUnsentGroup(group);
+            group = new OptimisticGroup(
+                    this,
+                    ++lastAcquireNumber,
+                    Math.clamp(4L * lastOptimisticRowCount, keys.getKeyCount(), LoanMessage.MAX_ROW_COUNT));
+            unsentOptimisticGroup = group;
+            addGroup(group, nowNs);
+        }
+        group.addCall(reservation, keys);
+        lastOptimisticRowCount = group.keys.getKeyCount();
+        pendingRowCount += keys.getKeyCount();
     }
 
     /** Marks the pending rows of rowMask as present, and returns their mask. */
@@ -69,12 +85,12 @@ final class RemoteOwner {
         return acceptedRowMask;
     }
 
-    /** Takes row out of its group, so that no grant matches its request any more. */
-    void removeRow(BorrowedRow row) {
-        RowGroup group = row.getGroup();
-        pendingRowCount -= row.isPresent() ? 0 : 1;
-        group.pendingRowMask &= ~(1L << row.rowIndex);
-        group.presentRowMask &= ~(1L << row.rowIndex);
+    /** Takes rows out of their group, so that no grant matches their request any more. */
+    void removeRows(RowGroup group, long rowMask) {
+        pendingRowCount -= Long.bitCount(group.pendingRowMask & rowMask);
+        group.pendingRowMask &= ~rowMask;
+        group.presentRowMask &= ~rowMask;
+        group.trackedRowMask &= ~rowMask;
         if ((group.pendingRowMask | group.presentRowMask) == 0) {
             groupsByAcquireNumber.remove(group.acquireNumber);
             if (group == unsentGroup) {
@@ -110,8 +126,9 @@ final class RemoteOwner {
         for (RowGroup group : groupsByAcquireNumber.values()) {
             if (group.pendingRowMask != 0
                     && group != unsentGroup
+                    && group != unsentOptimisticGroup
                     && (!onlyLateMessages || group.acquireNumber <= lateAcquireNumber)) {
-                link.sendMessage(group.createAcquire(scratchKeys));
+                link.sendMessage(group.createAcquire());
                 link.expectReply(nowNs);
             }
         }
@@ -120,16 +137,31 @@ final class RemoteOwner {
 
     private void exemptPresentRows(RowGroup group) {
         for (long mask = group.presentRowMask; mask != 0; mask &= mask - 1) {
-            BorrowedRow row = group.getFirstRow(mask);
-            recalledRowMasksByLoanId.computeIfPresent(row.loanId, (_, rowMask) -> rowMask & ~(1L << row.rowIndex));
+            long rowBit = Long.lowestOneBit(mask);
+            recalledRowMasksByLoanId.computeIfPresent(group.getLoanId(rowBit), (_, rowMask) -> rowMask & ~rowBit);
         }
     }
 
-    private void sendUnsentGroup() {
-        RowGroup group = unsentGroup;
-        if (group != null) {
-            unsentGroup = null;
-            link.sendMessage(group.createAcquire(scratchKeys));
+    private void addGroup(RowGroup group, long nowNs) {
+        groupsByAcquireNumber.put(group.acquireNumber, group);
+        link.runBeforeFlush(unsentGroupSender);
+        link.expectReply(nowNs);
+    }
+
+    private void sendUnsentGroups() {
+        sendUnsentGroup(unsentGroup);
+        sendUnsentGroup(unsentOptimisticGroup);
+    }
+
+    private void sendUnsentGroup(@Nullable RowGroup group) {
+        if (group == null) {
+            return;
         }
+        if (group == unsentGroup) {
+            unsentGroup = null;
+        } else {
+            unsentOptimisticGroup = null;
+        }
+        link.sendMessage(group.createAcquire());
     }
 }

@@ -1,6 +1,6 @@
 package io.hotshard.engine.loan;
 
-import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -14,8 +14,13 @@ public abstract class Reservation {
     /** Whether {@link Loans} checks this reservation on each timer tick. */
     boolean isTimed;
 
-    /** The elements from claimCount on are spare. */
-    private RowClaim[] claims = new RowClaim[2];
+    /** The group that has requested the call's rows, until the call claims them. */
+    @Nullable
+    OptimisticGroup group;
+
+    long groupRowMask;
+
+    private @Nullable RowClaim firstClaim;
 
     private int claimCount;
     private int missingRowCount;
@@ -33,6 +38,11 @@ public abstract class Reservation {
     /** Reports a shard from which the call awaits a row, at the start of a wait and periodically during it. */
     protected abstract void setAwaitedShardId(int shardId);
 
+    /** Loads what the call will touch into the processor's cache. The caller must store the meaningless result. */
+    public final long prefetchRows() {
+        return group == null ? 0 : group.keys.getPartitionHash(Long.numberOfTrailingZeros(groupRowMask));
+    }
+
     /** Returns whether the call has been woken. All claimed rows then stay present until it has executed. */
     final boolean isReady() {
         return isReady;
@@ -44,29 +54,23 @@ public abstract class Reservation {
 
     /** The call must be waiting for rows. */
     final TrackedRow findMissingRow() {
-        int index = 0;
-        while (claims[index].row.isPresent()) {
-            index++;
+        RowClaim claim = Objects.requireNonNull(firstClaim);
+        while (claim.row.isPresent()) {
+            claim = Objects.requireNonNull(claim.nextOfCall);
         }
-        return claims[index].row;
+        return claim.row;
     }
 
     /** Does nothing if row is already claimed. */
     final void claimRow(TrackedRow row) {
-        for (int index = 0; index < claimCount; index++) {
-            if (claims[index].row == row) {
+        for (RowClaim claim = firstClaim; claim != null; claim = claim.nextOfCall) {
+            if (claim.row == row) {
                 return;
             }
         }
-        if (claimCount == claims.length) {
-            claims = Arrays.copyOf(claims, 2 * claimCount);
-        }
-        if (claims[claimCount] == null) {
-            claims[claimCount] = new RowClaim(this, row);
-        }
-        RowClaim claim = claims[claimCount++];
-        claim.row = row;
-        row.addClaim(claim);
+        firstClaim = new RowClaim(this, row, firstClaim);
+        row.addClaim(firstClaim);
+        claimCount++;
         missingRowCount += row.isPresent() ? 0 : 1;
     }
 
@@ -81,8 +85,8 @@ public abstract class Reservation {
         holdStartNs = nowNs;
         if (isReady) {
             setReady(false);
-            for (int index = 0; index < claimCount; index++) {
-                claims[index].row.releaseUnlessRetained();
+            for (RowClaim claim = firstClaim; claim != null; claim = claim.nextOfCall) {
+                claim.row.releaseUnlessRetained();
             }
         }
     }
@@ -105,13 +109,13 @@ public abstract class Reservation {
 
     /** Releases the claims on the rows that match condition, and keeps their keys. */
     final void deferClaims(Predicate<TrackedRow> condition) {
-        for (int index = claimCount - 1; index >= 0; index--) {
-            TrackedRow row = claims[index].row;
-            if (condition.test(row)) {
+        releaseClaims(row -> {
+            boolean isDeferred = condition.test(row);
+            if (isDeferred) {
                 deferKey(row.partitionHash, row.tableId, row.firstKey, row.secondKey);
-                releaseClaim(index);
             }
-        }
+            return isDeferred;
+        });
     }
 
     final void deferKey(long partitionHash, int tableId, long firstKey, long secondKey) {
@@ -132,40 +136,42 @@ public abstract class Reservation {
     }
 
     final void releaseClaimsExcept(RowKeys keys) {
-        for (int index = claimCount - 1; index >= 0; index--) {
-            TrackedRow row = claims[index].row;
-            if (keys.findKey(row.partitionHash, row.tableId, row.firstKey, row.secondKey) < 0) {
-                releaseClaim(index);
-            }
+        if (firstClaim != null) {
+            releaseClaims(row -> keys.findKey(row.partitionHash, row.tableId, row.firstKey, row.secondKey) < 0);
         }
     }
 
     /** Releases all claims, and restores the initial state. */
     final void reset() {
-        while (claimCount > 0) {
-            releaseClaim(claimCount - 1);
-        }
+        releaseClaims(_ -> true);
         timestamp = CallTimestamps.NONE;
         isReady = false;
         deferredKeys = null;
         holdTimeoutNs = INITIAL_HOLD_TIMEOUT_NS;
     }
 
-    private void releaseClaim(int index) {
-        RowClaim claim = claims[index];
-        if (index < --claimCount) {
-            claims[index] = claims[claimCount];
-            claims[claimCount] = claim;
+    private void releaseClaims(Predicate<TrackedRow> condition) {
+        RowClaim claim = firstClaim;
+        firstClaim = null;
+        while (claim != null) {
+            RowClaim nextClaim = claim.nextOfCall;
+            if (condition.test(claim.row)) {
+                claimCount--;
+                missingRowCount -= claim.row.isPresent() ? 0 : 1;
+                claim.row.removeClaim(claim);
+                claim.row.releaseUnlessRetained();
+            } else {
+                claim.nextOfCall = firstClaim;
+                firstClaim = claim;
+            }
+            claim = nextClaim;
         }
-        missingRowCount -= claim.row.isPresent() ? 0 : 1;
-        claim.row.removeClaim(claim);
-        claim.row.releaseUnlessRetained();
     }
 
     private void setReady(boolean newIsReady) {
         isReady = newIsReady;
-        for (int index = 0; index < claimCount; index++) {
-            claims[index].row.addReadyClaims(newIsReady ? 1 : -1);
+        for (RowClaim claim = firstClaim; claim != null; claim = claim.nextOfCall) {
+            claim.row.addReadyClaims(newIsReady ? 1 : -1);
         }
     }
 }

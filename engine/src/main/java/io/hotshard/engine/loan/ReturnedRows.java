@@ -131,20 +131,24 @@ final class ReturnedRows {
         return rowMask;
     }
 
-    /** Writes the entry's value, if it has one, to row. */
-    void applyChange(OwnedRow row, EffectWriter effects) {
+    /** Writes the entry's value, if it has one, to the row with the key at index. */
+    void applyChange(RowKeys keys, int index, EffectWriter effects) {
         if (!isChanged) {
             return;
         }
         if (valueLength < 0) {
-            effects.deleteRow(row.partitionHash, row.tableId, row.firstKey, row.secondKey);
+            effects.deleteRow(
+                    keys.getPartitionHash(index),
+                    keys.getTableId(index),
+                    keys.getFirstKey(index),
+                    keys.getSecondKey(index));
         } else {
             int offset = reader.getPosition() - valueLength;
             effects.putRow(
-                    row.partitionHash,
-                    row.tableId,
-                    row.firstKey,
-                    row.secondKey,
+                    keys.getPartitionHash(index),
+                    keys.getTableId(index),
+                    keys.getFirstKey(index),
+                    keys.getSecondKey(index),
                     reader.getArray(),
                     offset,
                     valueLength);

@@ -2,10 +2,10 @@ package io.hotshard.engine.loan;
 
 import org.jspecify.annotations.Nullable;
 
-/** Says that one parked call needs one row. It is a node of that row's list, and its reservation reuses it. */
+/** Says that one call needs one row. It is a node of that row's list and of that call's list. */
 final class RowClaim {
     final Reservation reservation;
-    TrackedRow row;
+    final TrackedRow row;
 
     @Nullable
     RowClaim previous;
@@ -13,8 +13,12 @@ final class RowClaim {
     @Nullable
     RowClaim next;
 
-    RowClaim(Reservation reservation, TrackedRow row) {
+    @Nullable
+    RowClaim nextOfCall;
+
+    RowClaim(Reservation reservation, TrackedRow row, @Nullable RowClaim nextOfCall) {
         this.reservation = reservation;
         this.row = row;
+        this.nextOfCall = nextOfCall;
     }
 }

@@ -4,51 +4,63 @@ import io.hotshard.engine.loan.LoanMessage.Acquire;
 import java.util.Arrays;
 
 /** The borrower's record of one acquire: the rows of one owner that calls with one timestamp requested together. */
-final class RowGroup {
+sealed class RowGroup permits OptimisticGroup {
+    private static final BorrowedRow[] NO_ROWS = {};
+
     final RemoteOwner owner;
     final long acquireNumber;
     final long timestamp;
+    final RowKeys keys;
 
     /** A bit for the index of each row that awaits its grant. A cleared bit is never set again. */
     long pendingRowMask;
 
-    /** A bit for the index of each row that is granted and not yet returned. */
+    /** The rows that are granted and not yet returned. */
     long presentRowMask;
 
-    private BorrowedRow[] rows = new BorrowedRow[4];
-    private int rowCount;
+    /** The pending and present rows that have a {@link BorrowedRow}. */
+    long trackedRowMask;
 
-    RowGroup(RemoteOwner owner, long acquireNumber, long timestamp) {
+    private BorrowedRow[] rows = NO_ROWS;
+
+    RowGroup(RemoteOwner owner, long acquireNumber, long timestamp, int expectedRowCount) {
         this.owner = owner;
         this.acquireNumber = acquireNumber;
         this.timestamp = timestamp;
+        this.keys = new RowKeys(expectedRowCount);
     }
 
-    boolean isFull() {
-        return rowCount == LoanMessage.MAX_ROW_COUNT;
+    final boolean hasCapacity(int rowCount) {
+        return keys.getKeyCount() + rowCount <= LoanMessage.MAX_ROW_COUNT;
     }
 
-    void addRow(BorrowedRow row) {
-        if (rowCount == rows.length) {
-            rows = Arrays.copyOf(rows, LoanMessage.MAX_ROW_COUNT);
-        }
-        row.rowIndex = rowCount++;
-        row.setGroup(this);
-        rows[row.rowIndex] = row;
+    final void addPendingRow(BorrowedRow row) {
+        trackRow(keys.addKey(row.partitionHash, row.tableId, row.firstKey, row.secondKey), row);
         pendingRowMask |= 1L << row.rowIndex;
     }
 
-    /** Returns the row of the lowest bit of mask. That row must be pending or present. */
-    BorrowedRow getFirstRow(long mask) {
-        return rows[Long.numberOfTrailingZeros(mask)];
+    final void trackRow(int rowIndex, BorrowedRow row) {
+        if (rowIndex >= rows.length) {
+            rows = Arrays.copyOf(rows, Math.max(keys.getKeyCount(), 4 * rows.length));
+        }
+        rows[rowIndex] = row;
+        trackedRowMask |= 1L << rowIndex;
+        row.rowIndex = rowIndex;
+        row.setGroup(this);
     }
 
-    /** Returns a request for the pending rows, which holds scratchKeys. */
-    Acquire createAcquire(RowKeys scratchKeys) {
-        scratchKeys.clear();
-        for (long mask = pendingRowMask; mask != 0; mask &= mask - 1) {
-            scratchKeys.addKeyOfRow(getFirstRow(mask));
-        }
-        return new Acquire(acquireNumber, timestamp, pendingRowMask, scratchKeys);
+    /** Returns the row of the lowest bit of rowMask, which must be tracked. */
+    final BorrowedRow getFirstRow(long rowMask) {
+        return rows[Long.numberOfTrailingZeros(rowMask)];
+    }
+
+    /** Returns the loan of the row of the lowest bit of rowMask, which must be present. */
+    long getLoanId(long rowMask) {
+        return getFirstRow(rowMask).loanId;
+    }
+
+    /** Returns a request for the pending rows. */
+    final Acquire createAcquire() {
+        return new Acquire(acquireNumber, timestamp, pendingRowMask, keys);
     }
 }

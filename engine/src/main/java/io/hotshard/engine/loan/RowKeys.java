@@ -2,6 +2,7 @@ package io.hotshard.engine.loan;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.batch.RowKey;
 import java.util.Arrays;
 
 /** A reusable list of row keys, without an object per key. */
@@ -36,21 +37,35 @@ public final class RowKeys {
         return keyCount++;
     }
 
-    /** Returns the index of this key, or -1. */
+    /** Returns the first index of this key, or -1. */
     public int findKey(long partitionHash, int tableId, long firstKey, long secondKey) {
-        int index = keyCount - 1;
-        while (index >= 0
-                && (getPartitionHash(index) != partitionHash
-                        || getTableId(index) != tableId
-                        || getFirstKey(index) != firstKey
-                        || getSecondKey(index) != secondKey)) {
-            index--;
+        for (int index = 0; index < keyCount; index++) {
+            if (hasKeyAt(index, partitionHash, tableId, firstKey, secondKey)) {
+                return index;
+            }
         }
-        return index;
+        return -1;
     }
 
-    void addKeyOfRow(TrackedRow row) {
-        addKey(row.partitionHash, row.tableId, row.firstKey, row.secondKey);
+    boolean hasKeyAt(int index, long partitionHash, int tableId, long firstKey, long secondKey) {
+        return getPartitionHash(index) == partitionHash
+                && getTableId(index) == tableId
+                && getFirstKey(index) == firstKey
+                && getSecondKey(index) == secondKey;
+    }
+
+    void addKeys(RowKeys keys) {
+        for (int index = 0; index < keys.keyCount; index++) {
+            addKey(
+                    keys.getPartitionHash(index),
+                    keys.getTableId(index),
+                    keys.getFirstKey(index),
+                    keys.getSecondKey(index));
+        }
+    }
+
+    RowKey getKey(int index) {
+        return new RowKey(getPartitionHash(index), getTableId(index), getFirstKey(index), getSecondKey(index));
     }
 
     long getPartitionHash(int index) {
@@ -69,9 +84,10 @@ public final class RowKeys {
         return fields[FIELD_COUNT * index + 3];
     }
 
-    /** Writes the keys, but not their count. */
-    void encode(ByteWriter writer) {
-        for (int index = 0; index < keyCount; index++) {
+    /** Writes the keys whose index has a bit in rowMask. */
+    void encode(ByteWriter writer, long rowMask) {
+        for (long mask = rowMask; mask != 0; mask &= mask - 1) {
+            int index = Long.numberOfTrailingZeros(mask);
             writer.writeLong(getPartitionHash(index));
             writer.writeByte(getTableId(index));
             writer.writeSignedVarLong(getFirstKey(index));
@@ -79,9 +95,11 @@ public final class RowKeys {
         }
     }
 
-    static RowKeys decode(ByteReader reader, int keyCount) {
-        RowKeys keys = new RowKeys(keyCount);
-        for (int index = 0; index < keyCount; index++) {
+    /** Reads the keys whose index has a bit in rowMask. The others are zero. */
+    static RowKeys decode(ByteReader reader, long rowMask) {
+        RowKeys keys = new RowKeys(Long.SIZE - Long.numberOfLeadingZeros(rowMask));
+        for (long mask = rowMask; mask != 0; mask &= mask - 1) {
+            keys.keyCount = Long.numberOfTrailingZeros(mask);
             keys.addKey(reader.readLong(), reader.readByte(), reader.readSignedVarLong(), reader.readSignedVarLong());
         }
         return keys;

@@ -38,19 +38,28 @@ final class RowTable<R extends TrackedRow> {
         return (R) row;
     }
 
+    @Nullable
+    R findRow(RowKeys keys, int index) {
+        return findRow(
+                keys.getPartitionHash(index),
+                keys.getTableId(index),
+                keys.getFirstKey(index),
+                keys.getSecondKey(index));
+    }
+
     /** The key must be absent. The row's other fields are as they were at its last {@link #removeRow}. */
-    R addRow(long partitionHash, int tableId, long firstKey, long secondKey) {
+    R addRow(RowKeys keys, int index) {
         if (4 * rowCount == buckets.length) {
             List<R> rows = listRows();
             buckets = new TrackedRow[2 * buckets.length];
             rows.forEach(this::linkRow);
         }
         R row = spareRows.isEmpty() ? rowFactory.get() : spareRows.pop();
-        row.partitionHash = partitionHash;
-        row.tableId = tableId;
-        row.firstKey = firstKey;
-        row.secondKey = secondKey;
-        row.keyHash = RowKey.hashKey(partitionHash, tableId, firstKey, secondKey);
+        row.partitionHash = keys.getPartitionHash(index);
+        row.tableId = keys.getTableId(index);
+        row.firstKey = keys.getFirstKey(index);
+        row.secondKey = keys.getSecondKey(index);
+        row.keyHash = RowKey.hashKey(row.partitionHash, row.tableId, row.firstKey, row.secondKey);
         linkRow(row);
         rowCount++;
         return row;

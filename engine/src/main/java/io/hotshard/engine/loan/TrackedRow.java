@@ -1,10 +1,9 @@
 package io.hotshard.engine.loan;
 
-import io.hotshard.engine.batch.RowKey;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A lendable row that is in transit or in demand, with the claims of this shard's parked calls on it. Any number of calls
+ * A lendable row that is in use or in demand, with the claims of this shard's parked calls on it. Any number of calls
  * share a present row, since they execute one at a time. A {@link RowTable} reuses the object for other keys.
  */
 abstract class TrackedRow {
@@ -44,10 +43,6 @@ abstract class TrackedRow {
                 && tableId == otherTableId
                 && firstKey == otherFirstKey
                 && secondKey == otherSecondKey;
-    }
-
-    final RowKey getKey() {
-        return new RowKey(partitionHash, tableId, firstKey, secondKey);
     }
 
     /** Returns whether this shard's calls can use the row now. */
