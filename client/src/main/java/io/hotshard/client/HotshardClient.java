@@ -200,9 +200,21 @@ public final class HotshardClient implements AutoCloseable {
         return connectToNodes(ClientCore::connectToAllNodes);
     }
 
-    /** Like {@link #connectToAllNodes}, for only the replicas of one partition and the relays that they offer. */
+    /** Like {@link #connectToAllNodes}, for only the replicas of one partition and one of its relays. */
     public int connectToPartition(PartitionKind kind, long partitionId) {
         return connectToNodes(core -> core.connectToPartition(kind.hashPartition(partitionId)));
+    }
+
+    /**
+     * Declares that this client forwards the calls of many others from inside a node. It then uses no relay for a shard
+     * of which that node is a relay or a replica. Applications do not need it.
+     */
+    public HotshardClient setLocalNodeId(int nodeId) {
+        var unused = driver.invokeCore(core -> {
+            core.setLocalNodeId(nodeId);
+            return core;
+        });
+        return this;
     }
 
     private int connectToNodes(Consumer<ClientCore> starter) {

@@ -42,6 +42,10 @@ public record CallError(
         this(code, outcome, message, retryDelayMs, leaderNodeId, directoryVersion, null);
     }
 
+    public CallError withLeaderNodeId(int nodeId) {
+        return new CallError(code, outcome, message, retryDelayMs, nodeId, directoryVersion, redirect);
+    }
+
     public void encode(ByteWriter writer) {
         writer.writeByte(code.ordinal());
         writer.writeByte(outcome.ordinal());

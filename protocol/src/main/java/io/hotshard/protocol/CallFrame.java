@@ -41,6 +41,7 @@ public final class CallFrame {
     /** The size of callId, functionId and requestId. */
     private static final int IDS_BYTES = 24;
 
+    private static final int PROBE_TIMEOUT_MS = 1_000;
     private static final int MIN_CALL_BYTES = Long.BYTES + IDS_BYTES + 1;
     private static final int TIMEOUT_OFFSET = Frames.HEADER_BYTES + 1;
     private static final int SEQUENCE_OFFSET = TIMEOUT_OFFSET + Integer.BYTES;
@@ -135,6 +136,14 @@ public final class CallFrame {
             tags[callCount++] = tag;
         }
         return callCount == tags.length ? tags : Arrays.copyOf(tags, callCount);
+    }
+
+    /** Returns a frame with one call of {@link #PROBE_FUNCTION_ID}, whose callId is negative. */
+    public static byte[] encodeProbe(int shardId) {
+        ByteWriter writer = new ByteWriter();
+        writeHeader(writer, shardId, Priority.HIGH, PROBE_TIMEOUT_MS);
+        writeCall(writer, -1, PROBE_FUNCTION_ID, 0, 0, 0, new byte[0]);
+        return writer.toByteArray();
     }
 
     /** Returns whether frame holds nothing but one call of {@link #PROBE_FUNCTION_ID} without arguments. */

@@ -6,6 +6,7 @@ import io.hotshard.api.codec.MalformedDataException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /** Maps partition hashes to shards, and shards to nodes. Node and shard IDs are list indexes. Immutable. */
 public final class Directory {
@@ -13,20 +14,38 @@ public final class Directory {
     private final List<String> nodeAddresses;
     private final List<List<Integer>> replicaNodeIdsByShard;
     private final RangeMap rangeMap;
+    private final RelayCandidates relayCandidates;
 
     /**
-     * Creates a directory.
+     * Creates a directory in which no node is reserved or removed.
      *
      * @param nodeAddresses host:port of each node
      * @param replicaNodeIdsByShard the replicas of each shard, with the preferred leader first
      */
     public Directory(
             long version, List<String> nodeAddresses, List<List<Integer>> replicaNodeIdsByShard, RangeMap rangeMap) {
+        this(
+                version,
+                nodeAddresses,
+                replicaNodeIdsByShard,
+                rangeMap,
+                new RelayCandidates(
+                        List.of(),
+                        IntStream.range(0, nodeAddresses.size()).boxed().toList()));
+    }
+
+    public Directory(
+            long version,
+            List<String> nodeAddresses,
+            List<List<Integer>> replicaNodeIdsByShard,
+            RangeMap rangeMap,
+            RelayCandidates relayCandidates) {
         this.version = version;
         this.nodeAddresses = List.copyOf(nodeAddresses);
         this.replicaNodeIdsByShard =
                 replicaNodeIdsByShard.stream().map(List::copyOf).toList();
         this.rangeMap = rangeMap;
+        this.relayCandidates = relayCandidates;
     }
 
     public long getVersion() {
@@ -49,6 +68,15 @@ public final class Directory {
         return replicaNodeIdsByShard.get(shardId);
     }
 
+    /** Returns the nodes through which a crowd reaches the shard. In a very small cluster, one of them can lead it. */
+    public List<Integer> getRelayNodeIds(int shardId) {
+        return relayCandidates.selectRelays(shardId, getReplicaNodeIds(shardId));
+    }
+
+    public int getMaxRelayCount() {
+        return relayCandidates.getMaxRelayCount();
+    }
+
     public int findShardId(long partitionHash) {
         return rangeMap.findShardId(partitionHash);
     }
@@ -59,7 +87,7 @@ public final class Directory {
 
     /** Returns this version with one range corrected, as a redirect reported it. */
     public Directory withRange(ShardRange range) {
-        return new Directory(version, nodeAddresses, replicaNodeIdsByShard, rangeMap.withRange(range));
+        return new Directory(version, nodeAddresses, replicaNodeIdsByShard, rangeMap.withRange(range), relayCandidates);
     }
 
     public byte[] encodeFrame() {
@@ -69,13 +97,12 @@ public final class Directory {
         writer.writeVarLong(nodeAddresses.size());
         nodeAddresses.forEach(writer::writeString);
         writer.writeVarLong(replicaNodeIdsByShard.size());
-        for (List<Integer> nodeIds : replicaNodeIdsByShard) {
-            writer.writeVarLong(nodeIds.size());
-            nodeIds.forEach(writer::writeVarLong);
-        }
+        replicaNodeIdsByShard.forEach(nodeIds -> writeNodeIds(writer, nodeIds));
         List<ShardRange> ranges = rangeMap.getRanges();
         writer.writeVarLong(ranges.size());
         ranges.forEach(range -> range.encode(writer));
+        writeNodeIds(writer, relayCandidates.spareNodeIds());
+        writeNodeIds(writer, relayCandidates.generalNodeIds());
         return writer.toByteArray();
     }
 
@@ -83,8 +110,7 @@ public final class Directory {
         ByteReader reader = Frames.readBody(frame);
         long version = reader.readVarLong();
         List<String> addresses = readList(reader, reader::readString);
-        List<List<Integer>> shards = readList(
-                reader, () -> readList(reader, () -> requireBelow("nodeId", reader.readVarInt(), addresses.size())));
+        List<List<Integer>> shards = readList(reader, () -> readNodeIds(reader, addresses.size()));
         List<ShardRange> ranges = readList(reader, () -> ShardRange.decode(reader));
         for (int index = 0; index < ranges.size(); index++) {
             ShardRange range = ranges.get(index);
@@ -93,7 +119,18 @@ public final class Directory {
                 throw new MalformedDataException(range + " does not follow " + ranges.get(index - 1));
             }
         }
-        return new Directory(version, addresses, shards, new RangeMap(ranges));
+        RelayCandidates candidates =
+                new RelayCandidates(readNodeIds(reader, addresses.size()), readNodeIds(reader, addresses.size()));
+        return new Directory(version, addresses, shards, new RangeMap(ranges), candidates);
+    }
+
+    private static void writeNodeIds(ByteWriter writer, List<Integer> nodeIds) {
+        writer.writeVarLong(nodeIds.size());
+        nodeIds.forEach(writer::writeVarLong);
+    }
+
+    private static List<Integer> readNodeIds(ByteReader reader, int nodeCount) {
+        return readList(reader, () -> requireBelow("nodeId", reader.readVarInt(), nodeCount));
     }
 
     private static int requireBelow(String name, int id, int count) {

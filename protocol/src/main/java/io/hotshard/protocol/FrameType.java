@@ -22,6 +22,6 @@ public enum FrameType {
     LOANS,
     /** Between the agents of two nodes. */
     CONTROL,
-    /** {@link Envelope}s, between two nodes or between a client and a node. */
+    /** {@link RelayFrame}, between two nodes or between a client and a node. */
     RELAY
 }

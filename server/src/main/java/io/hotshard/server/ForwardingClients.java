@@ -12,7 +12,8 @@ final class ForwardingClients implements AutoCloseable {
 
     ForwardingClients(Node node, ClusterFile cluster) {
         this.clients = node.getClientEventLoops().stream()
-                .map(loop -> HotshardClient.create(cluster, ClientOptions.DEFAULT, loop))
+                .map(loop -> HotshardClient.create(cluster, ClientOptions.DEFAULT, loop)
+                        .setLocalNodeId(node.getNodeId()))
                 .toList();
     }
 

@@ -40,8 +40,8 @@ final class ScratchCluster implements AutoCloseable {
 
     /** The properties of a cluster that select code paths. */
     record Layout(int nodeCount, int shardCount, int replicaCount, boolean usesRelays) {
-        /** A relay must be idle and share no shard with its root. These nodes suffice for two levels of them. */
-        static final Layout RELAYED = new Layout(7, 2, 1, true);
+        /** Two nodes hold no replica, and relay for the others. */
+        static final Layout RELAYED = new Layout(4, 2, 1, true);
 
         static Layout createReplicated(int shardCount) {
             return new Layout(3, shardCount, 3, false);
@@ -138,12 +138,8 @@ final class ScratchCluster implements AutoCloseable {
                 2 * MIB,
                 Setting.RESULT_MEMORY_BYTES.getKey(),
                 4 * MIB,
-                Setting.RELAY_MIN_NODE_COUNT.getKey(),
-                layout.usesRelays() ? 2L : Integer.MAX_VALUE,
                 Setting.RELAY_FRAMES_PER_SECOND.getKey(),
-                RELAY_FRAMES_PER_SECOND,
-                Setting.RELAY_FAN_IN.getKey(),
-                1L);
+                layout.usesRelays() ? RELAY_FRAMES_PER_SECOND : Integer.MAX_VALUE);
         return new NodeConfig(
                 NodeConfig.VERSION, nodeId, "warm-up." + nodeId, null, null, settings, credentials, cluster, null);
     }

@@ -84,7 +84,7 @@ final class WarmUp {
         this.pending = timeoutMs > 0;
         int shardCount = Math.clamp(config.cluster().shardCount(), MIN_SHARD_COUNT, MAX_SHARD_COUNT);
         stages.add(new Stage(Layout.createReplicated(shardCount), this::runRareBranches));
-        if (config.cluster().nodes().size() >= config.getSetting(Setting.RELAY_MIN_NODE_COUNT)) {
+        if (config.cluster().nodes().size() > config.cluster().replicaCount()) {
             stages.add(new Stage(Layout.RELAYED, this::runThroughRelays));
         }
         stages.add(new Stage(Layout.createReplicated(MIN_SHARD_COUNT), (_, clients) -> runUntilCompiled(clients)));

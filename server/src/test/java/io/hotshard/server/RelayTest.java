@@ -26,10 +26,10 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Many clients deposit into one wallet and transfer from it, over real sockets and two levels of relays. */
+/** Many clients deposit into one wallet and transfer from it, over real sockets and through relays. */
 @Timeout(value = 3, unit = TimeUnit.MINUTES)
 class RelayTest {
-    private static final int NODE_COUNT = 12;
+    private static final int NODE_COUNT = 6;
     private static final int CLIENT_COUNT = 48;
     private static final long HOT_FAN_ID = 0;
     private static final long ROUND_INTERVAL_MS = 50;
@@ -39,7 +39,7 @@ class RelayTest {
 
     @Test
     void appliesEveryCallOnceWhileRelayAndLeaderStop(@TempDir Path directory) throws Throwable {
-        Map<String, Long> settings = Map.of("relayMinNodeCount", 2L, "relayFramesPerSecond", 400L, "relayFanIn", 1L);
+        Map<String, Long> settings = Map.of("relayFramesPerSecond", 400L);
         EventLoopGroup loops = Transports.createEventLoopGroup(1, "client");
         try (TestCluster cluster =
                 new TestCluster(directory, NODE_COUNT, 3, Transport.TLS, settings, null).startAllNodes()) {

@@ -2,7 +2,6 @@ package io.hotshard.testkit;
 
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardOptions;
-import io.hotshard.cluster.relay.RelayOptions;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -10,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * The shape and settings of a simulated cluster.
  *
  * @param controlPlane null for a fixed placement without agents
- * @param relayOptions null if the nodes run no relay router
+ * @param relayFramesPerSecond the threshold of the relay routers, or 0 if the nodes run none
  * @param maxLatencyMs the longest one-way delay of a frame without faults
  * @param maxDiskDelayMs the longest delay before a disk task, and before its callback, without faults
  */
@@ -23,7 +22,7 @@ public record ClusterOptions(
         double maxDiskDelayMs,
         ShardOptions shardOptions,
         @Nullable ControlPlane controlPlane,
-        @Nullable RelayOptions relayOptions) {
+        int relayFramesPerSecond) {
     /**
      * The first foundingNodeCount nodes found the cluster. The others run, and wait to be added. The founders are in
      * zoneCount zones.
@@ -42,7 +41,7 @@ public record ClusterOptions(
             double maxLatencyMs,
             double maxDiskDelayMs,
             ShardOptions shardOptions) {
-        this(nodeCount, shardCount, replicaCount, clientCount, maxLatencyMs, maxDiskDelayMs, shardOptions, null, null);
+        this(nodeCount, shardCount, replicaCount, clientCount, maxLatencyMs, maxDiskDelayMs, shardOptions, null, 0);
     }
 
     /** Returns one node with shardCount shards, whose limits a functional test does not reach. */
@@ -87,10 +86,10 @@ public record ClusterOptions(
                 maxDiskDelayMs,
                 shardOptions,
                 new ControlPlane(nodeCount, zoneCount, options),
-                relayOptions);
+                relayFramesPerSecond);
     }
 
-    ClusterOptions withRelayOptions(RelayOptions options) {
+    ClusterOptions withRelayThreshold(int framesPerSecond) {
         return new ClusterOptions(
                 nodeCount,
                 shardCount,
@@ -100,11 +99,11 @@ public record ClusterOptions(
                 maxDiskDelayMs,
                 shardOptions,
                 controlPlane,
-                options);
+                framesPerSecond);
     }
 
     /** Adds nodes that can serve as relays, and doubles the shards and the clients. */
-    public ClusterOptions withRelays(RelayOptions options, int addedNodeCount) {
+    public ClusterOptions withRelays(int framesPerSecond, int addedNodeCount) {
         return new ClusterOptions(
                 nodeCount + addedNodeCount,
                 2 * shardCount,
@@ -114,6 +113,6 @@ public record ClusterOptions(
                 maxDiskDelayMs,
                 shardOptions,
                 controlPlane,
-                options);
+                framesPerSecond);
     }
 }

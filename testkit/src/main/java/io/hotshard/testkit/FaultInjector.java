@@ -6,6 +6,7 @@ import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.engine.RangeStatus;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.testkit.SimulatedNetwork.FrameFaults;
+import io.hotshard.transport.relay.RelayRouter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -158,16 +159,16 @@ final class FaultInjector {
         }
     }
 
-    /** A node that uses relays passes half of its faults to a leaf, and some to any node, such as a middle relay. */
+    /** A node that uses relays passes half of its faults to one of them, and some to any node. */
     private SimulatedNode pickNodeOrItsRelay(SimulatedNode node) {
-        SimulatedRelay relay = node.findRelay();
-        if (relay == null || relay.getLeafNodeIds().isEmpty()) {
+        RelayRouter relay = node.findRelay();
+        if (relay == null || relay.getRelayNodeIds().isEmpty()) {
             return node;
         }
         return switch (random.nextInt(4)) {
             case 0 -> node;
             case 1 -> pickElement(cluster.getNodes());
-            default -> cluster.getNodes().get(pickElement(relay.getLeafNodeIds()));
+            default -> cluster.getNodes().get(pickElement(relay.getRelayNodeIds()));
         };
     }
 

@@ -1,10 +1,10 @@
 package io.hotshard.testkit;
 
-import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.client.core.Connector;
 import io.hotshard.engine.ClientConnection;
+import io.hotshard.protocol.FrameType;
+import io.hotshard.protocol.Frames;
 import java.util.ArrayDeque;
-import org.jspecify.annotations.Nullable;
 
 /** A TCP connection from a client to one process of a node: ordered, and stalled but not lossy during a partition. */
 final class SimulatedConnection implements Connector.Connection {
@@ -19,7 +19,6 @@ final class SimulatedConnection implements Connector.Connection {
     private final Connector.Listener listener;
     private final Stream toNode;
     private final Stream toClient;
-    private SimulatedRelay.@Nullable Session session;
     private boolean closedByClient;
     private boolean closedByNode;
     private int unreadBytes;
@@ -38,6 +37,7 @@ final class SimulatedConnection implements Connector.Connection {
             return !closedByNode;
         }
 
+        // Only the calls of an application are relayed.
         @Override
         public void pauseReading(long durationNs) {
             toNode.pausedUntilNs = events.getMonotonicNs() + durationNs;
@@ -45,7 +45,7 @@ final class SimulatedConnection implements Connector.Connection {
 
         @Override
         public boolean isAdministrator() {
-            return true;
+            return node.findRelay() == null;
         }
     };
 
@@ -115,32 +115,21 @@ final class SimulatedConnection implements Connector.Connection {
 
     private void deliverFrame(byte[] frame) {
         unreadBytes -= frame.length;
-        SimulatedRelay relay = node.findRelay();
-        if (session != null) {
-            try {
-                session.receiveFrame(frame);
-            } catch (MalformedDataException e) {
-                // A relay that has lost its cached directory rejects a path with newer nodes.
-                if (node.knowsAllNodes()) {
-                    throw e;
-                }
-                resetConnection();
-            }
+        FrameType type = Frames.getType(frame);
+        if (type == FrameType.RELAY) {
+            node.getRelay().receiveClientFrame(nodeSide, frame, error -> {
+                throw error;
+            });
             return;
         }
-        node.routeClientFrame(nodeSide, frame);
-        // The first frame is HELLO, whose answer precedes any offer of a relay.
-        if (relay != null && !closedByNode) {
-            session = relay.openSession(nodeSide);
+        if (type == FrameType.CALLS && !nodeSide.isAdministrator()) {
+            node.getRelay().recordDirectCalls(nodeSide, frame);
         }
+        node.routeClientFrame(nodeSide, frame);
     }
 
     private void closeNodeSide() {
         closedByNode = true;
-        SimulatedRelay.Session closedSession = session;
-        if (closedSession != null) {
-            node.getCpu().receiveFrame(nodeSide, 0, closedSession::closeSession);
-        }
     }
 
     private void sendToClient(Runnable delivery) {

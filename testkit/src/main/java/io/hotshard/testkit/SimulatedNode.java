@@ -4,7 +4,6 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.cluster.LeaderThread;
 import io.hotshard.cluster.directory.ClusterState;
-import io.hotshard.cluster.relay.RelayOptions;
 import io.hotshard.engine.ClientConnection;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Clock;
@@ -13,6 +12,7 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.PeerNetwork;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.testkit.DiskImage.ReplicaImage;
+import io.hotshard.transport.relay.RelayRouter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -39,7 +39,7 @@ final class SimulatedNode implements Clock, PeerNetwork {
     private final TrafficMeter traffic = new TrafficMeter();
     private final SimulatedCpu cpu;
     private final LeaderThread leaderThread = new LeaderThread();
-    private @Nullable SimulatedRelay relay;
+    private @Nullable RelayRouter relay;
     private boolean restartsDisabled;
     private boolean running;
     private boolean paused;
@@ -70,17 +70,12 @@ final class SimulatedNode implements Clock, PeerNetwork {
         return Objects.requireNonNull(agent, "the cluster has no control plane");
     }
 
-    SimulatedRelay getRelay() {
+    RelayRouter getRelay() {
         return Objects.requireNonNull(relay, "the cluster has no relays");
     }
 
     ClusterState getState() {
         return agent == null ? cluster.getFoundingState() : agent.getState();
-    }
-
-    boolean knowsAllNodes() {
-        return getState().getNodes().size()
-                == cluster.getLatestState().getNodes().size();
     }
 
     TrafficMeter getTraffic() {
@@ -145,9 +140,7 @@ final class SimulatedNode implements Clock, PeerNetwork {
 
     @Override
     public void sendFrame(int receiverNodeId, byte[] frame) {
-        if (relay != null && receiverNodeId != nodeId && Frames.getType(frame) == FrameType.LOANS) {
-            relay.deliverInput(router -> router.sendLinkFrame(receiverNodeId, frame));
-        } else {
+        if (relay == null || Frames.getType(frame) != FrameType.LOANS || !relay.offerLinkFrame(receiverNodeId, frame)) {
             transmitFrame(receiverNodeId, frame);
         }
     }
@@ -173,15 +166,17 @@ final class SimulatedNode implements Clock, PeerNetwork {
         } else {
             getHosts().forEach(host -> schedule(events.drawDurationNs(0.1, 20), host::openReplica));
         }
-        RelayOptions relayOptions = cluster.getOptions().relayOptions();
-        if (relayOptions != null) {
-            relay = new SimulatedRelay(cluster, this, relayOptions, random.split());
+        int relayFramesPerSecond = cluster.getOptions().relayFramesPerSecond();
+        if (relayFramesPerSecond > 0) {
+            SimulatedRelay host = new SimulatedRelay(cluster, this, random.split());
+            relay = new RelayRouter(nodeId, relayFramesPerSecond, host, this, random.split());
+            applyState(getState());
         }
     }
 
     void applyState(ClusterState state) {
         if (relay != null) {
-            relay.applyState(state);
+            relay.updateDirectory(state.getDirectory());
         }
     }
 
@@ -309,11 +304,11 @@ final class SimulatedNode implements Clock, PeerNetwork {
         cpu.receiveFrame(senderNodeId, frame.length, () -> {
             FrameType type = Frames.getType(frame);
             if (type == FrameType.RELAY) {
-                getRelay().deliverInput(router -> router.receivePeerFrame(frame));
+                getRelay().receivePeerFrame(senderNodeId, frame);
                 return;
             }
             if (type == FrameType.LOANS && relay != null) {
-                relay.countFrame(senderNodeId);
+                relay.recordDirectLinkFrame(senderNodeId, frame);
             }
             routePeerFrame(senderNodeId, frame);
         });
@@ -331,12 +326,16 @@ final class SimulatedNode implements Clock, PeerNetwork {
     }
 
     void handlePeerDisconnect(int peerNodeId) {
-        execute(() ->
-                getHosts().forEach(host -> host.deliverInput(replica -> replica.handlePeerDisconnect(peerNodeId))));
+        execute(() -> {
+            getHosts().forEach(host -> host.deliverInput(replica -> replica.handlePeerDisconnect(peerNodeId)));
+            if (relay != null) {
+                relay.handlePeerDisconnect(peerNodeId);
+            }
+        });
     }
 
     @Nullable
-    SimulatedRelay findRelay() {
+    RelayRouter findRelay() {
         return relay;
     }
 

@@ -84,7 +84,7 @@ public final class Simulation {
         boolean damagesDisks = random.nextInt(5) < 2;
         startTraffic();
         int durationMs = random.nextInt(2000, 8000);
-        if (cluster.getOptions().relayOptions() != null) {
+        if (cluster.getOptions().relayFramesPerSecond() > 0) {
             new FanInGenerator(cluster, random.split()).scheduleNextLoad();
             durationMs += random.nextBoolean() ? RELAY_SWITCH_OFF_DELAY_MS : 0;
         }

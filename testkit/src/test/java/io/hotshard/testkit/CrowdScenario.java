@@ -11,9 +11,9 @@ import io.hotshard.client.core.CallException;
 import io.hotshard.client.core.ClientOptions;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardOptions;
-import io.hotshard.cluster.relay.RelayOptions;
 import io.hotshard.testkit.CrowdApplication.Count;
 import io.hotshard.testkit.CrowdApplication.Request;
+import io.hotshard.transport.relay.RelayRouter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,7 +64,7 @@ final class CrowdScenario implements AutoCloseable {
                 application,
                 new ClusterOptions(NODE_COUNT, NODE_COUNT, 3, 1, 1, 0.5, createShardOptions())
                         .withControlPlane(ControlOptions.createDefault(1L << 32), 0, NODE_COUNT)
-                        .withRelayOptions(RelayOptions.DEFAULT));
+                        .withRelayThreshold(RelayRouter.DEFAULT_FRAMES_PER_SECOND));
         events = cluster.getEvents();
         cluster.waitUntilHealthy(TIMEOUT_MS);
         hotClients = createClients(crowd.clientCount, crowd.options);

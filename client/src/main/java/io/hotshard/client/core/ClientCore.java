@@ -13,6 +13,7 @@ import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.RelayFrame;
 import io.hotshard.protocol.ReplyFrame;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -165,6 +166,11 @@ public final class ClientCore {
         pool.keepReplicasOpen(partitionHash);
     }
 
+    /** Names the node in which this client runs. */
+    public void setLocalNodeId(int nodeId) {
+        pool.setLocalNodeId(nodeId);
+    }
+
     public int countConnectedNodes() {
         return (int) pool.getNodes().stream().filter(NodeConnection::isReady).count();
     }
@@ -249,9 +255,7 @@ public final class ClientCore {
     private void handleProbeReply(NodeConnection node, int shardId, @Nullable CallError error, long nowNs) {
         ShardRoute route = routes.findRoute(shardId);
         if (route != null) {
-            boolean leads = error == null || error.code() != ErrorCode.UNAVAILABLE;
-            route.getTracker()
-                    .handleProbeReply(node, leads, error == null ? Frames.NO_NODE : error.leaderNodeId(), nowNs);
+            route.getTracker().handleProbeReply(node, error, nowNs);
         }
     }
 
@@ -407,6 +411,14 @@ public final class ClientCore {
             while (replies.hasNextReply()) {
                 replies.readNextReply();
                 handleReply(node, shardId, replies, nowNs);
+            }
+        }
+
+        @Override
+        public void handleRelayNotice(NodeConnection node, RelayFrame notice) {
+            ShardRoute route = routes.findRoute(notice.shardId());
+            if (route != null) {
+                route.getTracker().handleNotice(node, notice, clock.getMonotonicNs());
             }
         }
 

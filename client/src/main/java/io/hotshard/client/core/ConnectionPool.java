@@ -8,8 +8,11 @@ import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
 import io.hotshard.protocol.NodeIdentity;
+import io.hotshard.protocol.RelayFrame;
 import io.hotshard.protocol.ShardRange;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -40,6 +43,8 @@ final class ConnectionPool {
 
         void handleReplies(NodeConnection node, byte[] frame);
 
+        void handleRelayNotice(NodeConnection node, RelayFrame notice);
+
         void handleDisconnect(NodeConnection node, List<PendingCall<?>> unansweredCalls);
 
         /** A node refused this client for a reason that a retry cannot fix, and no other node has accepted it. */
@@ -56,9 +61,11 @@ final class ConnectionPool {
     private final Handler handler;
     private final Map<Integer, NodeConnection> nodesById = new LinkedHashMap<>();
     private final Set<Long> connectedPartitionHashes = new LinkedHashSet<>();
+    private final Map<NodeConnection, Long> relayRanksByNode = new HashMap<>();
     private @Nullable Directory directory;
     private long nextRefreshTimeNs;
     private int refreshNodeId;
+    private int localNodeId = Frames.NO_NODE;
     private boolean keepAllOpen;
     private boolean hasUnopenedNodes;
     private int seedIndex;
@@ -94,10 +101,27 @@ final class ConnectionPool {
         return nodesById.computeIfAbsent(nodeId, id -> new NodeConnection(this, id));
     }
 
-    /** Returns null for a node that is newer than the directory. */
+    /**
+     * Connects to the usable relay of shardId that this client prefers, and returns it, or null if there is none. Each
+     * client ranks the nodes at random, so the clients of a failed relay spread over all the others.
+     */
     @Nullable
-    NodeConnection findNode(int nodeId) {
-        return directory != null && nodeId < directory.getNodeCount() ? getNode(nodeId) : null;
+    NodeConnection openRelay(int shardId, @Nullable NodeConnection leader, long nowNs) {
+        List<Integer> relayNodeIds = Objects.requireNonNull(directory).getRelayNodeIds(shardId);
+        if (relayNodeIds.contains(localNodeId)
+                || directory.getReplicaNodeIds(shardId).contains(localNodeId)) {
+            return null;
+        }
+        NodeConnection relay = relayNodeIds.stream()
+                .map(this::getNode)
+                .filter(node -> node != leader && node.canRelay(nowNs))
+                .min(Comparator.comparingLong(
+                        node -> relayRanksByNode.computeIfAbsent(node, unused -> random.nextLong())))
+                .orElse(null);
+        if (relay != null) {
+            relay.ensureOpen(nowNs);
+        }
+        return relay;
     }
 
     Collection<NodeConnection> getNodes() {
@@ -106,6 +130,10 @@ final class ConnectionPool {
 
     boolean isConnecting() {
         return hasUnopenedNodes || getNodes().stream().anyMatch(NodeConnection::isConnecting);
+    }
+
+    void setLocalNodeId(int nodeId) {
+        localNodeId = nodeId;
     }
 
     void keepAllNodesOpen() {
@@ -124,18 +152,15 @@ final class ConnectionPool {
             nextCheckTimeNs = Long.MAX_VALUE;
             for (NodeConnection node : List.copyOf(nodesById.values())) {
                 scheduleCheck(node.checkResponseDeadline(nowNs));
-                scheduleCheck(node.ensureRelayOpen(nowNs));
             }
             if (directory == null) {
                 openNextSeed(nowNs);
             } else if (keepAllOpen) {
                 openAllNodes(directory, nowNs);
             } else {
-                for (long partitionHash : connectedPartitionHashes) {
-                    for (int nodeId : directory.getReplicaNodeIds(directory.findShardId(partitionHash))) {
-                        scheduleCheck(getNode(nodeId).ensureOpen(nowNs));
-                    }
-                }
+                connectedPartitionHashes.stream()
+                        .map(directory::findShardId)
+                        .forEach(shardId -> openShard(shardId, nowNs));
             }
         }
         return nextCheckTimeNs;
@@ -203,6 +228,10 @@ final class ConnectionPool {
         handler.handleReplies(node, frame);
     }
 
+    void handleRelayNotice(NodeConnection node, RelayFrame notice) {
+        handler.handleRelayNotice(node, notice);
+    }
+
     void handleDisconnect(NodeConnection node, List<PendingCall<?>> unansweredCalls) {
         nextSeedTimeNs = 0;
         scheduleCheck(0);
@@ -213,6 +242,13 @@ final class ConnectionPool {
         if (!error.code().isRetryable() && getNodes().stream().noneMatch(NodeConnection::isReady)) {
             handler.handleRefusal(error);
         }
+    }
+
+    private void openShard(int shardId, long nowNs) {
+        for (int nodeId : Objects.requireNonNull(directory).getReplicaNodeIds(shardId)) {
+            scheduleCheck(getNode(nodeId).ensureOpen(nowNs));
+        }
+        openRelay(shardId, null, nowNs);
     }
 
     private void openAllNodes(Directory current, long nowNs) {

@@ -1,33 +1,25 @@
 package io.hotshard.client.core;
 
-import io.hotshard.api.Priority;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Directory;
-import io.hotshard.protocol.Envelope;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
-import java.util.HashSet;
-import java.util.List;
+import io.hotshard.protocol.RelayFrame;
+import io.hotshard.transport.ReplicaNode;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The successive connections to one node: closed, then open, then ready once the node has answered HELLO. Calls are
  * sent only when it is ready, so a node that is down or refuses the token never makes an outcome unknown.
- *
- * <p>A busy node offers a relay, through which calls and replies then pass. The direct connection stays open, so its
- * closing still reports the node's failure at once, and the node still knows the client by it.
  */
-final class NodeConnection {
-    /** How long a node can leave a HELLO or a probe unanswered, while it sends nothing else. */
+final class NodeConnection implements ReplicaNode {
+    /** How long a node can leave a frame unacknowledged, while it sends nothing else. */
     static final long RESPONSE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
-
-    private static final int PROBE_TIMEOUT_MS = 1_000;
 
     private final ConnectionPool pool;
     private final int nodeId;
@@ -36,32 +28,29 @@ final class NodeConnection {
     private CallTable calls = new CallTable();
     private boolean ready;
     private boolean directoryRequested;
-    private int probeCount;
     private int failureCount;
     private @Nullable String lastFailure;
     private long reconnectTimeNs;
     private long responseDeadlineNs = Long.MAX_VALUE;
-    /** The node's latest offer on this connection. */
-    private @Nullable Envelope relayOffer;
-
-    private @Nullable NodeConnection relay;
-    /** The relays that may still hold calls or replies. */
-    private final Set<NodeConnection> usedRelays = new HashSet<>();
+    private long relayRetryTimeNs = Long.MIN_VALUE;
 
     NodeConnection(ConnectionPool pool, int nodeId) {
         this.pool = pool;
         this.nodeId = nodeId;
     }
 
-    int getNodeId() {
+    @Override
+    public int getNodeId() {
         return nodeId;
     }
 
-    boolean isOpen() {
+    @Override
+    public boolean isOpen() {
         return connection != null;
     }
 
-    boolean isReady() {
+    @Override
+    public boolean isReady() {
         return ready;
     }
 
@@ -71,8 +60,7 @@ final class NodeConnection {
     }
 
     boolean isWritable() {
-        NodeConnection nextNode = relay != null && relay.ready ? relay : this;
-        return ready && Objects.requireNonNull(nextNode.connection).isWritable();
+        return ready && Objects.requireNonNull(connection).isWritable();
     }
 
     CallTable getCalls() {
@@ -85,8 +73,8 @@ final class NodeConnection {
         return lastFailure;
     }
 
-    /** Opens a connection unless there is one. Returns when to try again during a backoff, else Long.MAX_VALUE. */
-    long ensureOpen(long nowNs) {
+    @Override
+    public long ensureOpen(long nowNs) {
         if (connection != null) {
             return Long.MAX_VALUE;
         }
@@ -100,28 +88,25 @@ final class NodeConnection {
     }
 
     void sendFrame(byte[] frame) {
-        if (relay != null && relay.ready && Frames.getType(frame) == FrameType.CALLS) {
-            usedRelays.add(relay);
-            relay.sendFrame(Objects.requireNonNull(relayOffer)
-                    .withContent(Envelope.Kind.CALLS, frame)
-                    .encodeFrame());
-        } else {
-            Objects.requireNonNull(connection).sendFrame(frame);
-        }
+        Objects.requireNonNull(connection).sendFrame(frame);
     }
 
-    /** Connects to the offered relay, ahead of the first call. Returns as {@link #ensureOpen} does. */
-    long ensureRelayOpen(long nowNs) {
-        return relay == null ? Long.MAX_VALUE : relay.ensureOpen(nowNs);
+    boolean canRelay(long nowNs) {
+        return nowNs >= relayRetryTimeNs && (isOpen() || nowNs >= reconnectTimeNs);
     }
 
-    /** Asks whether the node leads shardId. The reply has a negative call ID. */
-    void sendProbe(int shardId, long nowNs) {
-        ByteWriter writer = new ByteWriter();
-        CallFrame.writeHeader(writer, shardId, Priority.HIGH, PROBE_TIMEOUT_MS);
-        CallFrame.writeCall(
-                writer, probeCount++ | Integer.MIN_VALUE, CallFrame.PROBE_FUNCTION_ID, 0, 0, 0, new byte[0]);
-        sendFrame(writer.toByteArray());
+    void avoidAsRelayUntil(long timeNs) {
+        relayRetryTimeNs = timeNs;
+    }
+
+    @Override
+    public void sendProbe(int shardId, long nowNs) {
+        sendRequest(CallFrame.encodeProbe(shardId), nowNs);
+    }
+
+    /** Sends a frame that the node answers or acknowledges promptly. */
+    void sendRequest(byte[] frame, long nowNs) {
+        sendFrame(frame);
         expectResponse(nowNs);
     }
 
@@ -152,49 +137,11 @@ final class NodeConnection {
         ready = false;
         directoryRequested = false;
         responseDeadlineNs = Long.MAX_VALUE;
-        relayOffer = null;
-        relay = null;
-        usedRelays.clear();
         lastFailure = reason;
         reconnectTimeNs = pool.drawReconnectTimeNs(++failureCount);
         CallTable lostCalls = calls;
         calls = new CallTable();
         pool.handleDisconnect(this, lostCalls.removeCalls(call -> true));
-        for (NodeConnection node : List.copyOf(pool.getNodes())) {
-            if (node.usedRelays.contains(this)) {
-                node.abandonRelayedCalls();
-            }
-        }
-    }
-
-    /** Has the unanswered calls and probes sent again, as after a disconnect. */
-    private void abandonRelayedCalls() {
-        if (!usedRelays.isEmpty()) {
-            usedRelays.clear();
-            responseDeadlineNs = Long.MAX_VALUE;
-            pool.handleDisconnect(this, calls.removeCalls(call -> true));
-        }
-    }
-
-    private void handleEnvelope(Envelope envelope) {
-        switch (envelope.kind()) {
-            case OFFER, FAILOVER_OFFER -> {
-                relayOffer = envelope;
-                relay = envelope.getLastNodeId() == nodeId ? null : pool.findNode(envelope.getLastNodeId());
-                pool.scheduleCheck(0);
-                if (envelope.kind() == Envelope.Kind.FAILOVER_OFFER) {
-                    abandonRelayedCalls();
-                }
-            }
-            case REPLIES -> {
-                NodeConnection root = pool.findNode(envelope.getRootNodeId());
-                // Call IDs start again on each connection, so a reply to an earlier one must not be matched.
-                if (root != null && root.relayOffer != null && root.relayOffer.sessionKey() == envelope.sessionKey()) {
-                    root.handleFrame(envelope.frame());
-                }
-            }
-            default -> throw new MalformedDataException("unexpected envelope kind=" + envelope.kind());
-        }
     }
 
     private void expectResponse(long nowNs) {
@@ -209,7 +156,7 @@ final class NodeConnection {
             failureCount = 0;
             pool.handleReplies(this, frame);
         } else if (type == FrameType.RELAY && ready) {
-            handleEnvelope(Envelope.decode(Frames.readBody(frame)));
+            pool.handleRelayNotice(this, RelayFrame.decodeFrame(frame));
         } else if (type == FrameType.DIRECTORY) {
             Directory directory = Directory.decodeFrame(frame);
             ready = true;

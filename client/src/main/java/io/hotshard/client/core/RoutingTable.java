@@ -44,9 +44,13 @@ final class RoutingTable {
             ShardRoute route = findRoute(shardId);
             if (route == null) {
                 routesByShardId.add(new ShardRoute(
-                        shardId, new LeaderTracker(shardId, nodes, nowNs), options, frameWriter, refusedCalls));
-            } else if (!route.getTracker().getNodes().equals(nodes)) {
-                route.setTracker(new LeaderTracker(shardId, nodes, nowNs));
+                        shardId,
+                        new DestinationTracker(shardId, nodes, pool, nowNs),
+                        options,
+                        frameWriter,
+                        refusedCalls));
+            } else {
+                route.getTracker().updateReplicas(nodes, nowNs);
             }
         }
     }

@@ -42,11 +42,11 @@ final class ShardRoute {
     /** Unanswered calls to send again under the same ID, so that the reply to either attempt completes them. */
     private final Queue<FunctionCall<?>> overdueCalls = new ArrayDeque<>();
 
-    private LeaderTracker tracker;
+    private final DestinationTracker tracker;
     private int inFlightCount;
     private long lastBurstTimeNs;
     private long lastReplyTimeNs;
-    private @Nullable NodeConnection lastKnownLeader;
+    private @Nullable NodeConnection lastDestination;
     /** When to take back the calls that former leaders have not answered. */
     private long reclaimTimeNs = Long.MAX_VALUE;
     /** Whether {@link RoutingTable} polls this route. */
@@ -55,7 +55,7 @@ final class ShardRoute {
     /** Routes share frameWriter, which holds nothing between calls, and refusedCalls, which gets the calls that they shed. */
     ShardRoute(
             int shardId,
-            LeaderTracker tracker,
+            DestinationTracker tracker,
             ClientOptions options,
             ByteWriter frameWriter,
             Queue<PendingCall<?>> refusedCalls) {
@@ -67,12 +67,8 @@ final class ShardRoute {
         this.refusedCalls = refusedCalls;
     }
 
-    LeaderTracker getTracker() {
+    DestinationTracker getTracker() {
         return tracker;
-    }
-
-    void setTracker(LeaderTracker newTracker) {
-        tracker = newTracker;
     }
 
     RetryBudget getRetryBudget(PendingCall<?> call) {
@@ -98,22 +94,22 @@ final class ShardRoute {
     }
 
     void receiveStatus(NodeConnection node, StreamStatus status, long nowNs) {
-        if (node == lastKnownLeader) {
+        if (node == lastDestination) {
             stream.receiveStatus(status, nowNs);
         }
     }
 
     void handleDisconnect(NodeConnection node, long nowNs) {
         tracker.handleDisconnect(node, nowNs);
-        if (node == lastKnownLeader) {
+        if (node == lastDestination) {
             stream.reset();
         }
     }
 
     /** Reports a frame without replies, which still shows that node serves the shard. */
     void recordAcknowledgement(NodeConnection node, long nowNs) {
-        if (node == tracker.getLeader()) {
-            tracker.recordLeaderReply(nowNs);
+        if (node == tracker.getDestination()) {
+            tracker.restartWait(nowNs);
         }
     }
 
@@ -125,7 +121,7 @@ final class ShardRoute {
 
     /** Sends call, which node has not answered, to node again. Returns false if it must be routed anew instead. */
     boolean repeatAttempt(PendingCall<?> call, NodeConnection node) {
-        if (node != tracker.getLeader() || !(call instanceof FunctionCall<?> functionCall)) {
+        if (node != tracker.getDestination() || !(call instanceof FunctionCall<?> functionCall)) {
             return false;
         }
         call.outcome = Outcome.UNKNOWN;
@@ -142,7 +138,7 @@ final class ShardRoute {
     /** Sends what is due. Returns when to call it again. */
     long poll(long nowNs, int searchCount) {
         long wakeTimeNs = tracker.poll(nowNs, searchCount);
-        NodeConnection leader = tracker.getLeader();
+        NodeConnection leader = tracker.getDestination();
         if (leader == null || !leader.isReady()) {
             return wakeTimeNs;
         }
@@ -161,10 +157,10 @@ final class ShardRoute {
 
     /** A former leader that still replies gets time to refuse its calls, which keeps their outcomes definite. */
     private void reclaimCalls(NodeConnection leader, long nowNs) {
-        if (leader != lastKnownLeader) {
-            lastKnownLeader = leader;
+        if (leader != lastDestination) {
+            lastDestination = leader;
             stream.reset();
-            reclaimTimeNs = Math.min(reclaimTimeNs, lastReplyTimeNs + LeaderTracker.SILENCE_NS);
+            reclaimTimeNs = Math.min(reclaimTimeNs, lastReplyTimeNs + tracker.getDrainTimeoutNs(nowNs));
         }
         if (nowNs < reclaimTimeNs) {
             return;
@@ -207,7 +203,7 @@ final class ShardRoute {
         PendingCall<?> call = selectNextCall(nowNs);
         if (call == null && countQueuedCalls() > 0) {
             beginFrame(Priority.NORMAL);
-            finishFrame(leader, Priority.NORMAL, 0, 0);
+            finishFrame(Priority.NORMAL, 0, 0);
         }
         for (; call != null && leader.isWritable(); call = selectNextCall(nowNs)) {
             if (call instanceof ExportCall export) {
@@ -226,7 +222,7 @@ final class ShardRoute {
             if (call.shardId == shardId && leader.getCalls().containsCall(call)) {
                 beginFrame(call.getPriority());
                 call.writeAttempt(frameWriter);
-                finishFrame(leader, call.getPriority(), 1, call.deadlineNs - nowNs);
+                finishFrame(call.getPriority(), 1, call.deadlineNs - nowNs);
             }
         }
     }
@@ -276,7 +272,7 @@ final class ShardRoute {
             latestDeadlineNs = Math.max(latestDeadlineNs, call.deadlineNs);
             callCount++;
         }
-        finishFrame(leader, priority, callCount, latestDeadlineNs - nowNs);
+        finishFrame(priority, callCount, latestDeadlineNs - nowNs);
     }
 
     private void beginFrame(Priority priority) {
@@ -284,12 +280,12 @@ final class ShardRoute {
         CallFrame.writeHeader(frameWriter, shardId, priority, 0);
     }
 
-    private void finishFrame(NodeConnection leader, Priority priority, int callCount, long timeoutNs) {
+    private void finishFrame(Priority priority, int callCount, long timeoutNs) {
         byte[] frame = frameWriter.toByteArray();
         CallFrame.setTimeoutMs(
                 frame, (int) Math.max(1, Math.min(MAX_QUEUE_TIMEOUT_MS, NANOSECONDS.toMillis(timeoutNs))));
         stream.stampFrame(frame, priority, callCount, countQueuedCalls());
-        leader.sendFrame(frame);
+        tracker.sendCalls(frame, lastBurstTimeNs);
     }
 
     private void startAttempt(PendingCall<?> call, NodeConnection leader, long nowNs) {

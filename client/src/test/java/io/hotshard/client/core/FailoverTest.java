@@ -88,7 +88,7 @@ class FailoverTest {
     }
 
     @Test
-    void stopsProbingLeaderWhoseRepliesAreUsuallySlow() {
+    void sendsNoProbeToSlowShard() {
         cluster.leaderScript = attempt -> null;
         for (int index = 0; index < 10; index++) {
             cluster.submitCall(index);
@@ -96,7 +96,7 @@ class FailoverTest {
             Attempt attempt = cluster.attempts.get(index);
             attempt.sendReply(attempt.encodeEcho());
             cluster.advanceMs(1);
-            assertEquals(3, cluster.probeCount, "only the first call probes, once for each replica");
+            assertEquals(0, cluster.probeCount);
         }
 
         cluster.leaderScript = Attempt::encodeEcho;

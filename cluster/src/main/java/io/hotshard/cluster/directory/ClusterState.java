@@ -3,10 +3,12 @@ package io.hotshard.cluster.directory;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.RangeMap;
+import io.hotshard.protocol.RelayCandidates;
 import io.hotshard.protocol.ShardRange;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -205,6 +207,17 @@ public final class ClusterState {
                 getDataShards().stream()
                         .map(shard -> shard.replicas().getNodeIds())
                         .toList(),
-                new RangeMap(ranges));
+                new RangeMap(ranges),
+                new RelayCandidates(listNodeIds(this::isSpare), listNodeIds(NodeRecord::acceptsGeneralShards)));
+    }
+
+    private boolean isSpare(NodeRecord node) {
+        return node.isActive()
+                && node.reserved()
+                && getShardsOnNode(node.nodeId()).isEmpty();
+    }
+
+    private List<Integer> listNodeIds(Predicate<NodeRecord> filter) {
+        return getNodes().stream().filter(filter).map(NodeRecord::nodeId).toList();
     }
 }

@@ -7,66 +7,138 @@ import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.api.Application;
+import io.hotshard.api.Catalog;
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Outcome;
+import io.hotshard.api.Priority;
+import io.hotshard.api.Table;
+import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.MalformedDataException;
-import io.hotshard.cluster.directory.NodeRecord;
-import io.hotshard.cluster.relay.RelayClient;
-import io.hotshard.cluster.relay.RelayOptions;
-import io.hotshard.cluster.relay.RelayRouter;
-import io.hotshard.cluster.relay.RelayTopology;
-import io.hotshard.protocol.Envelope;
-import io.hotshard.protocol.Envelope.Kind;
+import io.hotshard.cluster.RelayedConnection;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.PeerNetwork;
+import io.hotshard.protocol.RangeMap;
+import io.hotshard.protocol.RelayFrame;
+import io.hotshard.protocol.RelayFrame.Kind;
+import io.hotshard.protocol.ReplyFrame;
+import io.hotshard.transport.relay.RelayHost;
+import io.hotshard.transport.relay.RelayRouter;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /**
  * Passes mutated RELAY frames through routers. A rejected frame has no effect. An accepted one stops circulating, and
  * gives neither the network nor a shard anything that it cannot handle.
  */
-final class RelayFuzzTest {
-    private static final int[] PATH = {0, 1, 2, 3};
-    private static final long KEY = 0;
-
-    /** Two envelopes, each along the whole path and back. */
-    private static final int MAX_HOP_COUNT = 4 * PATH.length;
-
-    private static final RelayOptions UNPACED = new RelayOptions(24, Integer.MAX_VALUE, 64, 8, false);
+final class RelayFuzzTest implements RelayHost {
+    private static final int NODE_COUNT = 4;
+    private static final int MAX_HOP_COUNT = 4;
+    private static final Directory DIRECTORY =
+            new Directory(1, Collections.nCopies(NODE_COUNT, ""), List.of(List.of(0)), RangeMap.divideEqually(1));
 
     private final Map<Integer, RelayRouter> routersByNodeId = new TreeMap<>();
+    private final List<Runnable> polls = new ArrayList<>();
     private final Queue<Runnable> deliveries = new ArrayDeque<>();
     private int effectCount;
 
-    @ParameterizedTest
-    @EnumSource(
-            names = {"OFFER", "FAILOVER_OFFER"},
-            mode = EnumSource.Mode.EXCLUDE)
-    void forwardsPeerFrame(Kind kind) {
-        byte[] frame = encodeBytes(writer -> {
-            Frames.writeHeader(writer, FrameType.RELAY, Frames.NO_SHARD);
-            createEnvelope(kind).encode(writer);
-            createEnvelope(Kind.LINK_FROM_ROOT).encode(writer);
+    @Test
+    void forwardsPeerFrame() {
+        byte[] payload = encodeBytes(writer -> {
+            for (int targetNodeId = 1; targetNodeId < NODE_COUNT; targetNodeId++) {
+                writer.writeVarLong(0);
+                writer.writeVarLong(targetNodeId);
+                writer.writeBoolean(true);
+                writer.writeSizedBytes(encodeBytes(frame -> Frames.writeHeader(frame, FrameType.LOANS, 0)));
+            }
         });
-        fuzzRouters(frame, input -> getRouter(1).receivePeerFrame(input));
+        fuzzRouters(Kind.LINKS, payload, input -> getRouter(1).receivePeerFrame(0, input));
     }
 
     @Test
     void forwardsClientFrame() {
+        byte[] payload = encodeBytes(writer -> {
+            CallFrame.writeHeader(writer, 0, Priority.NORMAL, 1_000);
+            CallFrame.writeCall(writer, 1, 100, 2, 3, 4, new byte[3]);
+        });
         fuzzRouters(
-                createEnvelope(Kind.CALLS).encodeFrame(), input -> getRouter(3).receiveClientFrame(KEY, input));
+                Kind.CLIENT_CALLS,
+                payload,
+                input -> getRouter(1).receiveClientFrame(new RelayedConnection(_ -> {}), input, error -> {
+                    throw error;
+                }));
     }
 
-    private void fuzzRouters(byte[] frame, Consumer<byte[]> receiver) {
-        fuzzDecoder(frame, input -> {
+    @Override
+    public PeerNetwork getNetwork() {
+        return (nodeId, frame) -> {
+            assertTrue(nodeId < NODE_COUNT, "a server has no link for nodeId=" + nodeId);
+            recordFrame(FrameType.RELAY, frame);
+            deliveries.add(() -> getRouter(nodeId).receivePeerFrame(nodeId == 1 ? 0 : 1, frame));
+        };
+    }
+
+    @Override
+    public Executor createClientExecutor(LongSupplier poll) {
+        return createPeerExecutor(poll);
+    }
+
+    @Override
+    public Executor createPeerExecutor(LongSupplier poll) {
+        polls.add(() -> {
+            var _ = poll.getAsLong();
+        });
+        return Runnable::run;
+    }
+
+    @Override
+    public Catalog getCatalog() {
+        return new Catalog(new Application() {
+            @Override
+            public List<Table<?>> getTables() {
+                return List.of();
+            }
+
+            @Override
+            public List<TransactionFunction<?, ?>> getFunctions() {
+                return List.of();
+            }
+        });
+    }
+
+    @Override
+    public Consumer<byte[]> openConnection(Consumer<byte[]> replySender) {
+        return frame -> {
+            recordFrame(FrameType.CALLS, frame);
+            replySender.accept(
+                    ReplyFrame.refuseFrame(frame, new CallError(ErrorCode.OVERLOADED, Outcome.NOT_APPLIED, "")));
+        };
+    }
+
+    @Override
+    public void deliverLinkFrame(int sourceNodeId, byte[] frame) {
+        assertTrue(sourceNodeId < NODE_COUNT, "a shard would answer nodeId=" + sourceNodeId);
+        recordFrame(FrameType.LOANS, frame);
+    }
+
+    private void fuzzRouters(Kind kind, byte[] payload, Consumer<byte[]> receiver) {
+        fuzzDecoder(new RelayFrame(kind, 0, 0, false, payload).encodeFrame(), input -> {
             routersByNodeId.clear();
+            polls.clear();
             deliveries.clear();
             effectCount = 0;
             try {
@@ -82,7 +154,7 @@ final class RelayFuzzTest {
 
     private void deliverAllFrames() {
         for (int hopCount = 0; hopCount <= MAX_HOP_COUNT; hopCount++) {
-            routersByNodeId.values().forEach(RelayRouter::poll);
+            polls.forEach(Runnable::run);
             if (deliveries.isEmpty()) {
                 return;
             }
@@ -92,55 +164,17 @@ final class RelayFuzzTest {
     }
 
     private RelayRouter getRouter(int nodeId) {
-        return routersByNodeId.computeIfAbsent(nodeId, this::createRouter);
-    }
-
-    private RelayRouter createRouter(int nodeId) {
-        RelayRouter router = new RelayRouter(
-                nodeId, UNPACED, this::sendFrame, this::receiveLinkFrame, STOPPED_CLOCK, new SplittableRandom(1));
-        router.updateTopology(new RelayTopology(PATH.length, List.of(), List.of(), false));
-        router.addClient(KEY, 0, new RelayClient() {
-            @Override
-            public void sendFrame(byte[] frame) {
-                effectCount++;
-            }
-
-            @Override
-            public void receiveCalls(Envelope calls) {
-                recordFrame(FrameType.CALLS, calls.frame());
-                router.sendReplies(calls, createFrame(FrameType.REPLIES));
-            }
-        });
+        RelayRouter router = routersByNodeId.computeIfAbsent(
+                nodeId,
+                _ -> new RelayRouter(
+                        nodeId, RelayRouter.DEFAULT_FRAMES_PER_SECOND, this, STOPPED_CLOCK, new SplittableRandom(1)));
+        router.updateDirectory(DIRECTORY);
         return router;
-    }
-
-    private void sendFrame(int nodeId, byte[] frame) {
-        assertTrue(nodeId < NodeRecord.MAX_COUNT, "a server has no link for nodeId=" + nodeId);
-        recordFrame(FrameType.RELAY, frame);
-        deliveries.add(() -> getRouter(nodeId).receivePeerFrame(frame));
-    }
-
-    private void receiveLinkFrame(int senderNodeId, byte[] frame) {
-        assertTrue(senderNodeId < NodeRecord.MAX_COUNT, "a shard would answer nodeId=" + senderNodeId);
-        recordFrame(FrameType.LOANS, frame);
     }
 
     private void recordFrame(FrameType expectedType, byte[] frame) {
         effectCount++;
         assertTrue(frame.length >= Frames.HEADER_BYTES, "length=" + frame.length);
         assertEquals(expectedType.ordinal(), frame[0]);
-    }
-
-    private static Envelope createEnvelope(Kind kind) {
-        return switch (kind) {
-            case LINK_FROM_ROOT, LINK_TO_ROOT -> new Envelope(kind, PATH, 0, 0, createFrame(FrameType.LOANS));
-            case CALLS -> new Envelope(kind, PATH, KEY, KEY, createFrame(FrameType.CALLS));
-            case REPLIES -> new Envelope(kind, PATH, KEY, KEY, createFrame(FrameType.REPLIES));
-            default -> Envelope.createSignal(kind, PATH, KEY);
-        };
-    }
-
-    private static byte[] createFrame(FrameType type) {
-        return encodeBytes(writer -> Frames.writeHeader(writer, type, 0));
     }
 }

@@ -7,7 +7,7 @@ import java.util.Optional;
 /**
  * What one node reports about itself.
  *
- * @param relayNodeIds the nodes through which clients and other shards reach this one; empty unless it is hot
+ * @param relayNodeIds the nodes through which clients reach this one's leaders; empty unless it is hot
  * @param partitionKinds the kinds that the application declares, such as event
  * @param shards the open replicas in the order of their IDs, so that a replica of the directory is last
  * @param closedShards the replicas that are loading, or waiting to reopen after a failure

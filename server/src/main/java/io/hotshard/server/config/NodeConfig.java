@@ -3,7 +3,6 @@ package io.hotshard.server.config;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardOptions;
-import io.hotshard.cluster.relay.RelayOptions;
 import io.hotshard.protocol.NodeIdentity;
 import java.util.Map;
 import java.util.TreeMap;
@@ -123,14 +122,5 @@ public record NodeConfig(
                 getSetting(Setting.MIN_CHECKPOINT_INTERVAL_BYTES),
                 getIntSetting(Setting.ELECTION_TIMEOUT_MS),
                 (int) getSetting(Setting.BATCH_INTERVAL_US));
-    }
-
-    public RelayOptions createRelayOptions() {
-        return new RelayOptions(
-                getIntSetting(Setting.RELAY_MIN_NODE_COUNT),
-                getIntSetting(Setting.RELAY_FRAMES_PER_SECOND),
-                getIntSetting(Setting.RELAY_MAX_LEAF_COUNT),
-                getIntSetting(Setting.RELAY_FAN_IN),
-                getSetting(Setting.CONNECT_ALL_PEERS) == 1);
     }
 }

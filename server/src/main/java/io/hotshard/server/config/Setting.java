@@ -3,7 +3,7 @@ package io.hotshard.server.config;
 import com.sun.management.OperatingSystemMXBean;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardOptions;
-import io.hotshard.cluster.relay.RelayOptions;
+import io.hotshard.transport.relay.RelayRouter;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.List;
@@ -33,10 +33,7 @@ public enum Setting {
     BALANCE_DELAY_MS("balanceDelayMs", 0, 1L << 40, fromControl(ControlOptions::balanceDelayMs)),
     HOT_CALLS_PER_SECOND("hotCallsPerSecond", 1_000, 1L << 40, fromControl(ControlOptions::hotCallsPerSecond)),
     ISOLATION_DELAY_MS("isolationDelayMs", 1_000, 1L << 40, fromControl(ControlOptions::isolationDelayMs)),
-    RELAY_MIN_NODE_COUNT("relayMinNodeCount", 2, Integer.MAX_VALUE, RelayOptions.DEFAULT::minNodeCount),
-    RELAY_FRAMES_PER_SECOND("relayFramesPerSecond", 1, Integer.MAX_VALUE, Setting::computeRelayFramesPerSecond),
-    RELAY_MAX_LEAF_COUNT("relayMaxLeafCount", 0, 1_000, RelayOptions.DEFAULT::maxLeafCount),
-    RELAY_FAN_IN("relayFanIn", 1, 1_000, RelayOptions.DEFAULT::fanIn),
+    RELAY_FRAMES_PER_SECOND("relayFramesPerSecond", 1, Integer.MAX_VALUE, () -> RelayRouter.DEFAULT_FRAMES_PER_SECOND),
     CONNECT_ALL_PEERS("connectAllPeers", 0, 1, () -> 0),
     ELECTION_TIMEOUT_MS("electionTimeoutMs", 20, 60_000, fromShard(ShardOptions::electionTimeoutMs));
 
@@ -96,12 +93,6 @@ public enum Setting {
     private static long computeEventLoopCount() {
         int coreCount = Runtime.getRuntime().availableProcessors();
         return coreCount <= 2 ? coreCount : Math.min(coreCount - 1, 8);
-    }
-
-    private static long computeRelayFramesPerSecond() {
-        return Runtime.getRuntime().availableProcessors() == 1
-                ? RelayOptions.SINGLE_CORE_FRAMES_PER_SECOND
-                : RelayOptions.DEFAULT.framesPerSecond();
     }
 
     private static long computeRowMemoryBytes() {

@@ -87,7 +87,7 @@ final class AgentHost implements NodeHost {
         replicaFactory = () -> new ReplicaFactory(nodeId, foundingState, catalog.get(), options);
         memoryBudget = new RowMemoryBudget(config.getSetting(Setting.ROW_MEMORY_BYTES));
         router = new FrameRouter(nodeId, this::receiveControlFrame);
-        peers = new PeerLinks(name, config, tls, loops.getPeerLoop(), router, faults);
+        peers = new PeerLinks(name, config, tls, loops, router, catalog, faults);
         cpuMeter = new CpuMeter(config.getIntSetting(Setting.EVENT_LOOP_COUNT));
         thread = new AgentThread(name + "-agent", this::pollAgent);
         disk = new ThreadDisk(
@@ -258,7 +258,7 @@ final class AgentHost implements NodeHost {
 
     private ShardEnvironment createEnvironment(Disk ownDisk) {
         return new ShardEnvironment(
-                peers.getRelay(),
+                peers,
                 faults.wrapDisk(ownDisk),
                 SystemClock.INSTANCE,
                 new SplittableRandom(SEEDS.nextLong()),

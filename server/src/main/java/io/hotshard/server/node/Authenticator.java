@@ -111,8 +111,7 @@ final class Authenticator {
                 Sockets.configureClientConnection(channel);
                 connection.setAdministrator(administrator);
                 connection.sendFrame(router.getDirectoryFrame());
-                NodeRelay.Session session = peers.getRelay().openSession(connection);
-                channel.pipeline().replace(this, null, new ClientHandler(connection, router, session));
+                channel.pipeline().replace(this, null, new ClientHandler(connection, router, peers.getRelay()));
             }
         }
 

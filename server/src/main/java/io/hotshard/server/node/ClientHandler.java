@@ -5,6 +5,7 @@ import io.hotshard.api.Outcome;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.ReplyFrame;
+import io.hotshard.transport.relay.RelayRouter;
 import io.netty.channel.ChannelHandlerContext;
 
 /** Serves an authenticated client. */
@@ -13,19 +14,25 @@ final class ClientHandler extends FrameHandler {
             new CallError(ErrorCode.PERMISSION_DENIED, Outcome.NOT_APPLIED, "an export requires the admin token");
 
     private final FrameRouter router;
-    private final NodeRelay.Session session;
+    private final RelayRouter relay;
 
-    ClientHandler(Connection connection, FrameRouter router, NodeRelay.Session session) {
+    ClientHandler(Connection connection, FrameRouter router, RelayRouter relay) {
         super(connection);
         this.router = router;
-        this.session = session;
+        this.relay = relay;
     }
 
     @Override
     void handleFrame(FrameType type, byte[] frame) {
         switch (type) {
-            case CALLS -> session.receiveDirectCalls(frame);
-            case RELAY -> session.relayCalls(frame);
+            case CALLS -> {
+                // A relayed call has only an application's rights, so an administrator is never redirected.
+                if (!connection.isAdministrator()) {
+                    relay.recordDirectCalls(connection, frame);
+                }
+                router.routeClientFrame(connection, frame);
+            }
+            case RELAY -> relay.receiveClientFrame(connection, frame, connection::closeForException);
             case DIRECTORY_REQUEST -> connection.sendFrame(router.getDirectoryFrame());
             case EXPORT -> {
                 if (connection.isAdministrator()) {
@@ -41,10 +48,5 @@ final class ClientHandler extends FrameHandler {
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         connection.updateReading();
-    }
-
-    @Override
-    public void channelInactive(ChannelHandlerContext context) {
-        session.closeSession();
     }
 }

@@ -4,7 +4,6 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
-import io.hotshard.cluster.relay.RelayRouter;
 import io.hotshard.engine.ClientConnection;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.FrameType;
@@ -15,17 +14,12 @@ import io.netty.handler.codec.TooLongFrameException;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The sending side of a client's or a peer's socket. Thread-safe. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, and its handler sees that.
 final class Connection implements ClientConnection {
-    /** Takes REPLIES frames, and sends them on once per intervalNs. */
-    record ReplyRelay(Consumer<byte[]> sender, long intervalNs) {}
-
     private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
     /** Replies to calls that were already accepted can pass the channel's water mark, by at most this much. */
     private static final long MAX_EXCESS_BYTES = 2L * Frames.MAX_NODE_FRAME_BYTES;
@@ -38,7 +32,6 @@ final class Connection implements ClientConnection {
     private final AtomicBoolean readingPaused = new AtomicBoolean();
     private volatile boolean closing;
     private volatile boolean administrator;
-    private volatile @Nullable ReplyRelay replyRelay;
 
     Connection(SocketChannel channel, NodeLoop loop) {
         this.channel = channel;
@@ -51,12 +44,7 @@ final class Connection implements ClientConnection {
 
     @Override
     public void sendFrame(byte[] frame) {
-        ReplyRelay relay = replyRelay;
-        if (relay != null
-                && frame.length <= RelayRouter.MAX_RELAYED_FRAME_BYTES
-                && Frames.getType(frame) == FrameType.REPLIES) {
-            relay.sender().accept(frame);
-        } else if (loop.isCurrentThread()) {
+        if (loop.isCurrentThread()) {
             writeFrame(frame);
         } else {
             loop.execute(() -> writeFrame(frame));
@@ -84,11 +72,6 @@ final class Connection implements ClientConnection {
     /** A client that exceeds its credit, or does not read its replies, gets no more calls accepted. Loop thread only. */
     void updateReading() {
         channel.config().setAutoRead(channel.isWritable() && !readingPaused.get());
-    }
-
-    /** Diverts the replies to a client whose calls arrive through a relay, or with null, ends that. */
-    void setReplyRelay(@Nullable ReplyRelay relay) {
-        replyRelay = relay;
     }
 
     void setAdministrator(boolean value) {

@@ -3,6 +3,7 @@ package io.hotshard.server.node;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.engine.ClientConnection;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.FrameType;
@@ -82,7 +83,7 @@ final class FrameRouter {
         return route == null ? null : route.replica();
     }
 
-    void routeClientFrame(Connection connection, byte[] frame) {
+    void routeClientFrame(ClientConnection connection, byte[] frame) {
         Route route = findRoute(Frames.getShardId(frame));
         if (route == null) {
             refuseAsUnavailable(connection, frame);
@@ -136,13 +137,17 @@ final class FrameRouter {
         }
     }
 
-    private void deliverClientFrame(ReplicaHost replica, Connection connection, byte[] frame) {
+    private void deliverClientFrame(ReplicaHost replica, ClientConnection connection, byte[] frame) {
         try {
             if (!replica.receiveClientFrame(connection, frame)) {
                 refuseAsUnavailable(connection, frame);
             }
         } catch (MalformedDataException e) {
-            connection.closeForException(e);
+            if (connection instanceof Connection socket) {
+                socket.closeForException(e);
+            } else {
+                LOGGER.warn("A relay sent a malformed frame to shardId={}", replica.getShardId(), e);
+            }
         }
     }
 
@@ -158,7 +163,7 @@ final class FrameRouter {
         }
     }
 
-    private void refuseAsUnavailable(Connection connection, byte[] frame) {
+    private void refuseAsUnavailable(ClientConnection connection, byte[] frame) {
         String message = "nodeId=" + nodeId + " has no open replica of shardId=" + Frames.getShardId(frame);
         CallError error =
                 new CallError(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, message, 0, Frames.NO_NODE, directoryVersion);

@@ -93,6 +93,10 @@ public final class Node implements AutoCloseable {
         return node;
     }
 
+    public int getNodeId() {
+        return config.nodeId();
+    }
+
     /** Completes with a message for the operator once this node must not continue. */
     public CompletableFuture<String> getFatalError() {
         return peers.getProcess().getFatalError();
@@ -223,7 +227,7 @@ public final class Node implements AutoCloseable {
                 state.getVersion(),
                 warmingUp.getAsBoolean(),
                 authenticator.getClientCount(),
-                peers.getRelay().getLeafNodeIds(),
+                peers.getRelay().getRelayNodeIds(),
                 partitionKinds,
                 shards,
                 closedShards,

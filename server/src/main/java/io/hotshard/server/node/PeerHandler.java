@@ -3,16 +3,17 @@ package io.hotshard.server.node;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
+import io.hotshard.transport.relay.RelayRouter;
 import io.netty.channel.ChannelHandlerContext;
 
 /** Receives the frames of one authenticated connection to a peer. */
 final class PeerHandler extends FrameHandler {
     private final PeerLink link;
     private final FrameRouter router;
-    private final NodeRelay relay;
+    private final RelayRouter relay;
     private String closeReason = "the connection closed";
 
-    PeerHandler(Connection connection, PeerLink link, FrameRouter router, NodeRelay relay) {
+    PeerHandler(Connection connection, PeerLink link, FrameRouter router, RelayRouter relay) {
         super(connection);
         this.link = link;
         this.router = router;
@@ -26,11 +27,11 @@ final class PeerHandler extends FrameHandler {
         }
         if (type == FrameType.REPLICATION || type == FrameType.LOANS || type == FrameType.CONTROL) {
             if (type == FrameType.LOANS) {
-                relay.countLinkFrame(link.getPeerNodeId());
+                relay.recordDirectLinkFrame(link.getPeerNodeId(), frame);
             }
             router.routePeerFrame(link.getPeerNodeId(), connection, frame);
         } else if (type == FrameType.RELAY) {
-            relay.receivePeerFrame(frame);
+            relay.receivePeerFrame(link.getPeerNodeId(), frame);
         } else if (type == FrameType.CONNECTION_ERROR) {
             closeReason = CallError.decode(Frames.readBody(frame)).message();
             connection.closeNow();

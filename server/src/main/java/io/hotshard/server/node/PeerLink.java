@@ -3,6 +3,7 @@ package io.hotshard.server.node;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.protocol.Hello;
 import io.hotshard.server.config.NodeAddress;
+import io.hotshard.transport.relay.RelayRouter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -24,7 +25,7 @@ final class PeerLink {
     private final NodeLoop loop;
     private final PeerDialer dialer;
     private final FrameRouter router;
-    private final NodeRelay relay;
+    private final RelayRouter relay;
     private final InjectedFaults faults;
     private final Logger logger;
     private final Backoff dialBackoff = new Backoff(5, 250);
@@ -50,7 +51,7 @@ final class PeerLink {
             NodeLoop loop,
             PeerDialer dialer,
             FrameRouter router,
-            NodeRelay relay,
+            RelayRouter relay,
             InjectedFaults faults,
             Logger logger) {
         this.logger = logger;
@@ -131,7 +132,7 @@ final class PeerLink {
         if (accepted != null) {
             // The peer dials only when it has no connection, so the old one is half-open.
             accepted.closeNow();
-            router.reportPeerDisconnect(peerNodeId);
+            reportDisconnect();
         }
         accepted = connection;
         startUsing(connection);
@@ -188,11 +189,16 @@ final class PeerLink {
         clearPendingFrames();
     }
 
+    private void reportDisconnect() {
+        router.reportPeerDisconnect(peerNodeId);
+        relay.handlePeerDisconnect(peerNodeId);
+    }
+
     private void reportFailure(String reason) {
         if (dialer.isStopped()) {
             return;
         }
-        router.reportPeerDisconnect(peerNodeId);
+        reportDisconnect();
         if (!reason.equals(loggedFailure)) {
             loggedFailure = reason;
             logger.info("No connection to nodeId={}: {}", peerNodeId, reason);

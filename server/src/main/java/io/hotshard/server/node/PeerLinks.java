@@ -1,17 +1,28 @@
 package io.hotshard.server.node;
 
+import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
+import io.hotshard.client.net.SystemClock;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.protocol.FrameType;
+import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
 import io.hotshard.protocol.PeerNetwork;
+import io.hotshard.protocol.RelayFrame;
 import io.hotshard.server.config.NodeAddress;
 import io.hotshard.server.config.NodeConfig;
+import io.hotshard.server.config.Setting;
+import io.hotshard.transport.relay.RelayRouter;
 import io.netty.channel.socket.SocketChannel;
 import java.util.List;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,12 +33,20 @@ final class PeerLinks implements PeerNetwork {
     /** Up to this size all nodes stay connected, so that the first loans of a sale wait for no handshake. */
     private static final int MAX_FULL_MESH_NODE_COUNT = 32;
 
+    private static final long CONNECTION_INTERVAL_MS = 50;
+
     private final int nodeId;
+    /**
+     * Takes a TLS handshake out of the first loan between two nodes. It is off by default because it costs a connection
+     * per pair; turn it on when rows are borrowed uniformly across a large cluster. See journal/relays.md.
+     */
+    private final boolean connectsAllPeers;
+
     private final LocalProcess process;
     private final NodeLoop loop;
     private final FrameRouter router;
     private final PeerDialer dialer;
-    private final NodeRelay relay;
+    private final RelayRouter relay;
     private final InjectedFaults faults;
     private final Logger logger;
     /** Indexed by node ID, and filled on demand. Peer loop only. */
@@ -35,31 +54,40 @@ final class PeerLinks implements PeerNetwork {
     /** Completes on the peer loop once the links have their addresses. */
     private final CompletableFuture<@Nullable Void> configured = new CompletableFuture<>();
 
+    private @Nullable Future<?> connectionTimer;
+    private int connectionCount;
+
     PeerLinks(
             String nodeName,
             NodeConfig config,
             @Nullable NodeTls tls,
-            NodeLoop loop,
+            NodeLoops loops,
             FrameRouter router,
+            Supplier<Catalog> catalog,
             InjectedFaults faults) {
         this.nodeId = config.nodeId();
         this.process = new LocalProcess(config);
-        this.loop = loop;
+        this.loop = loops.getPeerLoop();
+        this.connectsAllPeers = config.getSetting(Setting.CONNECT_ALL_PEERS) == 1;
         this.router = router;
         this.faults = faults;
         this.logger = LoggerFactory.getLogger(nodeName + ".PeerLink");
-        this.relay = new NodeRelay(nodeId, config.createRelayOptions(), loop, this, router);
+        this.relay = new RelayRouter(
+                nodeId,
+                config.getIntSetting(Setting.RELAY_FRAMES_PER_SECOND),
+                new NodeRelay(loops, this::sendDirectly, router, catalog),
+                SystemClock.INSTANCE,
+                new SplittableRandom(process.getProcessId()));
         this.dialer = new PeerDialer(config, tls, loop, process);
     }
 
-    /** Returns the network for replicas, which takes the way through relays where there is one. */
-    NodeRelay getRelay() {
+    RelayRouter getRelay() {
         return relay;
     }
 
     /** Learns the addresses of the peers, and stays connected to those that share a shard with this node. */
     void applyState(ClusterState state) {
-        relay.applyState(state);
+        relay.updateDirectory(state.getDirectory());
         Set<Integer> replicaPeerIds = state.getShardsOnNode(nodeId).stream()
                 .flatMap(shard -> shard.replicas().getNodeIds().stream())
                 .collect(Collectors.toSet());
@@ -74,8 +102,25 @@ final class PeerLinks implements PeerNetwork {
                         && (fullMesh || replicaPeerIds.contains(peer.nodeId()));
                 getLink(peer.nodeId()).configureLink(peer, eager);
             }
+            if (connectsAllPeers) {
+                scheduleConnections(members);
+            }
             configured.complete(null);
         });
+    }
+
+    /** Sends each member in turn an empty frame, which connects its link. The handshakes are spread over time. */
+    private void scheduleConnections(List<NodeRecord> members) {
+        byte[] emptyFrame = RelayFrame.encodeNotice(RelayFrame.Kind.LINKS, Frames.NO_SHARD, 0);
+        if (connectionTimer != null) {
+            connectionTimer.cancel(false);
+        }
+        Runnable connectNext = () -> sendDirectly(
+                members.get(Math.floorMod(nodeId + connectionCount++, members.size()))
+                        .nodeId(),
+                emptyFrame);
+        connectionTimer = loop.getEventLoop()
+                .scheduleWithFixedDelay(connectNext, 0, CONNECTION_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
 
     LocalProcess getProcess() {
@@ -100,9 +145,15 @@ final class PeerLinks implements PeerNetwork {
     public void sendFrame(int peerNodeId, byte[] frame) {
         if (peerNodeId == nodeId) {
             router.routePeerFrame(nodeId, null, frame);
-            return;
+        } else if (Frames.getType(frame) != FrameType.LOANS || !relay.offerLinkFrame(peerNodeId, frame)) {
+            sendDirectly(peerNodeId, frame);
         }
-        if (loop.isCurrentThread()) {
+    }
+
+    private void sendDirectly(int peerNodeId, byte[] frame) {
+        if (peerNodeId == nodeId) {
+            loop.execute(() -> relay.receivePeerFrame(nodeId, frame));
+        } else if (loop.isCurrentThread()) {
             getLink(peerNodeId).sendFrame(frame);
         } else {
             loop.execute(() -> getLink(peerNodeId).sendFrame(frame));

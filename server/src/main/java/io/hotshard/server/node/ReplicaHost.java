@@ -8,6 +8,7 @@ import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.client.net.SystemClock;
 import io.hotshard.cluster.ShardReplica;
+import io.hotshard.engine.ClientConnection;
 import io.hotshard.replication.ReplicaSupersededException;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;
@@ -139,7 +140,7 @@ final class ReplicaHost {
     }
 
     /** Returns false if the replica is not open. MalformedDataException propagates, and has changed nothing. */
-    boolean receiveClientFrame(Connection connection, byte[] frame) {
+    boolean receiveClientFrame(ClientConnection connection, byte[] frame) {
         if (open == null) {
             return false;
         }

@@ -1,31 +1,34 @@
-package io.hotshard.client.core;
+package io.hotshard.transport;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.hotshard.api.ErrorCode;
+import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Frames;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Tracks which replica leads one shard. While calls wait and the leader is unknown or silent, it probes the replicas,
- * and it changes to the one that answers as the leader. A follower's hint alone does not displace a silent leader:
+ * Tracks which replica leads one shard. While calls wait and the leader is unknown or silent, it leaves a probe with
+ * each other replica, which answers as soon as it is elected. A follower's hint alone does not displace a silent leader:
  * the hint can be stale, and every change sends all unanswered calls again.
  */
-final class LeaderTracker {
+public final class LeaderTracker<N extends ReplicaNode> {
     /**
-     * A leader that has calls and answers none of them for this long is silent, unless its recent replies were slow.
+     * A slow leader still acknowledges frames, so one that sends nothing for this long may have failed. It is below the
+     * default election timeout, so the probes are in place before there can be a successor.
      */
-    static final long SILENCE_NS = MILLISECONDS.toNanos(25);
+    private static final long SILENCE_NS = MILLISECONDS.toNanos(100);
 
-    /** Below the default election timeout, so that probing starts before a silent leader can have a successor. */
-    private static final long MAX_SILENCE_NS = MILLISECONDS.toNanos(100);
+    /** A node that has not answered HELLO may have failed long ago, and have a successor already. */
+    private static final long CONNECT_SILENCE_NS = MILLISECONDS.toNanos(25);
 
-    private static final int SILENCE_TO_REPLY_WAIT_RATIO = 3;
-    private static final int SILENCE_DECAY_REPLY_COUNT = 16;
+    /** The leader itself is probed only after this long, to test its connection. */
+    private static final long LEADER_PROBE_DELAY_NS = MILLISECONDS.toNanos(300);
 
     /** Without a leader, an election is under way and ends soon. */
     private static final long MIN_ELECTION_PROBE_INTERVAL_NS = MILLISECONDS.toNanos(3);
-    /** A silent leader is usually only slow, so probes must not add much to the shard's packets. */
+    /** A silent leader usually has only parked calls, so probes must not add much to the shard's packets. */
     private static final long MIN_SILENCE_PROBE_INTERVAL_NS = MILLISECONDS.toNanos(20);
 
     private static final long MAX_PROBE_INTERVAL_NS = MILLISECONDS.toNanos(250);
@@ -39,13 +42,13 @@ final class LeaderTracker {
 
     private static final long PROBE_TIMEOUT_NS = MILLISECONDS.toNanos(1_000);
 
-    private static final class Replica {
-        final NodeConnection node;
+    private final class Replica {
+        final N node;
         long nextProbeTimeNs;
         long lastProbeTimeNs = Long.MIN_VALUE;
         boolean probeUnanswered;
 
-        Replica(NodeConnection node) {
+        Replica(N node) {
             this.node = node;
         }
 
@@ -58,49 +61,39 @@ final class LeaderTracker {
 
     private final int shardId;
     private final List<Replica> replicas;
-    private @Nullable NodeConnection leader;
+    private @Nullable N leader;
     /** The last reply from the leader, change of leader, or start of a wait for replies. */
     private long waitStartTimeNs;
 
-    private long silenceNs = SILENCE_NS;
-
     /** The first of nodes is assumed to lead. */
-    LeaderTracker(int shardId, List<NodeConnection> nodes, long nowNs) {
+    public LeaderTracker(int shardId, List<N> nodes, long nowNs) {
         this.shardId = shardId;
         this.replicas = nodes.stream().map(Replica::new).toList();
         setLeader(nodes.isEmpty() ? null : nodes.get(0), nowNs);
     }
 
-    @Nullable
-    NodeConnection getLeader() {
+    public @Nullable N getLeader() {
         return leader;
     }
 
-    List<NodeConnection> getNodes() {
+    public List<N> getNodes() {
         return replicas.stream().map(replica -> replica.node).toList();
     }
 
     /** Returns whether the shard has been without a known leader for longer than an election takes. */
-    boolean isLeaderOverdue(long nowNs) {
+    public boolean isLeaderOverdue(long nowNs) {
         return leader == null && nowNs - waitStartTimeNs >= PROBE_TIMEOUT_NS;
     }
 
-    boolean hasReplica(int nodeId) {
-        return findReplica(nodeId) != null;
+    /** Returns null if nodeId holds no replica. */
+    public @Nullable N findNode(int nodeId) {
+        Replica replica = findReplica(nodeId);
+        return replica == null ? null : replica.node;
     }
 
-    void restartWait(long nowNs) {
+    /** Reports a frame from the leader, or the start of a wait for one. */
+    public void restartWait(long nowNs) {
         waitStartTimeNs = nowNs;
-    }
-
-    /**
-     * Where a usual reply takes longer than SILENCE_NS, a fixed limit would add a probe of each replica to each call.
-     */
-    void recordLeaderReply(long nowNs) {
-        long decayedNs = Math.max(SILENCE_NS, silenceNs - silenceNs / SILENCE_DECAY_REPLY_COUNT);
-        long slowReplyNs = Math.min(MAX_SILENCE_NS, SILENCE_TO_REPLY_WAIT_RATIO * (nowNs - waitStartTimeNs));
-        silenceNs = Math.max(decayedNs, slowReplyNs);
-        restartWait(nowNs);
     }
 
     /**
@@ -109,7 +102,7 @@ final class LeaderTracker {
      * @param searchCount the shards that the client is probing. When many are, the cause is overload and not failed
      *     leaders, and probing them all at the full rate would sustain it. See journal/scale-runs.md.
      */
-    long poll(long nowNs, int searchCount) {
+    public long poll(long nowNs, int searchCount) {
         if (leader != null) {
             leader.ensureOpen(nowNs);
             if (!leader.isOpen()) {
@@ -117,7 +110,7 @@ final class LeaderTracker {
             }
         }
         if (!isSearching(nowNs)) {
-            return waitStartTimeNs + silenceNs;
+            return getSearchTimeNs();
         }
         long spacingNs = Math.max(0, searchCount - MAX_UNLIMITED_SEARCH_COUNT) * PROBE_SPACING_PER_SEARCH_NS;
         long wakeTimeNs = Long.MAX_VALUE;
@@ -128,32 +121,33 @@ final class LeaderTracker {
     }
 
     /** Handles UNAVAILABLE in reply to a call. */
-    void handleRedirect(NodeConnection node, int hintedNodeId, long nowNs) {
+    public void handleRedirect(N node, int hintedNodeId, long nowNs) {
         if (node == leader) {
             Replica hinted = hintedNodeId == node.getNodeId() ? null : findReplica(hintedNodeId);
             setLeader(hinted == null ? null : hinted.node, nowNs);
         }
     }
 
-    void handleProbeReply(NodeConnection node, boolean leads, int hintedNodeId, long nowNs) {
+    /** Handles the reply to a probe. Only a leader answers with anything but UNAVAILABLE. */
+    public void handleProbeReply(N node, @Nullable CallError error, long nowNs) {
         Replica replica = findReplica(node.getNodeId());
         if (replica == null) {
             return;
         }
         replica.probeUnanswered = false;
-        if (!leads) {
+        if (error != null && error.code() == ErrorCode.UNAVAILABLE) {
             handleRedirect(node, Frames.NO_NODE, nowNs);
-            Replica hinted = findReplica(hintedNodeId);
+            Replica hinted = findReplica(error.leaderNodeId());
             if (hinted != null && hinted.node != leader) {
                 hinted.advanceProbe();
             }
         } else if (node != leader && isSearching(nowNs)) {
             setLeader(node, nowNs);
         }
-        replica.nextProbeTimeNs = nowNs + getProbeIntervalNs(nowNs);
+        replica.nextProbeTimeNs = nowNs + (node == leader ? LEADER_PROBE_DELAY_NS : getProbeIntervalNs(nowNs));
     }
 
-    void handleDisconnect(NodeConnection node, long nowNs) {
+    public void handleDisconnect(N node, long nowNs) {
         Replica replica = findReplica(node.getNodeId());
         if (replica != null) {
             replica.probeUnanswered = false;
@@ -162,11 +156,15 @@ final class LeaderTracker {
         }
     }
 
-    boolean isSearching(long nowNs) {
-        return leader == null || nowNs - waitStartTimeNs >= silenceNs;
+    public boolean isSearching(long nowNs) {
+        return leader == null || nowNs >= getSearchTimeNs();
     }
 
-    private void setLeader(@Nullable NodeConnection newLeader, long nowNs) {
+    private long getSearchTimeNs() {
+        return waitStartTimeNs + (leader != null && leader.isReady() ? SILENCE_NS : CONNECT_SILENCE_NS);
+    }
+
+    private void setLeader(@Nullable N newLeader, long nowNs) {
         leader = newLeader;
         waitStartTimeNs = nowNs;
         replicas.forEach(Replica::advanceProbe);
@@ -175,6 +173,9 @@ final class LeaderTracker {
     private long probeReplica(Replica replica, long spacingNs, long nowNs) {
         if (!replica.node.isReady()) {
             return replica.node.ensureOpen(nowNs);
+        }
+        if (replica.node == leader && nowNs < waitStartTimeNs + LEADER_PROBE_DELAY_NS) {
+            return waitStartTimeNs + LEADER_PROBE_DELAY_NS;
         }
         if (nowNs < replica.lastProbeTimeNs + spacingNs) {
             // The spacing can shrink meanwhile.

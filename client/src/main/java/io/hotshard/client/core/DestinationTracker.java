@@ -1,0 +1,199 @@
+package io.hotshard.client.core;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.RelayFrame;
+import io.hotshard.transport.LeaderTracker;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses where one shard's calls go: to its leader, or after a redirect, to a relay. A relay follows changes of leader
+ * itself, so while one is in use, only the relay is watched and no replica is probed.
+ */
+final class DestinationTracker {
+    private static final long RELAY_SILENCE_NS = MILLISECONDS.toNanos(100);
+    /** A relay answers a probe at once, but a small machine can stall for 100 ms. */
+    private static final long RELAY_PROBE_TIMEOUT_NS = MILLISECONDS.toNanos(150);
+
+    private static final long FAILED_RELAY_RETRY_DELAY_NS = MILLISECONDS.toNanos(5_000);
+    private static final long SELECTION_INTERVAL_NS = MILLISECONDS.toNanos(50);
+    /** A leader repeats its redirect this often, so a client that finds no relay need not search for longer. */
+    private static final long SELECTION_TIMEOUT_NS = MILLISECONDS.toNanos(2_000);
+
+    private static final long FAILOVER_DRAIN_NS = MILLISECONDS.toNanos(25);
+    private static final long HANDOVER_DRAIN_NS = MILLISECONDS.toNanos(400);
+
+    private final int shardId;
+    private final ConnectionPool pool;
+    /** The replicas, and the relays that have been used. */
+    private final Set<NodeConnection> nodes = new LinkedHashSet<>();
+
+    private LeaderTracker<NodeConnection> leaderTracker;
+    /** Calls go to the leader until its connection is ready. */
+    private @Nullable NodeConnection relay;
+
+    private long nextSelectionNs;
+    private long selectionEndNs = Long.MIN_VALUE;
+    /** When to probe the relay, or if relayProbed, to leave it. */
+    private long relayDeadlineNs;
+
+    private boolean relayProbed;
+    private long handoverEndNs = Long.MIN_VALUE;
+
+    DestinationTracker(int shardId, List<NodeConnection> replicas, ConnectionPool pool, long nowNs) {
+        this.shardId = shardId;
+        this.pool = pool;
+        this.leaderTracker = new LeaderTracker<>(shardId, replicas, nowNs);
+        nodes.addAll(replicas);
+    }
+
+    /** Keeps the known leader if the replicas are unchanged. */
+    void updateReplicas(List<NodeConnection> replicas, long nowNs) {
+        if (!leaderTracker.getNodes().equals(replicas)) {
+            leaderTracker = new LeaderTracker<>(shardId, replicas, nowNs);
+            nodes.addAll(replicas);
+        }
+    }
+
+    @Nullable
+    NodeConnection getDestination() {
+        return isRelayed() ? relay : leaderTracker.getLeader();
+    }
+
+    /** Returns every node that can have been the destination. */
+    Set<NodeConnection> getNodes() {
+        return nodes;
+    }
+
+    /** Returns how long a destination that has just been replaced may take to answer its calls. */
+    long getDrainTimeoutNs(long nowNs) {
+        return Math.max(nowNs + FAILOVER_DRAIN_NS, handoverEndNs) - nowNs;
+    }
+
+    boolean hasReplica(int nodeId) {
+        return leaderTracker.findNode(nodeId) != null;
+    }
+
+    boolean isSearching(long nowNs) {
+        return !isRelayed() && leaderTracker.isSearching(nowNs);
+    }
+
+    boolean isLeaderOverdue(long nowNs) {
+        return !isRelayed() && leaderTracker.isLeaderOverdue(nowNs);
+    }
+
+    /** Sends a CALLS frame to the destination. */
+    void sendCalls(byte[] frame, long nowNs) {
+        NodeConnection leader = leaderTracker.getLeader();
+        int leaderNodeId = leader == null ? Frames.NO_NODE : leader.getNodeId();
+        Objects.requireNonNull(getDestination())
+                .sendRequest(
+                        isRelayed()
+                                ? new RelayFrame(RelayFrame.Kind.CLIENT_CALLS, shardId, leaderNodeId, false, frame)
+                                        .encodeFrame()
+                                : frame,
+                        nowNs);
+    }
+
+    /** Reports a frame from the destination, or the start of a wait for one. */
+    void restartWait(long nowNs) {
+        leaderTracker.restartWait(nowNs);
+        relayDeadlineNs = nowNs + RELAY_SILENCE_NS;
+        relayProbed = false;
+    }
+
+    /** See {@link LeaderTracker#poll}. */
+    long poll(long nowNs, int searchCount) {
+        if (relay == null && nowNs < selectionEndNs && nowNs >= nextSelectionNs) {
+            selectRelay(nowNs);
+        }
+        if (relay != null && relay.isReady() && nowNs >= relayDeadlineNs) {
+            handleRelaySilence(relay, nowNs);
+        }
+        return isRelayed() ? relayDeadlineNs : leaderTracker.poll(nowNs, searchCount);
+    }
+
+    void handleNotice(NodeConnection node, RelayFrame notice, long nowNs) {
+        switch (notice.kind()) {
+            case REDIRECT -> startSelection(nowNs);
+            case RELEASE -> {
+                if (node == relay) {
+                    relay = null;
+                    selectionEndNs = Long.MIN_VALUE;
+                    handoverEndNs = nowNs + HANDOVER_DRAIN_NS;
+                }
+            }
+            case DECLINE -> {
+                if (node == relay) {
+                    replaceRelay(node, MILLISECONDS.toNanos(notice.argument()), nowNs);
+                }
+            }
+            default ->
+                throw new MalformedDataException("a node cannot send a client a RELAY frame of kind=" + notice.kind());
+        }
+    }
+
+    /** Handles UNAVAILABLE in reply to a call. */
+    void handleRedirect(NodeConnection node, int hintedNodeId, long nowNs) {
+        leaderTracker.handleRedirect(node, hintedNodeId, nowNs);
+    }
+
+    void handleProbeReply(NodeConnection node, @Nullable CallError error, long nowNs) {
+        leaderTracker.handleProbeReply(node, error, nowNs);
+        if (node == relay) {
+            restartWait(nowNs);
+        }
+    }
+
+    void handleDisconnect(NodeConnection node, long nowNs) {
+        leaderTracker.handleDisconnect(node, nowNs);
+        if (node == relay) {
+            replaceRelay(node, FAILED_RELAY_RETRY_DELAY_NS, nowNs);
+        }
+    }
+
+    private boolean isRelayed() {
+        return relay != null && relay.isReady();
+    }
+
+    private void handleRelaySilence(NodeConnection silentRelay, long nowNs) {
+        if (relayProbed) {
+            replaceRelay(silentRelay, FAILED_RELAY_RETRY_DELAY_NS, nowNs);
+            selectRelay(nowNs);
+        } else {
+            sendCalls(CallFrame.encodeProbe(shardId), nowNs);
+            relayProbed = true;
+            relayDeadlineNs = nowNs + RELAY_PROBE_TIMEOUT_NS;
+        }
+    }
+
+    private void replaceRelay(NodeConnection oldRelay, long retryDelayNs, long nowNs) {
+        oldRelay.avoidAsRelayUntil(nowNs + retryDelayNs);
+        relay = null;
+        restartWait(nowNs);
+        startSelection(nowNs);
+        handoverEndNs = Long.MIN_VALUE;
+    }
+
+    private void startSelection(long nowNs) {
+        nextSelectionNs = nowNs;
+        selectionEndNs = nowNs + SELECTION_TIMEOUT_NS;
+        handoverEndNs = nowNs + HANDOVER_DRAIN_NS;
+    }
+
+    private void selectRelay(long nowNs) {
+        nextSelectionNs = nowNs + SELECTION_INTERVAL_NS;
+        relay = pool.openRelay(shardId, leaderTracker.getLeader(), nowNs);
+        if (relay != null) {
+            nodes.add(relay);
+        }
+    }
+}

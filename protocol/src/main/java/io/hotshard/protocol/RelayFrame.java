@@ -1,0 +1,74 @@
+package io.hotshard.protocol;
+
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.MalformedDataException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A frame to or from a relay, or a notice about relays.
+ *
+ * <pre>
+ * header kind:1 argument:8 hasCrowd:1 payload
+ * </pre>
+ *
+ * @param hasCrowd between a relay and a leader, whether the sender has enough clients for the shard to need relays
+ */
+@SuppressWarnings("ArrayRecordComponent") // payload is immutable once sent, and frames are not compared.
+public record RelayFrame(Kind kind, int shardId, long argument, boolean hasCrowd, byte[] payload) {
+    private static final Kind[] KINDS = Kind.values();
+    private static final int HEADER_BYTES = Frames.HEADER_BYTES + 2 + Long.BYTES;
+
+    public enum Kind {
+        /** Leader to client: send the shard's calls through a relay. */
+        REDIRECT(null),
+        /** Relay to client: send the shard's calls to its leader again. */
+        RELEASE(null),
+        /** Relay to client or node: use other relays for argument milliseconds. It still forwards what it has got. */
+        DECLINE(null),
+        /** Client to relay. argument is the node that the client believes to lead, or NO_NODE. */
+        CLIENT_CALLS(FrameType.CALLS),
+        /** Relay to replica. argument is the relay's session ID, within which it never reuses a call ID. */
+        CALLS(FrameType.CALLS),
+        /** Replica to relay. argument is the session ID of the calls. */
+        REPLIES(FrameType.REPLIES),
+        /** Node to node. payload holds LOANS frames with their source and target nodes. */
+        LINKS(null);
+
+        private final @Nullable FrameType payloadType;
+
+        Kind(@Nullable FrameType payloadType) {
+            this.payloadType = payloadType;
+        }
+    }
+
+    /** Returns a frame without a payload. */
+    public static byte[] encodeNotice(Kind kind, int shardId, long argument) {
+        return new RelayFrame(kind, shardId, argument, false, new byte[0]).encodeFrame();
+    }
+
+    public byte[] encodeFrame() {
+        ByteWriter writer = new ByteWriter(HEADER_BYTES + payload.length);
+        Frames.writeHeader(writer, FrameType.RELAY, shardId);
+        writer.writeByte(kind.ordinal());
+        writer.writeLong(argument);
+        writer.writeBoolean(hasCrowd);
+        writer.writeBytes(payload);
+        return writer.toByteArray();
+    }
+
+    public static RelayFrame decodeFrame(byte[] frame) {
+        int shardId = Frames.getShardId(frame);
+        ByteReader reader = Frames.readBody(frame);
+        Kind kind = reader.readEnum(KINDS);
+        long argument = reader.readLong();
+        boolean hasCrowd = reader.readBoolean();
+        byte[] payload = reader.readBytes(reader.getRemainingBytes());
+        if (kind.payloadType != null
+                && (Frames.getType(payload) != kind.payloadType || Frames.getShardId(payload) != shardId)) {
+            throw new MalformedDataException("the payload of kind=" + kind + " is not a frame of type="
+                    + kind.payloadType + " for shardId=" + shardId);
+        }
+        return new RelayFrame(kind, shardId, argument, hasCrowd, payload);
+    }
+}

@@ -1,0 +1,60 @@
+package io.hotshard.server.node;
+
+import io.hotshard.client.net.SystemClock;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives an I/O-free component on one loop: runs its inputs there, inline if possible, and polls it after them and at
+ * the monotonic time that the poll returns. Thread-safe.
+ */
+final class PolledExecutor implements Executor {
+    private final NodeLoop loop;
+    private final LongSupplier poll;
+    private final Runnable pollTask = this::pollComponent;
+    private boolean pollQueued;
+    private @Nullable Future<?> timer;
+    private long timerDeadlineNs = Long.MAX_VALUE;
+
+    PolledExecutor(NodeLoop loop, LongSupplier poll) {
+        this.loop = loop;
+        this.poll = poll;
+    }
+
+    @Override
+    public void execute(Runnable input) {
+        if (!loop.isCurrentThread()) {
+            loop.execute(() -> execute(input));
+            return;
+        }
+        // Tasks run after the loop has read all ready sockets, so all of that input shares the poll.
+        if (!pollQueued) {
+            pollQueued = true;
+            loop.execute(pollTask);
+        }
+        input.run();
+    }
+
+    private void pollComponent() {
+        pollQueued = false;
+        long deadlineNs = poll.getAsLong();
+        if (deadlineNs < timerDeadlineNs) {
+            if (timer != null) {
+                timer.cancel(false);
+            }
+            long nowNs = SystemClock.INSTANCE.getMonotonicNs();
+            timerDeadlineNs = deadlineNs;
+            timer = loop.getEventLoop()
+                    .schedule(this::handleTimer, Math.max(nowNs, deadlineNs) - nowNs, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void handleTimer() {
+        timer = null;
+        timerDeadlineNs = Long.MAX_VALUE;
+        pollComponent();
+    }
+}

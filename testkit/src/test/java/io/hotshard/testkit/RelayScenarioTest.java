@@ -1,0 +1,203 @@
+package io.hotshard.testkit;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.Result;
+import io.hotshard.client.core.CallCallback;
+import io.hotshard.client.core.CallException;
+import io.hotshard.client.core.ClientOptions;
+import io.hotshard.cluster.ShardOptions;
+import io.hotshard.testkit.CrowdApplication.Count;
+import io.hotshard.testkit.CrowdApplication.Request;
+import io.hotshard.transport.relay.RelayRouter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeSet;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Clients buy seats of one event with default settings. After each scenario, every purchase has been applied once. */
+final class RelayScenarioTest {
+    private static final long EVENT_ID = 45;
+    private static final int CROWD_SIZE = 48;
+    private static final int CALLS_PER_SECOND = 4_800;
+    private static final int TIMEOUT_MS = 10_000;
+
+    private final CrowdApplication application = new CrowdApplication(() -> {});
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final List<Buyer> buyers = new ArrayList<>();
+    private SimulatedCluster cluster;
+    private int shardId;
+    private int callCount;
+    private int resultCount;
+
+    @AfterEach
+    void auditOrders() {
+        try (SimulatedCluster _ = cluster) {
+            buyers.clear();
+            cluster.getEvents()
+                    .runUntil(() -> resultCount == callCount, TIMEOUT_MS, () -> "resultCount=" + resultCount);
+            CallOutcome<Count> orders =
+                    cluster.getRequests().executeRequest(application.countOrders, new Request(EVENT_ID, 0));
+            assertEquals(callCount, TicketingScenario.requireOk(orders).value());
+        }
+    }
+
+    @Test
+    void movesCrowdToRelaysAndReleasesItsLastClients() {
+        startCluster(8);
+        startBuyers(CROWD_SIZE);
+        assertEquals(
+                List.copyOf(new TreeSet<>(cluster.getDirectory().getRelayNodeIds(shardId))), getUsedRelayNodeIds());
+        assertEquals(0, countClientFrames(getLeaderNode()));
+
+        buyers.subList(4, CROWD_SIZE).clear();
+        cluster.runFor(5_000);
+        assertEquals(List.of(), getUsedRelayNodeIds());
+    }
+
+    @Test
+    void keepsFewFastClientsDirect() {
+        startCluster(8);
+        startBuyers(8);
+        assertEquals(0, cluster.getRelayCounts().callFrameCount);
+    }
+
+    @ParameterizedTest(name = "nodeCount={0} pauses={1}")
+    @CsvSource({"8, false, 100", "8, true, 400", "3, false, 100", "3, true, 400"})
+    void followsChangeOfLeader(int nodeCount, boolean pauses, int maxGapMs) {
+        startCluster(nodeCount);
+        startBuyers(CROWD_SIZE);
+        assertEquals(0, countClientFrames(getLeaderNode()));
+        failNode(getLeaderNode(), pauses, maxGapMs);
+        assertEquals(0, countClientFrames(getLeaderNode()));
+    }
+
+    @ParameterizedTest(name = "pauses={0}")
+    @CsvSource({"false, 100", "true, 400"})
+    void replacesFailedRelay(boolean pauses, int maxGapMs) {
+        startCluster(8);
+        startBuyers(CROWD_SIZE);
+        int relayNodeId = getUsedRelayNodeIds().getFirst();
+        failNode(cluster.getNodes().get(relayNodeId), pauses, maxGapMs);
+        assertEquals(0, countClientFrames(getLeaderNode()));
+        assertFalse(getUsedRelayNodeIds().contains(relayNodeId));
+    }
+
+    @Test
+    void connectsLeaderOfLargeClusterOnlyToRelaysAndReplicas() {
+        startCluster(40);
+        startBuyers(CROWD_SIZE);
+        int leaderNodeId = getLeaderNode().getNodeId();
+        Set<Integer> peerNodeIds = new TreeSet<>();
+        cluster.getNetwork().setFrameFilter((senderNodeId, receiverNodeId, _) -> {
+            if (senderNodeId == leaderNodeId || receiverNodeId == leaderNodeId) {
+                peerNodeIds.addAll(List.of(senderNodeId, receiverNodeId));
+            }
+            return true;
+        });
+        cluster.runFor(200);
+        Set<Integer> expectedNodeIds = new TreeSet<>(cluster.getDirectory().getRelayNodeIds(shardId));
+        getLeaderNode()
+                .getHosts()
+                .forEach(host -> expectedNodeIds.addAll(cluster.getDirectory().getReplicaNodeIds(host.getShardId())));
+        assertEquals(expectedNodeIds, peerNodeIds);
+
+        failNode(cluster.getNodes().get(getUsedRelayNodeIds().getFirst()), true, 400);
+    }
+
+    private void startCluster(int nodeCount) {
+        ShardOptions options = ShardOptions.createDefault(EventQueue.START_WALL_TIME_MS, 1L << 30);
+        cluster = new SimulatedCluster(
+                1,
+                application,
+                new ClusterOptions(nodeCount, nodeCount, 3, 1, 0.5, 0.5, options)
+                        .withRelayThreshold(RelayRouter.DEFAULT_FRAMES_PER_SECOND));
+        cluster.waitUntilHealthy(TIMEOUT_MS);
+        cluster.runFor(3_000); // Each shard's leadership reaches its preferred node.
+        shardId = cluster.getDirectory().findShardId(CrowdApplication.EVENT.hashPartition(EVENT_ID));
+    }
+
+    private void startBuyers(int buyerCount) {
+        while (buyers.size() < buyerCount) {
+            Buyer buyer = new Buyer(1_000 * EventQueue.MS * buyerCount / CALLS_PER_SECOND);
+            buyers.add(buyer);
+            cluster.getEvents().schedule(random.nextLong(buyer.intervalNs), buyer::submitPurchases);
+        }
+        cluster.runFor(150);
+    }
+
+    private void failNode(SimulatedNode node, boolean pauses, int maxGapMs) {
+        if (pauses) {
+            node.pauseProcess();
+        } else {
+            node.crashProcess(false);
+        }
+        cluster.runFor(1_000);
+        buyers.forEach(Buyer::endGap);
+        long gapMs = buyers.stream().mapToLong(buyer -> buyer.maxGapNs).max().orElseThrow() / EventQueue.MS;
+        assertTrue(gapMs <= maxGapMs, "a client got no result for gapMs=" + gapMs);
+    }
+
+    private long countClientFrames(SimulatedNode node) {
+        node.getTraffic().takeClientFrameCount();
+        cluster.runFor(100);
+        return node.getTraffic().takeClientFrameCount();
+    }
+
+    private SimulatedNode getLeaderNode() {
+        return cluster.getShard(shardId).findLeader().getNode();
+    }
+
+    private List<Integer> getUsedRelayNodeIds() {
+        return getLeaderNode().getRelay().getRelayNodeIds();
+    }
+
+    /** A client that sends a purchase every intervalNs while it is in buyers. */
+    private final class Buyer implements CallCallback<Result<Count>> {
+        private final SimulatedClient client =
+                new SimulatedClient(cluster, cluster.getNetwork().addEndpoint(), ClientOptions.DEFAULT, random.split());
+        private final long intervalNs;
+        private long lastResultNs = cluster.getEvents().getMonotonicNs();
+        private long maxGapNs;
+
+        Buyer(long intervalNs) {
+            this.intervalNs = intervalNs;
+        }
+
+        void submitPurchases() {
+            if (buyers.contains(this)) {
+                client.submitCall(
+                        application.purchase,
+                        new Request(EVENT_ID, callCount++),
+                        null,
+                        TIMEOUT_MS * EventQueue.MS,
+                        this);
+                cluster.getEvents().schedule(intervalNs, this::submitPurchases);
+            }
+        }
+
+        void endGap() {
+            long nowNs = cluster.getEvents().getMonotonicNs();
+            maxGapNs = Math.max(maxGapNs, nowNs - lastResultNs);
+            lastResultNs = nowNs;
+        }
+
+        @Override
+        public void handleResult(Result<Count> result) {
+            resultCount++;
+            endGap();
+        }
+
+        @Override
+        public void handleError(CallException error) {
+            throw new AssertionError(error);
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package io.hotshard.transport.relay;
+
+import io.hotshard.api.Priority;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.protocol.CallFrame;
+import io.hotshard.transport.CallHandler;
+import io.hotshard.transport.StreamConnection;
+import io.hotshard.transport.StreamReceiver;
+import io.hotshard.transport.StreamSender;
+import java.util.function.Consumer;
+
+/** Moves calls from a relay's queue into frames for the leader, as far as the leader's credit allows. */
+final class CallForwarder implements CallHandler<StreamConnection> {
+    private static final int TARGET_FRAME_BYTES = 64 * 1024;
+    private static final int MAX_CALLS_PER_TURN = 16;
+
+    private final int shardId;
+    private final StreamReceiver<StreamConnection> receiver;
+    private final StreamSender sender;
+    private final ForwardedCalls forwardedCalls;
+    private final ByteWriter frame = new ByteWriter();
+    /** The latest deadline in frame, so that one client's short timeout fails no call of another. */
+    private long frameDeadlineNs;
+
+    CallForwarder(
+            int shardId,
+            StreamReceiver<StreamConnection> receiver,
+            StreamSender sender,
+            ForwardedCalls forwardedCalls) {
+        this.shardId = shardId;
+        this.receiver = receiver;
+        this.sender = sender;
+        this.forwardedCalls = forwardedCalls;
+    }
+
+    /** Passes a burst of CALLS frames to leader if one is due. Returns when the next is, or Long.MAX_VALUE. */
+    long sendDueBurst(Consumer<byte[]> leader, long nowNs) {
+        if (nowNs >= getBurstTimeNs()) {
+            sender.beginBurst(nowNs);
+            // Without credit, the one frame is empty and asks for it.
+            do {
+                leader.accept(buildFrame(canSend(Priority.HIGH) ? Priority.HIGH : Priority.NORMAL, nowNs));
+            } while (canSendAny());
+        }
+        return getBurstTimeNs();
+    }
+
+    @Override
+    public boolean startCall(StreamConnection client, CallFrame calls, long arrivalNs) {
+        calls.copyCall(frame, forwardedCalls.addCall(client, calls.getCallId()));
+        frameDeadlineNs = Math.max(frameDeadlineNs, arrivalNs + calls.getTimeoutMs() * 1_000_000L);
+        return frame.getLength() < TARGET_FRAME_BYTES;
+    }
+
+    private long getBurstTimeNs() {
+        if (receiver.isEmpty()) {
+            return Long.MAX_VALUE;
+        }
+        return canSendAny() ? sender.getSendTimeNs() : sender.getProbeTimeNs();
+    }
+
+    private boolean canSendAny() {
+        return canSend(Priority.HIGH) || canSend(Priority.NORMAL);
+    }
+
+    private boolean canSend(Priority priority) {
+        return receiver.hasCalls(priority) && sender.getCredit(priority) > 0;
+    }
+
+    private byte[] buildFrame(Priority priority, long nowNs) {
+        frame.clear();
+        frameDeadlineNs = nowNs;
+        CallFrame.writeHeader(frame, shardId, priority, 0);
+        int credit = sender.getCredit(priority);
+        int callCount = 0;
+        while (callCount < credit && receiver.hasCalls(priority) && frame.getLength() < TARGET_FRAME_BYTES) {
+            int previousLength = frame.getLength();
+            int servedCount =
+                    receiver.serveTurn(priority, Math.min(MAX_CALLS_PER_TURN, credit - callCount), nowNs, this);
+            // A turn that refuses an expired frame adds no call.
+            callCount += frame.getLength() > previousLength ? servedCount : 0;
+        }
+        byte[] bytes = frame.toByteArray();
+        CallFrame.setTimeoutMs(bytes, (int) Math.max(1, (frameDeadlineNs - nowNs) / 1_000_000));
+        sender.stampFrame(bytes, priority, callCount, receiver.getQueuedCallCount());
+        return bytes;
+    }
+}

@@ -1,0 +1,94 @@
+package io.hotshard.transport.relay;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Outcome;
+import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.RelayFrame;
+import io.hotshard.protocol.RelayFrame.Kind;
+import io.hotshard.protocol.ReplyFrame;
+import io.hotshard.transport.StreamConnection;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.random.RandomGenerator;
+
+/**
+ * Keeps a {@link ShardRelay} for each shard to which clients send through this node, and tells clients when to stop
+ * using it. One thread makes all calls.
+ */
+final class CallRelay {
+    /** Short, because a leader that one relay cannot reach is usually about to be replaced. */
+    private static final int UNREACHABLE_RETRY_DELAY_MS = 500;
+
+    private final RelayContext context;
+    private final RandomGenerator random;
+    private final Map<Integer, ShardRelay> relaysByShardId = new LinkedHashMap<>();
+
+    CallRelay(RelayContext context, RandomGenerator random) {
+        this.context = context;
+        this.random = random;
+    }
+
+    /** A malformed frame throws, and none of its calls is forwarded. */
+    void receiveCalls(StreamConnection client, RelayFrame calls, long nowNs) {
+        int shardId = calls.shardId();
+        if (!context.hasShard(shardId)) {
+            client.sendFrame(RelayFrame.encodeNotice(Kind.DECLINE, shardId, UNREACHABLE_RETRY_DELAY_MS));
+            refuseFrame(client, calls, "the relay's directory has no shardId=" + shardId);
+            return;
+        }
+        ShardRelay relay = relaysByShardId.get(shardId);
+        if (relay == null) {
+            relay = new ShardRelay(context, shardId, random.nextLong(), (int) calls.argument(), nowNs);
+            relaysByShardId.put(shardId, relay);
+        }
+        if (context.isBusy(nowNs) || relay.isLeaderLocal()) {
+            client.sendFrame(RelayFrame.encodeNotice(Kind.DECLINE, shardId, RelayContext.BUSY_RETRY_DELAY_MS));
+        } else if (relay.isLeaderUnreachable(nowNs)) {
+            client.sendFrame(RelayFrame.encodeNotice(Kind.DECLINE, shardId, UNREACHABLE_RETRY_DELAY_MS));
+        }
+        if (CallFrame.isProbe(calls.payload())) {
+            refuseFrame(client, calls, "the relay is running");
+        } else {
+            relay.receiveCalls(client, calls.payload(), nowNs);
+        }
+    }
+
+    void receiveReplies(int senderNodeId, RelayFrame replies, long nowNs) {
+        ShardRelay relay = relaysByShardId.get(replies.shardId());
+        // Call IDs start again in each session, so a reply to an earlier one must not be matched.
+        if (relay != null && relay.getSessionId() == replies.argument()) {
+            try {
+                relay.receiveReplies(senderNodeId, replies, nowNs);
+            } catch (MalformedDataException e) {
+                relay.handleDisconnect(senderNodeId, nowNs);
+            }
+        }
+    }
+
+    void handleDisconnect(int peerNodeId, long nowNs) {
+        relaysByShardId.values().forEach(relay -> relay.handleDisconnect(peerNodeId, nowNs));
+    }
+
+    /** Returns when to call it again, or Long.MAX_VALUE. */
+    long poll(long nowNs) {
+        long deadlineNs = Long.MAX_VALUE;
+        for (Iterator<ShardRelay> relays = relaysByShardId.values().iterator(); relays.hasNext(); ) {
+            ShardRelay relay = relays.next();
+            if (nowNs >= relay.getExpiryNs()) {
+                relay.closeSession(nowNs);
+                relays.remove();
+            } else {
+                deadlineNs = Math.min(deadlineNs, Math.min(relay.poll(nowNs), relay.getExpiryNs()));
+            }
+        }
+        return deadlineNs;
+    }
+
+    private static void refuseFrame(StreamConnection client, RelayFrame calls, String message) {
+        CallError error = new CallError(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, message);
+        client.sendFrame(ReplyFrame.refuseFrame(calls.payload(), error));
+    }
+}

@@ -1,0 +1,54 @@
+package io.hotshard.transport.relay;
+
+import java.util.HashSet;
+import java.util.Set;
+
+/** Detects a crowd: many senders that together exceed a rate of frames. It reacts at the frame that proves one. */
+final class CrowdDetector {
+    /** Merging the frames of fewer senders saves little, because each sender already batches its own. */
+    static final int MIN_SENDER_COUNT = 24;
+
+    /** A crowd lasts this long after its last evidence, which covers a failover. */
+    static final long HOLD_NS = 2_000_000_000;
+
+    private static final int WINDOWS_PER_SECOND = 10;
+
+    private final int minFrameCount;
+    private final int minSenderCount;
+    private final Set<Object> senders = new HashSet<>();
+    private int frameCount;
+    private long windowEndNs = Long.MIN_VALUE;
+    private long crowdEndNs = Long.MIN_VALUE;
+
+    /** Creates a detector for one of shareCount receivers among which the senders are divided. */
+    CrowdDetector(int framesPerSecond, int shareCount) {
+        this.minFrameCount = framesPerSecond / WINDOWS_PER_SECOND / shareCount;
+        this.minSenderCount = Math.max(2, MIN_SENDER_COUNT / shareCount);
+    }
+
+    void recordFrame(Object sender, long nowNs) {
+        if (nowNs >= windowEndNs) {
+            windowEndNs = nowNs + 1_000_000_000 / WINDOWS_PER_SECOND;
+            frameCount = 0;
+            senders.clear();
+        }
+        if (senders.size() < minSenderCount) {
+            senders.add(sender);
+        }
+        if (++frameCount >= minFrameCount && senders.size() == minSenderCount) {
+            recordCrowd(nowNs);
+        }
+    }
+
+    void recordCrowd(long nowNs) {
+        crowdEndNs = nowNs + HOLD_NS;
+    }
+
+    boolean hasCrowd(long nowNs) {
+        return nowNs < crowdEndNs;
+    }
+
+    long getCrowdEndNs() {
+        return crowdEndNs;
+    }
+}

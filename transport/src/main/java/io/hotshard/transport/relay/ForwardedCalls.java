@@ -1,0 +1,95 @@
+package io.hotshard.transport.relay;
+
+import io.hotshard.transport.StreamConnection;
+import io.hotshard.transport.StreamReceiver;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maps the IDs under which a relay has forwarded calls to their clients, without an object per call. An ID is never
+ * reused, so a late reply to an abandoned call matches nothing. IDs whose slot is occupied are skipped.
+ */
+final class ForwardedCalls {
+    /** Leaves room for the IDs that one more burst can take or skip. */
+    private static final int MAX_CALL_ID = Integer.MAX_VALUE - (1 << 28);
+
+    private static final int INITIAL_SLOT_COUNT = 256;
+
+    private final StreamReceiver<StreamConnection> receiver;
+    private @Nullable StreamConnection[] clients = new StreamConnection[INITIAL_SLOT_COUNT];
+    /** The relay's call ID in the high half, and the client's in the low half. */
+    private long[] callIdPairs = new long[INITIAL_SLOT_COUNT];
+
+    private int callCount;
+    private int nextCallId;
+
+    ForwardedCalls(StreamReceiver<StreamConnection> receiver) {
+        this.receiver = receiver;
+    }
+
+    boolean isEmpty() {
+        return callCount == 0;
+    }
+
+    boolean isExhausted() {
+        return nextCallId > MAX_CALL_ID;
+    }
+
+    /** Returns a bound above all IDs so far. */
+    int getNextCallId() {
+        return nextCallId;
+    }
+
+    /** Returns the ID under which to forward the call. */
+    int addCall(StreamConnection client, int clientCallId) {
+        if (2 * callCount >= clients.length) {
+            growTable();
+        }
+        int mask = clients.length - 1;
+        while (clients[nextCallId & mask] != null) {
+            nextCallId++;
+        }
+        clients[nextCallId & mask] = client;
+        callIdPairs[nextCallId & mask] = (long) nextCallId << Integer.SIZE | Integer.toUnsignedLong(clientCallId);
+        callCount++;
+        return nextCallId++;
+    }
+
+    /** Passes a reply to the client of callId, unless that call has been answered. */
+    void answerCall(int callId, byte[] reply, int offset, int length) {
+        int slot = callId & (clients.length - 1);
+        StreamConnection client = clients[slot];
+        if (client != null && getCallId(callIdPairs[slot]) == callId) {
+            clients[slot] = null;
+            callCount--;
+            receiver.addReply(client, (int) callIdPairs[slot], reply, offset, length);
+        }
+    }
+
+    void answerCallsBelow(int callIdLimit, byte[] reply) {
+        for (int index = 0; index < clients.length && callCount > 0; index++) {
+            int callId = getCallId(callIdPairs[(nextCallId + index) & (clients.length - 1)]);
+            if (callId < callIdLimit) {
+                answerCall(callId, reply, 0, reply.length);
+            }
+        }
+    }
+
+    private static int getCallId(long callIdPair) {
+        return (int) (callIdPair >>> Integer.SIZE);
+    }
+
+    /** IDs that differ under the old mask also differ under the new one. */
+    private void growTable() {
+        @Nullable StreamConnection[] oldClients = clients;
+        long[] oldPairs = callIdPairs;
+        clients = new StreamConnection[2 * oldClients.length];
+        callIdPairs = new long[clients.length];
+        for (int oldSlot = 0; oldSlot < oldClients.length; oldSlot++) {
+            if (oldClients[oldSlot] != null) {
+                int slot = getCallId(oldPairs[oldSlot]) & (clients.length - 1);
+                clients[slot] = oldClients[oldSlot];
+                callIdPairs[slot] = oldPairs[oldSlot];
+            }
+        }
+    }
+}

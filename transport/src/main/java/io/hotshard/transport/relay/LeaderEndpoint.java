@@ -1,0 +1,117 @@
+package io.hotshard.transport.relay;
+
+import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.RelayFrame;
+import io.hotshard.protocol.RelayFrame.Kind;
+import io.hotshard.transport.StreamConnection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+
+/**
+ * The leader's side of relaying. It redirects a crowd's clients from the threads that read their sockets, so a
+ * saturated executor delays no redirect, and presents each relay to the shard as one client. Thread-safe.
+ */
+final class LeaderEndpoint {
+    /** A client that stays direct, because no relay accepts it, is redirected again after this long. */
+    private static final long REDIRECT_INTERVAL_NS = 2_000_000_000;
+
+    private static final long RECENT_USE_NS = 500_000_000;
+
+    private final RelayContext context;
+    private final Map<Integer, Shard> shardsById = new ConcurrentHashMap<>();
+    private final Map<Integer, Long> lastUseNsByRelayNodeId = new ConcurrentHashMap<>();
+
+    LeaderEndpoint(RelayContext context) {
+        this.context = context;
+    }
+
+    List<Integer> getRelayNodeIds(long nowNs) {
+        return lastUseNsByRelayNodeId.entrySet().stream()
+                .filter(entry -> nowNs - entry.getValue() < RECENT_USE_NS)
+                .map(Map.Entry::getKey)
+                .sorted()
+                .toList();
+    }
+
+    void recordDirectCalls(StreamConnection client, byte[] frame, long nowNs) {
+        int shardId = Frames.getShardId(frame);
+        if (context.hasShard(shardId)
+                && !CallFrame.isProbe(frame)
+                && ensureShard(shardId).recordFrame(client, nowNs)) {
+            client.sendFrame(RelayFrame.encodeNotice(Kind.REDIRECT, shardId, 0));
+        }
+    }
+
+    /** Only one thread calls this. */
+    void receiveCalls(int relayNodeId, RelayFrame calls, long nowNs) {
+        Shard shard = ensureShard(calls.shardId());
+        if (!CallFrame.isProbe(calls.payload())) {
+            lastUseNsByRelayNodeId.put(relayNodeId, nowNs);
+        }
+        shard.recordReport(calls.hasCrowd(), nowNs);
+        shard.ensureSession(relayNodeId, calls.argument()).callReceiver().accept(calls.payload());
+    }
+
+    private Shard ensureShard(int shardId) {
+        return shardsById.computeIfAbsent(shardId, Shard::new);
+    }
+
+    private record Session(long sessionId, Consumer<byte[]> callReceiver) {}
+
+    private final class Shard {
+        private final int shardId;
+        private final CrowdDetector detector = new CrowdDetector(context.framesPerSecond, 1);
+        private final Set<StreamConnection> redirectedClients = new HashSet<>();
+        private final Map<Integer, Session> sessionsByRelayNodeId = new ConcurrentHashMap<>();
+        private long nextRedirectNs = Long.MIN_VALUE;
+        /** As of the last frame. */
+        private volatile boolean hasCrowd;
+
+        Shard(int shardId) {
+            this.shardId = shardId;
+        }
+
+        /** Returns whether to redirect client. */
+        synchronized boolean recordFrame(StreamConnection client, long nowNs) {
+            detector.recordFrame(client, nowNs);
+            updateCrowd(nowNs);
+            return hasCrowd && redirectedClients.add(client);
+        }
+
+        /** A crowd that is divided among the relays gives at least one of them its share, and that one reports it. */
+        synchronized void recordReport(boolean relayHasCrowd, long nowNs) {
+            if (relayHasCrowd) {
+                detector.recordCrowd(nowNs);
+            }
+            updateCrowd(nowNs);
+        }
+
+        /** Replies carry the session ID of their calls, even after the relay has started another session. */
+        Session ensureSession(int relayNodeId, long sessionId) {
+            Session session = sessionsByRelayNodeId.get(relayNodeId);
+            if (session == null || session.sessionId() != sessionId) {
+                Consumer<byte[]> replySender = replies -> context.sendFrame(
+                        relayNodeId, new RelayFrame(Kind.REPLIES, shardId, sessionId, hasCrowd, replies).encodeFrame());
+                session = new Session(sessionId, context.host.openConnection(replySender));
+                sessionsByRelayNodeId.put(relayNodeId, session);
+            }
+            return session;
+        }
+
+        private void updateCrowd(long nowNs) {
+            hasCrowd = detector.hasCrowd(nowNs);
+            if (hasCrowd) {
+                context.markBusyUntil(detector.getCrowdEndNs());
+            }
+            if (!hasCrowd || nowNs >= nextRedirectNs) {
+                nextRedirectNs = nowNs + REDIRECT_INTERVAL_NS;
+                redirectedClients.clear();
+            }
+        }
+    }
+}

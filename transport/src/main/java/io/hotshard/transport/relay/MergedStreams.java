@@ -1,0 +1,68 @@
+package io.hotshard.transport.relay;
+
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.RelayFrame;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Merges the link frames for each next node into one RELAY frame per interval. An idle stream adds no delay. */
+final class MergedStreams {
+    private static final int FULL_FRAME_BYTES = 128 * 1024;
+    /** The interval per relay. It limits a busy node to 4,000 merged frames a second in each direction. */
+    private static final long INTERVAL_PER_RELAY_NS = 250_000;
+
+    private static final class Stream {
+        final int nodeId;
+        final ByteWriter payload = new ByteWriter();
+        long flushTimeNs = Long.MIN_VALUE;
+
+        Stream(int nodeId) {
+            this.nodeId = nodeId;
+        }
+    }
+
+    private final RelayContext context;
+    private final Map<Integer, Stream> streamsByNodeId = new HashMap<>();
+    private final List<Stream> unflushedStreams = new ArrayList<>();
+
+    MergedStreams(RelayContext context) {
+        this.context = context;
+    }
+
+    /** A frame that is not paced leaves with the next flush. */
+    void addFrame(int nodeId, RoutedLinkFrame frame, boolean paced) {
+        Stream stream = streamsByNodeId.computeIfAbsent(nodeId, Stream::new);
+        if (stream.payload.getLength() == 0) {
+            unflushedStreams.add(stream);
+        }
+        frame.encode(stream.payload);
+        if (!paced || stream.payload.getLength() >= FULL_FRAME_BYTES) {
+            stream.flushTimeNs = Long.MIN_VALUE;
+        }
+    }
+
+    /** Returns when the next stream is due, or Long.MAX_VALUE. */
+    long flushDueStreams(long nowNs) {
+        unflushedStreams.removeIf(stream -> flushIfDue(stream, nowNs));
+        long nextFlushNs = Long.MAX_VALUE;
+        for (Stream stream : unflushedStreams) {
+            nextFlushNs = Math.min(nextFlushNs, stream.flushTimeNs);
+        }
+        return nextFlushNs;
+    }
+
+    private boolean flushIfDue(Stream stream, long nowNs) {
+        if (stream.flushTimeNs > nowNs) {
+            return false;
+        }
+        RelayFrame frame =
+                new RelayFrame(RelayFrame.Kind.LINKS, Frames.NO_SHARD, 0, false, stream.payload.toByteArray());
+        context.sendFrame(stream.nodeId, frame.encodeFrame());
+        stream.payload.clear();
+        stream.flushTimeNs = nowNs + INTERVAL_PER_RELAY_NS * context.directory.getMaxRelayCount();
+        return true;
+    }
+}

@@ -1,0 +1,112 @@
+package io.hotshard.transport.relay;
+
+import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.protocol.Clock;
+import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.RelayFrame;
+import io.hotshard.transport.StreamConnection;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * One node's part in relaying. It passes each input to one of three roles, on that role's thread: {@link CallRelay}
+ * merges clients' calls for other nodes' leaders, {@link LeaderEndpoint} receives such calls for local ones, and
+ * {@link LinkRelay} carries the frames between shards. Thread-safe unless a method says otherwise.
+ */
+public final class RelayRouter {
+    /** With their answers and TCP acknowledgements, so many frames take most of a two-core leader's packet budget. */
+    public static final int DEFAULT_FRAMES_PER_SECOND = 2_000;
+
+    private final Clock clock;
+    private final RelayContext context;
+    private final CallRelay calls;
+    private final LeaderEndpoint endpoint;
+    private final LinkRelay links;
+    private final Executor callExecutor;
+    private final Executor linkExecutor;
+
+    /**
+     * Creates a router.
+     *
+     * @param framesPerSecond the rate above which the frames of many senders are relayed
+     * @param random draws session IDs, so it must differ between the processes of a node
+     */
+    public RelayRouter(int nodeId, int framesPerSecond, RelayHost host, Clock clock, RandomGenerator random) {
+        this.clock = clock;
+        this.context = new RelayContext(nodeId, framesPerSecond, host);
+        this.calls = new CallRelay(context, random);
+        this.endpoint = new LeaderEndpoint(context);
+        this.links = new LinkRelay(context);
+        this.callExecutor = host.createClientExecutor(() -> calls.poll(clock.getMonotonicNs()));
+        this.linkExecutor = host.createPeerExecutor(() -> links.poll(clock.getMonotonicNs()));
+    }
+
+    public void updateDirectory(Directory directory) {
+        context.directory = directory;
+    }
+
+    /** Returns the relays through which clients have recently reached this node's leaders, in ascending order. */
+    public List<Integer> getRelayNodeIds() {
+        return endpoint.getRelayNodeIds(clock.getMonotonicNs());
+    }
+
+    /** Counts a CALLS frame that came directly from a client, and redirects that client if the shard has a crowd. */
+    public void recordDirectCalls(StreamConnection client, byte[] frame) {
+        endpoint.recordDirectCalls(client, frame, clock.getMonotonicNs());
+    }
+
+    /** Handles a client's RELAY frame. A malformed one throws, or reaches errorHandler on another thread. */
+    public void receiveClientFrame(
+            StreamConnection client, byte[] frame, Consumer<MalformedDataException> errorHandler) {
+        RelayFrame decoded = RelayFrame.decodeFrame(frame);
+        if (decoded.kind() != RelayFrame.Kind.CLIENT_CALLS) {
+            throw new MalformedDataException("a client cannot send a RELAY frame of kind=" + decoded.kind());
+        }
+        callExecutor.execute(() -> {
+            try {
+                calls.receiveCalls(client, decoded, clock.getMonotonicNs());
+            } catch (MalformedDataException e) {
+                errorHandler.accept(e);
+            }
+        });
+    }
+
+    /** Handles a node's RELAY frame. A malformed one throws. The peer executor's thread only. */
+    public void receivePeerFrame(int senderNodeId, byte[] frame) {
+        RelayFrame decoded = RelayFrame.decodeFrame(frame);
+        switch (decoded.kind()) {
+            case CALLS -> endpoint.receiveCalls(senderNodeId, decoded, clock.getMonotonicNs());
+            case REPLIES ->
+                callExecutor.execute(() -> calls.receiveReplies(senderNodeId, decoded, clock.getMonotonicNs()));
+            case LINKS -> {
+                List<RoutedLinkFrame> frames = RoutedLinkFrame.decodeAll(decoded.payload());
+                linkExecutor.execute(() -> links.receiveFrames(senderNodeId, frames, clock.getMonotonicNs()));
+            }
+            case DECLINE -> links.handleDecline(senderNodeId, clock.getMonotonicNs());
+            default ->
+                throw new MalformedDataException("a node cannot send another a RELAY frame of kind=" + decoded.kind());
+        }
+    }
+
+    /** Counts a LOANS frame that came directly from another node. The peer executor's thread only. */
+    public void recordDirectLinkFrame(int senderNodeId, byte[] frame) {
+        links.recordArrival(senderNodeId, Frames.getShardId(frame), clock.getMonotonicNs());
+    }
+
+    /** Takes a local shard's LOANS frame if it may need a relay. If this returns false, the caller sends it directly. */
+    public boolean offerLinkFrame(int targetNodeId, byte[] frame) {
+        boolean isAccepted = targetNodeId != context.nodeId && links.isInUse(clock.getMonotonicNs());
+        if (isAccepted) {
+            linkExecutor.execute(() -> links.sendFrame(targetNodeId, frame, clock.getMonotonicNs()));
+        }
+        return isAccepted;
+    }
+
+    public void handlePeerDisconnect(int peerNodeId) {
+        callExecutor.execute(() -> calls.handleDisconnect(peerNodeId, clock.getMonotonicNs()));
+        linkExecutor.execute(() -> links.handleDisconnect(peerNodeId, clock.getMonotonicNs()));
+    }
+}

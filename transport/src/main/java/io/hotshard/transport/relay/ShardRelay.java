@@ -1,0 +1,255 @@
+package io.hotshard.transport.relay;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Outcome;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.RelayFrame;
+import io.hotshard.protocol.ReplyFrame;
+import io.hotshard.transport.LeaderTracker;
+import io.hotshard.transport.ReplicaNode;
+import io.hotshard.transport.StreamConnection;
+import io.hotshard.transport.StreamReceiver;
+import io.hotshard.transport.StreamSender;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One session of relaying for one shard. To its clients it is the shard's leader, and to the leader it is one client.
+ *
+ * <p>It forwards each attempt at most once, so the outcome in the leader's reply is that of the client's attempt. When
+ * it stops waiting for a reply it answers UNKNOWN, and the client sends the call again. It follows changes of leader
+ * itself, so its clients need not.
+ */
+final class ShardRelay {
+    /** Longer than most elections. After it, the fault may be in this node's links, and clients try other relays. */
+    private static final long LEADER_TIMEOUT_NS = 400_000_000;
+
+    /** A session ends this long after the leader's last frame, and a call is abandoned after once to twice as long. */
+    private static final long SESSION_TIMEOUT_NS = 10_000_000_000L;
+
+    /** Limits a relay to 5,000 round trips a second with its clients, which a two-core machine serves without stalls. */
+    private static final long INTERVAL_PER_CLIENT_NS = 200_000;
+
+    /** The receiver lets any more clients take turns. */
+    private static final int MAX_CLIENTS_PER_INTERVAL = 64;
+
+    private static final long REVIEW_INTERVAL_NS = 50_000_000;
+    private static final long MAX_QUEUED_BYTES = 16L << 20;
+    private static final byte[] NO_REPLY =
+            new CallError(ErrorCode.UNAVAILABLE, Outcome.UNKNOWN, "the relay got no reply").encodeReply();
+    private static final CallError NOT_FORWARDED =
+            new CallError(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, "the relay did not forward the call");
+
+    private final RelayContext context;
+    private final int shardId;
+    private final long sessionId;
+    private final StreamReceiver<StreamConnection> receiver;
+    private final StreamSender sender = new StreamSender();
+    private final ForwardedCalls forwardedCalls;
+    private final CallForwarder forwarder;
+    private final CrowdDetector detector;
+    /** The clients that have sent calls since the last review. */
+    private final Set<StreamConnection> recentClients = new LinkedHashSet<>();
+
+    private List<Integer> replicaNodeIds;
+    private LeaderTracker<Replica> tracker;
+    /** The replica that has all forwardedCalls. */
+    private @Nullable Replica destination;
+
+    /** The leader's last frame, or the start of the wait for one. */
+    private long lastContactNs;
+
+    private long minAnswerIntervalNs;
+    private long nextReviewNs = Long.MIN_VALUE;
+    private long nextSweepNs = Long.MIN_VALUE;
+    private int sweepCallIdLimit;
+
+    ShardRelay(RelayContext context, int shardId, long sessionId, int leaderNodeId, long nowNs) {
+        this.context = context;
+        this.shardId = shardId;
+        this.sessionId = sessionId;
+        this.receiver = new StreamReceiver<>(shardId, MAX_QUEUED_BYTES, context::isHighPriority);
+        this.forwardedCalls = new ForwardedCalls(receiver);
+        this.forwarder = new CallForwarder(shardId, receiver, sender, forwardedCalls);
+        int relayCount = context.directory.getRelayNodeIds(shardId).size();
+        this.detector = new CrowdDetector(context.framesPerSecond, Math.max(1, relayCount));
+        this.replicaNodeIds = context.directory.getReplicaNodeIds(shardId);
+        this.tracker = createTracker(replicaNodeIds, leaderNodeId, nowNs);
+        this.lastContactNs = nowNs;
+    }
+
+    long getSessionId() {
+        return sessionId;
+    }
+
+    boolean isLeaderLocal() {
+        return destination != null && destination.nodeId == context.nodeId;
+    }
+
+    boolean isLeaderUnreachable(long nowNs) {
+        return hasCalls() && nowNs - lastContactNs >= LEADER_TIMEOUT_NS;
+    }
+
+    /** Returns when to call {@link #closeSession}. */
+    long getExpiryNs() {
+        return forwardedCalls.isExhausted() ? lastContactNs : lastContactNs + SESSION_TIMEOUT_NS;
+    }
+
+    void receiveCalls(StreamConnection client, byte[] frame, long nowNs) {
+        if (!hasCalls()) {
+            lastContactNs = nowNs;
+            tracker.restartWait(nowNs);
+        }
+        receiver.offerFrame(client, frame, nowNs);
+        detector.recordFrame(client, nowNs);
+        recentClients.add(client);
+    }
+
+    void receiveReplies(int senderNodeId, RelayFrame frame, long nowNs) {
+        Replica replica = tracker.findNode(senderNodeId);
+        if (replica == null) {
+            return;
+        }
+        ReplyFrame replies = new ReplyFrame(frame.payload());
+        while (replies.hasNextReply()) {
+            replies.readNextReply();
+            handleReply(replica, replies, frame.payload(), nowNs);
+        }
+        updateDestination();
+        if (replica == destination) {
+            lastContactNs = nowNs;
+            tracker.restartWait(nowNs);
+            sender.receiveStatus(replies.getStatus(), nowNs);
+            if (replies.getStatus().ackedSequence() != 0) {
+                reviewClients(frame.hasCrowd(), nowNs);
+                receiver.setIntervalNs(Math.max(replies.getStatus().intervalUs() * 1000L, minAnswerIntervalNs));
+            }
+        }
+        receiver.releaseAnswers();
+    }
+
+    void handleDisconnect(int peerNodeId, long nowNs) {
+        Replica replica = tracker.findNode(peerNodeId);
+        if (replica != null) {
+            tracker.handleDisconnect(replica, nowNs);
+            updateDestination();
+        }
+    }
+
+    /** Sends what is due. Returns when to call it again, or Long.MAX_VALUE. */
+    long poll(long nowNs) {
+        if (nowNs >= nextSweepNs) {
+            forwardedCalls.answerCallsBelow(sweepCallIdLimit, NO_REPLY);
+            sweepCallIdLimit = forwardedCalls.getNextCallId();
+            nextSweepNs = nowNs + SESSION_TIMEOUT_NS;
+        }
+        long deadlineNs = Long.MAX_VALUE;
+        if (hasCalls()) {
+            updateReplicas(nowNs);
+            deadlineNs = tracker.poll(nowNs, 1);
+            updateDestination();
+            if (destination != null) {
+                Replica leader = destination;
+                boolean hasCrowd = detector.hasCrowd(nowNs);
+                deadlineNs =
+                        Math.min(deadlineNs, forwarder.sendDueBurst(calls -> leader.sendCalls(calls, hasCrowd), nowNs));
+            }
+        }
+        return Math.min(deadlineNs, receiver.poll(nowNs));
+    }
+
+    /** Answers every call. */
+    void closeSession(long nowNs) {
+        forwardedCalls.answerCallsBelow(Integer.MAX_VALUE, NO_REPLY);
+        receiver.refuseAll(NOT_FORWARDED, nowNs);
+    }
+
+    private boolean hasCalls() {
+        return !receiver.isEmpty() || !forwardedCalls.isEmpty();
+    }
+
+    /** Periodically adapts the answer interval to the number of clients, and releases them once the crowd has ended. */
+    private void reviewClients(boolean leaderHasCrowd, long nowNs) {
+        if (nowNs < nextReviewNs) {
+            return;
+        }
+        nextReviewNs = nowNs + REVIEW_INTERVAL_NS;
+        minAnswerIntervalNs = Math.min(recentClients.size(), MAX_CLIENTS_PER_INTERVAL) * INTERVAL_PER_CLIENT_NS;
+        if (!leaderHasCrowd) {
+            byte[] release = RelayFrame.encodeNotice(RelayFrame.Kind.RELEASE, shardId, 0);
+            recentClients.forEach(client -> client.sendFrame(release));
+        }
+        recentClients.clear();
+    }
+
+    private void handleReply(Replica replica, ReplyFrame reply, byte[] frame, long nowNs) {
+        CallError error = reply.getError();
+        if (reply.getCallId() < 0) {
+            tracker.handleProbeReply(replica, error, nowNs);
+        } else if (error == null || error.code() != ErrorCode.UNAVAILABLE || error.redirect() != null) {
+            forwardedCalls.answerCall(reply.getCallId(), frame, reply.getReplyOffset(), reply.getReplyLength());
+        } else {
+            boolean leads = error.leaderNodeId() == replica.nodeId;
+            if (!leads) {
+                tracker.handleRedirect(replica, error.leaderNodeId(), nowNs);
+            }
+            // The client compares leaderNodeId with the node that answers it.
+            byte[] bytes = error.withLeaderNodeId(leads ? context.nodeId : Frames.NO_NODE)
+                    .encodeReply();
+            forwardedCalls.answerCall(reply.getCallId(), bytes, 0, bytes.length);
+        }
+    }
+
+    private void updateDestination() {
+        if (destination != tracker.getLeader()) {
+            destination = tracker.getLeader();
+            sender.reset();
+            forwardedCalls.answerCallsBelow(Integer.MAX_VALUE, NO_REPLY);
+        }
+    }
+
+    private void updateReplicas(long nowNs) {
+        List<Integer> nodeIds = context.directory.getReplicaNodeIds(shardId);
+        if (!nodeIds.equals(replicaNodeIds)) {
+            replicaNodeIds = nodeIds;
+            tracker = createTracker(nodeIds, destination == null ? Frames.NO_NODE : destination.nodeId, nowNs);
+        }
+    }
+
+    private LeaderTracker<Replica> createTracker(List<Integer> nodeIds, int leaderNodeId, long nowNs) {
+        List<Replica> replicas = nodeIds.stream()
+                .sorted(Comparator.comparing(nodeId -> nodeId != leaderNodeId))
+                .map(Replica::new)
+                .toList();
+        return new LeaderTracker<>(shardId, replicas, nowNs);
+    }
+
+    /** A replica's node. Its link connects on demand, so it always accepts frames. */
+    private final class Replica implements ReplicaNode {
+        private final int nodeId;
+
+        Replica(int nodeId) {
+            this.nodeId = nodeId;
+        }
+
+        @Override
+        public int getNodeId() {
+            return nodeId;
+        }
+
+        @Override
+        public void sendProbe(int probedShardId, long nowNs) {
+            sendCalls(CallFrame.encodeProbe(probedShardId), false);
+        }
+
+        void sendCalls(byte[] calls, boolean hasCrowd) {
+            context.sendFrame(
+                    nodeId, new RelayFrame(RelayFrame.Kind.CALLS, shardId, sessionId, hasCrowd, calls).encodeFrame());
+        }
+    }
+}
