@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +91,34 @@ final class RelayScenarioTest {
         assertFalse(getUsedRelayNodeIds().contains(relayNodeId));
     }
 
+    @ParameterizedTest(name = "keepsClients={0}")
+    @CsvSource({"false, 400", "true, 500"})
+    void replacesRelayThatIsPartitionedFromClientsOrNodes(boolean keepsClients, int maxGapMs) {
+        startCluster(8);
+        startBuyers(CROWD_SIZE);
+        int relayNodeId = getUsedRelayNodeIds().getFirst();
+        IntStream.range(0, cluster.getNetwork().getEndpointCount())
+                .filter(endpoint ->
+                        keepsClients == (endpoint < cluster.getNodes().size()))
+                .forEach(endpoint -> {
+                    cluster.getNetwork().blockLink(endpoint, relayNodeId);
+                    cluster.getNetwork().blockLink(relayNodeId, endpoint);
+                });
+        assertMaxGap(maxGapMs);
+        assertEquals(0, countClientFrames(getLeaderNode()));
+    }
+
+    @Test
+    void keepsCrowdOnRelaysWhileExecutorStalls() {
+        startCluster(8);
+        startBuyers(CROWD_SIZE);
+        List<ReplicaHost> hosts = cluster.getShard(shardId).getHosts();
+        hosts.forEach(host -> host.getNode().getTraffic().takeClientFrameCount());
+        cluster.getShard(shardId).findLeader().deliverInput(replica -> replica.stallExecutor(1_000));
+        cluster.runFor(1_200);
+        hosts.forEach(host -> assertEquals(0, host.getNode().getTraffic().takeClientFrameCount()));
+    }
+
     @Test
     void connectsLeaderOfLargeClusterOnlyToRelaysAndReplicas() {
         startCluster(40);
@@ -139,6 +168,10 @@ final class RelayScenarioTest {
         } else {
             node.crashProcess(false);
         }
+        assertMaxGap(maxGapMs);
+    }
+
+    private void assertMaxGap(int maxGapMs) {
         cluster.runFor(1_000);
         buyers.forEach(Buyer::endGap);
         long gapMs = buyers.stream().mapToLong(buyer -> buyer.maxGapNs).max().orElseThrow() / EventQueue.MS;
