@@ -6,21 +6,22 @@
 # them, whose name is COORDINATOR, audits it. OUTPUT_DIRECTORY gets the logs, report.json, and each host's usage.txt.
 #
 # Usage: HOST_INDEX=N GENERATOR_COUNT=N COORDINATOR=HOST DATA_DIRECTORY=DIR OUTPUT_DIRECTORY=DIR [HOTSHARD=COMMAND] \
-#     bench/cluster/run-host.sh CONFIGURATION WORKLOAD [BENCH_OPTION...]
+#     [INTERFACE=eth0] bench/cluster/run-host.sh CONFIGURATION WORKLOAD [BENCH_OPTION...]
 set -euo pipefail
 configuration=${1:?CONFIGURATION is required}
 hotshard=${HOTSHARD:-$(dirname "$0")/../../bin/hotshard}
 node_directory=${DATA_DIRECTORY:?}/benchmark-node
 node_configurations=("$configuration"/node-[0-9]*)
+network_statistics=/sys/class/net/${INTERFACE:-eth0}/statistics
 export HOTSHARD_CLUSTER=$configuration/cluster.json
 mkdir -p "${OUTPUT_DIRECTORY:?}"
 
-# Prints the time, the busy and stolen cores and the TCP segments of each second, while process $1 runs.
+# Prints the time, the busy and stolen cores and the packets of each second, while process $1 runs.
 sample_usage() {
   while kill -0 "$1" 2>/dev/null; do
-    echo "$EPOCHSECONDS $(head -n 1 /proc/stat) $(grep '^Tcp: [0-9]' /proc/net/snmp)"
+    echo "$EPOCHSECONDS $(head -n 1 /proc/stat) $(<"$network_statistics/rx_packets") $(<"$network_statistics/tx_packets")"
     sleep 1
-  done | while read -r time _ user nice system _ _ irq softirq steal _ _ _ _ _ _ _ _ _ _ _ _ received sent _; do
+  done | while read -r time _ user nice system _ _ irq softirq steal _ _ received sent; do
     busy=$((user + nice + system + irq + softirq))
     [[ -z ${last_busy:-} ]] || echo "time=$time busyPercent=$((busy - last_busy))" \
       "stealPercent=$((steal - last_steal)) packets=$((received + sent - last_packets))"
