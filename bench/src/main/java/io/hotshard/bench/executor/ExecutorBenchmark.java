@@ -26,24 +26,32 @@ public final class ExecutorBenchmark {
             long logBytes,
             long ownerLogBytes) {}
 
+    /** Builds alternate in slices this short, because a shared host's speed changes within seconds. */
+    private static final int SLICE_COUNT = 25;
+
     private static final int FAN_COUNT = 2_000_000;
     private static final String SHOP_PREFIX = "shop-";
 
     private ExecutorBenchmark() {}
 
-    /** Takes the name of a mix, an empty directory and the number of attempts to measure. */
+    /** Takes the name of a mix, an empty directory, the number of attempts to measure and the pipes of a TokenRing. */
     public static void main(String[] arguments) throws IOException {
         CallMix mix = createMix(arguments[0]);
         Prefaulter.startPrefaulting(
                 Executors.newSingleThreadExecutor(Thread.ofPlatform().daemon().factory())::execute);
         try (LockstepThread leaderThread = new LockstepThread()) {
-            System.out.println(
-                    measureCosts(mix, Integer.parseInt(arguments[2]), Path.of(arguments[1]), leaderThread::runAction));
+            System.out.println(measureCosts(
+                    mix,
+                    Integer.parseInt(arguments[2]),
+                    Path.of(arguments[1]),
+                    leaderThread::runAction,
+                    new TokenRing(arguments[3], arguments[4])::runExclusively));
         }
     }
 
     /** Runs half as many attempts first, so that the code is compiled, and audits the rows afterwards. */
-    static Costs measureCosts(CallMix mix, int attemptCount, Path dataDirectory, Executor leaderThread)
+    static Costs measureCosts(
+            CallMix mix, int attemptCount, Path dataDirectory, Executor leaderThread, Executor sliceRunner)
             throws IOException {
         try (InProcessCluster cluster =
                 new InProcessCluster(mix.getCatalog(), mix.getKind().shardCount, dataDirectory, leaderThread)) {
@@ -57,7 +65,11 @@ public final class ExecutorBenchmark {
             long initialResultCount = clients.getResultCount();
             long initialLogBytes = getLogBytes(leader);
             long initialOwnerLogBytes = sumOverOwners(cluster, ExecutorBenchmark::getLogBytes);
-            sendAttempts(mix, clients, attemptCount);
+            // The empty slices make all processes finish loading before the first, and start auditing after the last.
+            for (int slice = -1; slice <= SLICE_COUNT; slice++) {
+                int sliceAttemptCount = slice < 0 || slice == SLICE_COUNT ? 0 : attemptCount / SLICE_COUNT;
+                sliceRunner.execute(() -> sendAttempts(mix, clients, sliceAttemptCount));
+            }
             long resultCount = clients.getResultCount() - initialResultCount;
             Costs costs = new Costs(
                     leader.getShardThreadCost().getCpuNs() / resultCount,
