@@ -1,12 +1,15 @@
 package io.hotshard.bench.executor;
 
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs one action at a time on a thread of its own while the caller waits. Neither thread sleeps, so each keeps its
- * core and that core's cache.
+ * Runs one action at a time on a thread of its own while the caller waits. Both threads spin between frequent
+ * actions, so each keeps its core and that core's cache.
  */
 final class LockstepThread implements AutoCloseable {
+    private static final long MAX_SPIN_NS = 20_000_000;
+
     private final Thread thread = Thread.ofPlatform().name("leader").daemon().unstarted(this::runActions);
     private volatile @Nullable Runnable pendingAction;
 
@@ -16,6 +19,7 @@ final class LockstepThread implements AutoCloseable {
 
     void runAction(Runnable action) {
         pendingAction = action;
+        LockSupport.unpark(thread);
         while (pendingAction != null) {
             if (!thread.isAlive()) {
                 throw new IllegalStateException("thread=" + thread.getName() + " has failed");
@@ -30,11 +34,15 @@ final class LockstepThread implements AutoCloseable {
     }
 
     private void runActions() {
+        long lastActionNs = System.nanoTime();
         while (!thread.isInterrupted()) {
             Runnable action = pendingAction;
             if (action != null) {
                 action.run();
                 pendingAction = null;
+                lastActionNs = System.nanoTime();
+            } else if (System.nanoTime() - lastActionNs > MAX_SPIN_NS) {
+                LockSupport.park();
             }
             Thread.onSpinWait();
         }
