@@ -50,6 +50,8 @@ final class IsolationPolicy implements Policy {
                 .filter(shard -> shard.dedicated()
                         && shard.isolation() == null
                         && shard.ranges().isEmpty())
+                // An abandoned shard has no voters, but the report of its former leader can still be in the view.
+                .filter(shard -> !shard.getVoterNodeIds().isEmpty())
                 .filter(shard -> shard.replicas().isStable() && view.findLeader(shard.shardId()) != null)
                 .findFirst()
                 .orElse(null);

@@ -37,7 +37,7 @@ final class PolicyModel {
     boolean completesChanges = true;
     ClusterState state;
 
-    private final ClusterView view = new ClusterView(ControlOptions.createDefault(NODE_MEMORY_BYTES));
+    final ClusterView view = new ClusterView(ControlOptions.createDefault(NODE_MEMORY_BYTES));
     private final List<Policy> policies;
     private RangeMap ranges;
     private long nowMs;
