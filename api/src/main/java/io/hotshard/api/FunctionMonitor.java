@@ -25,6 +25,11 @@ public interface FunctionMonitor {
         return false;
     }
 
+    /** Returns whether the current execution belongs to a warm-up, whose failures are not worth logging. */
+    default boolean isWarmUp() {
+        return false;
+    }
+
     /** Returns whether the execution was so slow that the thread should serve the network before the next one. */
     default boolean endExecution() {
         return false;

@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
 /** A few nodes in this process, with real sockets and files, and credentials of their own. */
 final class ScratchCluster implements AutoCloseable {
     private static final long MIB = 1024 * 1024;
+    /** For all nodes together. Generated calls can write any number of rows. */
+    private static final long MAX_ROW_MEMORY_BYTES = 384 * MIB;
     /** From this count on, the loops have all their roles. */
     private static final long MAX_LOOP_COUNT = 3;
 
@@ -136,6 +138,8 @@ final class ScratchCluster implements AutoCloseable {
                 MIB,
                 Setting.MIN_CHECKPOINT_INTERVAL_BYTES.getKey(),
                 2 * MIB,
+                Setting.ROW_MEMORY_BYTES.getKey(),
+                MAX_ROW_MEMORY_BYTES / layout.nodeCount(),
                 Setting.RESULT_MEMORY_BYTES.getKey(),
                 4 * MIB,
                 Setting.RELAY_FRAMES_PER_SECOND.getKey(),

@@ -1,8 +1,10 @@
 package io.hotshard.server;
 
 import com.sun.management.ThreadMXBean;
+import io.hotshard.api.Call;
 import io.hotshard.server.ScratchCluster.Layout;
 import io.hotshard.server.application.LoadedApplication;
+import io.hotshard.server.application.ScratchThreadGroup;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.Setting;
 import io.hotshard.server.node.NodeTls;
@@ -16,12 +18,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Runs the application's typical calls through scratch clusters, beside the real node and at the lowest priority.
+ * If the application declares none, a {@link CallGenerator} supplies them.
  *
  * <p>Compiled code is discarded at the first branch that its profile lacks. So the first cluster takes the rare
  * branches: those of many shards, backlogs, failovers, late requests, exports and a shutdown. If the real cluster can
@@ -52,6 +56,8 @@ final class WarmUp {
 
     private static final long STALL_MS = 100;
     private static final long LATE_REQUEST_AGE_MS = 5_000;
+    /** After this time, a warm-up that a function has blocked is abandoned. */
+    private static final long STOP_TIMEOUT_MS = 5_000;
 
     @FunctionalInterface
     private interface Traffic {
@@ -67,8 +73,11 @@ final class WarmUp {
     private final List<Stage> stages = new ArrayList<>();
     private final long timeoutMs;
     private final CompletableFuture<Boolean> stopSignal = new CompletableFuture<>();
-    private volatile boolean pending;
-    private volatile @Nullable Thread thread;
+    /** Completes with true when the scratch clusters have stopped, or with false if the warm-up is abandoned. */
+    private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
+
+    private final ScratchThreadGroup threadGroup = new ScratchThreadGroup(this::handleThreadFailure);
+    private volatile boolean running;
     private long resultCount;
     private long httpResponseCount;
     private long nextSampleNs = System.nanoTime();
@@ -81,7 +90,8 @@ final class WarmUp {
         this.minCallCount = config.getSetting(Setting.WARM_UP_CALLS);
         this.loopCount = config.getSetting(Setting.EVENT_LOOP_COUNT);
         this.timeoutMs = config.getSetting(Setting.WARM_UP_MS);
-        this.pending = timeoutMs > 0;
+        var _ = stopSignal.thenCompose(
+                _ -> completion.completeOnTimeout(false, STOP_TIMEOUT_MS, TimeUnit.MILLISECONDS));
         int shardCount = Math.clamp(config.cluster().shardCount(), MIN_SHARD_COUNT, MAX_SHARD_COUNT);
         stages.add(new Stage(Layout.createReplicated(shardCount), this::runRareBranches));
         if (config.cluster().nodes().size() > config.cluster().replicaCount()) {
@@ -91,14 +101,14 @@ final class WarmUp {
     }
 
     boolean isPending() {
-        return pending;
+        return timeoutMs > 0 && !completion.isDone();
     }
 
-    /** The warm-up's compilations would slow down a replica that is loading, so it waits for that, up to warmUpMs. */
-    void startInBackground(Path directory, BooleanSupplier isLoading) {
-        thread = Thread.ofPlatform().name("warm-up").daemon().start(() -> {
-            long deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMs);
-            while (System.nanoTime() - deadlineNs < 0 && !stopSignal.isDone() && isLoading.getAsBoolean()) {
+    /** Starts once shouldWait returns false. */
+    void startInBackground(Path directory, BooleanSupplier shouldWait) {
+        running = true;
+        Thread.ofPlatform().group(threadGroup).name("warm-up").daemon().start(() -> {
+            while (isPending() && !stopSignal.isDone() && shouldWait.getAsBoolean()) {
                 LockSupport.parkNanos(IDLE_CHECK_INTERVAL_NS);
             }
             ThreadScheduling.lowerPriority();
@@ -106,17 +116,10 @@ final class WarmUp {
         });
     }
 
-    /** Returns when the scratch cluster has stopped using its directory. */
-    void cancelAndWait() {
+    /** Returns whether the scratch cluster has stopped using its directory, which a blocked function can prevent. */
+    boolean cancelAndWait() {
         stopSignal.complete(true);
-        Thread started = thread;
-        try {
-            if (started != null) {
-                started.join();
-            }
-        } catch (InterruptedException e) {
-            Thread.currentThread().interrupt();
-        }
+        return !running || completion.join();
     }
 
     /** Returns the number of calls that had a result. A failure costs only speed, so it is logged and not thrown. */
@@ -125,12 +128,14 @@ final class WarmUp {
         try {
             // A node that was killed while warming up has left its files.
             ScratchCluster.deleteRecursively(directory);
-            if (!pending || application.application().createWarmUpCalls(0).isEmpty()) {
+            if (!isPending()) {
                 return 0;
             }
+            boolean hasDeclaredCalls =
+                    !application.application().createWarmUpCalls(0).isEmpty();
             long startNs = System.nanoTime();
             for (Stage stage : stages) {
-                if (!runStage(directory, stage)) {
+                if (stopSignal.isDone() || !runStage(directory, stage, createRoundSource(hasDeclaredCalls))) {
                     break;
                 }
             }
@@ -143,7 +148,8 @@ final class WarmUp {
             LOGGER.warn("The warm-up failed, so the first requests will be slow", e);
             return 0;
         } finally {
-            pending = false;
+            running = false;
+            completion.complete(true);
         }
     }
 
@@ -151,12 +157,27 @@ final class WarmUp {
         return httpResponseCount;
     }
 
+    private void handleThreadFailure(Throwable failure) {
+        if (stopSignal.complete(true)) {
+            LOGGER.warn("The warm-up lost a thread and stops, so the first requests will be slow", failure);
+        }
+    }
+
+    private IntFunction<List<Call<?, ?>>> createRoundSource(boolean hasDeclaredCalls) {
+        if (hasDeclaredCalls) {
+            return application.application()::createWarmUpCalls;
+        }
+        CallGenerator generator = new CallGenerator(application.catalog(), threadGroup::hasExceededLimit);
+        return _ -> generator.generateRound();
+    }
+
     /** Returns whether both time and the application's rounds remain. */
-    private boolean runStage(Path directory, Stage stage) throws IOException {
+    private boolean runStage(Path directory, Stage stage, IntFunction<List<Call<?, ?>>> roundSource)
+            throws IOException {
         try (ScratchCluster cluster =
                 new ScratchCluster(directory, application.catalog(), stage.layout(), loopCount, tls)) {
             cluster.startNodes();
-            try (WarmUpClients clients = new WarmUpClients(cluster.getClusterFile(), application.application())) {
+            try (WarmUpClients clients = new WarmUpClients(cluster.getClusterFile(), roundSource)) {
                 stage.traffic().runWaves(cluster, clients);
                 resultCount += clients.getResultCount();
                 httpResponseCount += clients.getHttpResponseCount();

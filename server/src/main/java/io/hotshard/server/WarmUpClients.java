@@ -17,6 +17,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /** Sends an application's warm-up calls as a crowd does: over many connections, in frames of all sizes, some twice. */
@@ -25,7 +26,7 @@ final class WarmUpClients implements AutoCloseable {
     private static final int CALLS_PER_DUPLICATE = 64;
     private static final int CALLS_PER_HTTP_CALL = 8;
 
-    private final Application application;
+    private final IntFunction<List<Call<?, ?>>> roundSource;
     private final EventLoopGroup loop = Transports.createEventLoopGroup(1, "warm-up-clients");
     private final List<HotshardClient> clients;
     private final WarmUpHttpClient httpClient;
@@ -33,8 +34,9 @@ final class WarmUpClients implements AutoCloseable {
     private int nextRound;
     private boolean hasMoreRounds = true;
 
-    WarmUpClients(ClusterFile cluster, Application application) {
-        this.application = application;
+    /** roundSource has the contract of {@link Application#createWarmUpCalls}. */
+    WarmUpClients(ClusterFile cluster, IntFunction<List<Call<?, ?>>> roundSource) {
+        this.roundSource = roundSource;
         this.clients = Stream.generate(() -> HotshardClient.create(cluster, ClientOptions.DEFAULT, loop))
                 .limit(CLIENT_COUNT)
                 .toList();
@@ -47,7 +49,7 @@ final class WarmUpClients implements AutoCloseable {
      */
     CompletableFuture<?> submitRounds(int roundCount, long requestAgeMs) {
         Wave wave = new Wave(new SplittableRandom(nextRound), requestAgeMs);
-        List<List<Call<?, ?>>> rounds = Stream.generate(() -> application.createWarmUpCalls(nextRound++))
+        List<List<Call<?, ?>>> rounds = Stream.generate(() -> roundSource.apply(nextRound++))
                 .limit(roundCount)
                 .takeWhile(calls -> !calls.isEmpty())
                 .toList();

@@ -2,13 +2,19 @@ package io.hotshard.server;
 
 import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.config.NodeConfig;
+import io.hotshard.server.config.Setting;
 import io.hotshard.server.node.NodeTls;
 import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs one {@link WarmUp} at a time: when the node starts, and after each deploy. Thread-safe. */
 final class WarmUps {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WarmUps.class);
+
     private final NodeConfig config;
     private final @Nullable NodeTls tls;
     private final Path directory;
@@ -30,24 +36,23 @@ final class WarmUps {
         return first.isPending();
     }
 
+    /** The warm-up's compilations would slow down a replica that is loading, so it waits for that, up to warmUpMs. */
     void startFirst(BooleanSupplier isLoading) {
-        first.startInBackground(directory, isLoading);
+        long deadlineNs = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(config.getSetting(Setting.WARM_UP_MS));
+        first.startInBackground(directory, () -> System.nanoTime() - deadlineNs < 0 && isLoading.getAsBoolean());
     }
 
-    /** Warms up a new version, unless real calls are already doing that and need the CPU time. */
+    /** Warms up a new version once the node is idle. Until then, real calls compile it and need the CPU time. */
     synchronized void followApplication(LoadedApplication application) {
         if (application.catalog().getVersion() == applicationVersion) {
             return;
         }
         applicationVersion = application.catalog().getVersion();
-        latest.cancelAndWait();
-        WarmUp next = new WarmUp(config, application, tls);
-        // An interrupt means that the node is closing, and ended the wait early.
-        if (next.isPending()
-                && WarmUp.isProcessIdle()
-                && !Thread.currentThread().isInterrupted()) {
-            latest = next;
-            latest.startInBackground(directory, () -> false);
+        if (latest.cancelAndWait()) {
+            latest = new WarmUp(config, application, tls);
+            latest.startInBackground(directory, () -> !WarmUp.isProcessIdle());
+        } else {
+            LOGGER.warn("version={} is not warmed up, because an earlier warm-up is blocked", applicationVersion);
         }
     }
 

@@ -115,7 +115,7 @@ final class WarmUpTest {
         try (ScratchCluster cluster = new ScratchCluster(
                 directory.resolve("scratch"), new Catalog(application), ScratchCluster.Layout.RELAYED, 1, null)) {
             cluster.startNodes();
-            try (WarmUpClients clients = new WarmUpClients(cluster.getClusterFile(), application)) {
+            try (WarmUpClients clients = new WarmUpClients(cluster.getClusterFile(), application::createWarmUpCalls)) {
                 assertFalse(cluster.isRelaying());
                 clients.submitRounds(1, 0).join();
                 while (!cluster.isRelaying()) {

@@ -123,7 +123,7 @@ public final class FunctionRunner {
 
     private void reportFailure(FunctionCall call, Throwable thrown, ErrorCode code) {
         call.catalog.getMonitor().handleFailure(call.function, thrown);
-        if (code != ErrorCode.FUNCTION_FAILED) {
+        if (code != ErrorCode.FUNCTION_FAILED || call.catalog.getMonitor().isWarmUp()) {
             return;
         }
         failureCount++;

@@ -101,7 +101,13 @@ public final class ExecutionGuard implements FunctionMonitor {
     @Override
     public boolean permitsRetry(TransactionFunction<?, ?> function) {
         return CURRENT_BUDGET.get().hasTimedOut()
+                && !isWarmUp()
                 && timeoutCountsByFunction.merge(function, 1, Integer::sum) <= COLD_START_RETRY_COUNT;
+    }
+
+    @Override
+    public boolean isWarmUp() {
+        return Thread.currentThread().getThreadGroup() instanceof ScratchThreadGroup;
     }
 
     @Override

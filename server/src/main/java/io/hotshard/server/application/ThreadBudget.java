@@ -34,6 +34,8 @@ final class ThreadBudget {
     private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
 
     private final Thread thread;
+    /** Null for a thread that serves real calls. */
+    private final @Nullable ScratchThreadGroup scratchGroup;
     /** Another thread's reading races with the refill of the allocation buffer, and can be gigabytes too high. */
     private final LongSupplier estimatedAllocatedBytes;
 
@@ -71,6 +73,7 @@ final class ThreadBudget {
 
     ThreadBudget(Thread thread, LongSupplier estimatedAllocatedBytes) {
         this.thread = thread;
+        this.scratchGroup = thread.getThreadGroup() instanceof ScratchThreadGroup group ? group : null;
         this.estimatedAllocatedBytes = estimatedAllocatedBytes;
     }
 
@@ -104,7 +107,7 @@ final class ThreadBudget {
     void chargeArray(int length, int elementBytes) {
         arrayBytes += (long) length * elementBytes;
         if (isRunning(sequence.getPlain()) && arrayBytes > limits.allocatedBytes()) {
-            violation = createAllocationViolation(sequence.getPlain(), UNCONDITIONAL);
+            recordViolation(createAllocationViolation(sequence.getPlain(), UNCONDITIONAL), 0);
         }
         checkLimits();
     }
@@ -145,7 +148,7 @@ final class ThreadBudget {
             return false;
         }
         long cpuNs = THREADS.getThreadCpuTime(thread.threadId());
-        if (quarantines != null) {
+        if (quarantines != null && scratchGroup == null) {
             detectStall(cpuNs - lastCpuNs, classesLoaded, quarantines);
         }
         long allocatedBytes = estimatedAllocatedBytes.getAsLong();
@@ -161,13 +164,11 @@ final class ThreadBudget {
         long maxCpuMs =
                 stepCount - initialStepCount >= MIN_RUNAWAY_STEP_COUNT ? limits.softCpuMs() : limits.hardCpuMs();
         if (allocatedBytes - initialAllocatedBytes > limits.allocatedBytes()) {
-            violation = createAllocationViolation(currentSequence, initialAllocatedBytes + limits.allocatedBytes());
+            long maxAllocatedBytes = initialAllocatedBytes + limits.allocatedBytes();
+            recordViolation(createAllocationViolation(currentSequence, maxAllocatedBytes), chargedCpuNs);
         } else if (chargedCpuNs >= TimeUnit.MILLISECONDS.toNanos(maxCpuMs)) {
-            violation = new Violation(
-                    currentSequence,
-                    "the execution used more than " + maxCpuMs + " ms of CPU time",
-                    true,
-                    UNCONDITIONAL);
+            String message = "the execution used more than " + maxCpuMs + " ms of CPU time";
+            recordViolation(new Violation(currentSequence, message, true, UNCONDITIONAL), chargedCpuNs);
         }
         return true;
     }
@@ -187,6 +188,14 @@ final class ThreadBudget {
             stallDetector = new StallDetector(thread, new EntryPoint(releaseId, name, phase), quarantines);
         }
         lastStepCount = stepCount;
+    }
+
+    private void recordViolation(Violation newViolation, long cpuNs) {
+        violation = newViolation;
+        String name = functionName;
+        if (scratchGroup != null && name != null) {
+            scratchGroup.recordViolation(name, cpuNs);
+        }
     }
 
     private Violation createAllocationViolation(long executionSequence, long maxAllocatedBytes) {

@@ -39,6 +39,7 @@ final class CounterCluster implements AutoCloseable {
         processes = LocalCluster.startCluster(
                 directory,
                 new LocalClusterOptions(NODE_COUNT, NODE_COUNT, null, basePort, null, jarFile, Map.of())
+                        .withSetting(Setting.WARM_UP_MS, 0)
                         .withSetting(Setting.EVENT_LOOP_COUNT, 1));
         file = processes.getClusterFile();
         client = HotshardClient.connect(file);
