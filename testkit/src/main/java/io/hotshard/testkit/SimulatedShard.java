@@ -67,6 +67,12 @@ final class SimulatedShard {
                 || (damagedHost.getOpenCount() > openCountAtDamage && isHealthy());
     }
 
+    void recordFirstDiskDamage(int nodeId) {
+        if (damagedHost == null) {
+            hosts.stream().filter(host -> host.getNode().getNodeId() == nodeId).forEach(this::recordDiskDamage);
+        }
+    }
+
     void recordDiskDamage(ReplicaHost host) {
         damagedHost = host;
         openCountAtDamage = host.getOpenCount();
