@@ -5,7 +5,6 @@ import io.hotshard.cluster.RelayedConnection;
 import io.hotshard.protocol.PeerNetwork;
 import io.hotshard.transport.relay.RelayHost;
 import java.util.SplittableRandom;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -35,12 +34,12 @@ final class SimulatedRelay implements RelayHost {
     }
 
     @Override
-    public Executor createClientExecutor(LongSupplier poll) {
-        return createPeerExecutor(poll);
+    public Driver createClientDriver(LongSupplier poll) {
+        return createPeerDriver(poll);
     }
 
     @Override
-    public Executor createPeerExecutor(LongSupplier poll) {
+    public Driver createPeerDriver(LongSupplier poll) {
         PollTimer timer = new PollTimer(
                 cluster.getEvents(),
                 random,

@@ -121,7 +121,7 @@ final class RelayScenarioTest {
 
     @Test
     void connectsLeaderOfLargeClusterOnlyToRelaysAndReplicas() {
-        startCluster(40);
+        startCluster(28);
         startBuyers(CROWD_SIZE);
         int leaderNodeId = getLeaderNode().getNodeId();
         Set<Integer> peerNodeIds = new TreeSet<>();

@@ -36,7 +36,6 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
@@ -93,12 +92,12 @@ final class RelayFuzzTest implements RelayHost {
     }
 
     @Override
-    public Executor createClientExecutor(LongSupplier poll) {
-        return createPeerExecutor(poll);
+    public Driver createClientDriver(LongSupplier poll) {
+        return createPeerDriver(poll);
     }
 
     @Override
-    public Executor createPeerExecutor(LongSupplier poll) {
+    public Driver createPeerDriver(LongSupplier poll) {
         polls.add(() -> {
             var _ = poll.getAsLong();
         });

@@ -4,7 +4,6 @@ import io.hotshard.api.Catalog;
 import io.hotshard.cluster.RelayedConnection;
 import io.hotshard.protocol.PeerNetwork;
 import io.hotshard.transport.relay.RelayHost;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -29,13 +28,13 @@ final class NodeRelay implements RelayHost {
     }
 
     @Override
-    public Executor createClientExecutor(LongSupplier poll) {
-        return new PolledExecutor(loops.getClientLoops().getFirst(), poll);
+    public Driver createClientDriver(LongSupplier poll) {
+        return new LoopDriver(loops.getClientLoops().getFirst(), poll);
     }
 
     @Override
-    public Executor createPeerExecutor(LongSupplier poll) {
-        return new PolledExecutor(loops.getPeerLoop(), poll);
+    public Driver createPeerDriver(LongSupplier poll) {
+        return new LoopDriver(loops.getPeerLoop(), poll);
     }
 
     @Override

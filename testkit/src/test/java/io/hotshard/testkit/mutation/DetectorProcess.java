@@ -63,7 +63,7 @@ final class DetectorProcess {
     private static String createClassPath(Path classDirectory) {
         List<String> entries =
                 new ArrayList<>(List.of(classDirectory.toString(), System.getProperty("java.class.path")));
-        for (String module : List.of("storage", "replication", "client")) {
+        for (String module : List.of("storage", "replication", "transport", "client")) {
             entries.add(
                     Mutation.REPOSITORY.resolve(module + "/target/test-classes").toString());
         }

@@ -2,23 +2,25 @@ package io.hotshard.transport.relay;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.protocol.PeerNetwork;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** What a server or a simulator provides to a {@link RelayRouter}. */
 public interface RelayHost {
+    /** Runs one role's inputs on one thread, and polls it after each group of them and at the time that it returns. */
+    @FunctionalInterface
+    interface Driver {
+        void deliverInput(Runnable input);
+    }
+
     /** Returns the direct links to all nodes, which any thread may use. They must not duplicate a RELAY frame. */
     PeerNetwork getNetwork();
 
-    /**
-     * Returns an executor on one thread near the clients' sockets. That thread calls poll after each group of tasks,
-     * and at the monotonic time that poll returns.
-     */
-    Executor createClientExecutor(LongSupplier poll);
+    /** Returns a driver on a thread that reads clients' sockets. poll returns a monotonic time. */
+    Driver createClientDriver(LongSupplier poll);
 
     /** Does the same for the thread that reads the frames of other nodes. */
-    Executor createPeerExecutor(LongSupplier poll);
+    Driver createPeerDriver(LongSupplier poll);
 
     /** Returns the current application, which gives the priority of each function. */
     Catalog getCatalog();

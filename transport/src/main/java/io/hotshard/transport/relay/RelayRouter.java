@@ -7,7 +7,6 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RelayFrame;
 import io.hotshard.transport.StreamConnection;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -25,8 +24,8 @@ public final class RelayRouter {
     private final CallRelay calls;
     private final LeaderEndpoint endpoint;
     private final LinkRelay links;
-    private final Executor callExecutor;
-    private final Executor linkExecutor;
+    private final RelayHost.Driver callDriver;
+    private final RelayHost.Driver linkDriver;
 
     /**
      * Creates a router.
@@ -40,8 +39,8 @@ public final class RelayRouter {
         this.calls = new CallRelay(context, random);
         this.endpoint = new LeaderEndpoint(context);
         this.links = new LinkRelay(context);
-        this.callExecutor = host.createClientExecutor(() -> calls.poll(clock.getMonotonicNs()));
-        this.linkExecutor = host.createPeerExecutor(() -> links.poll(clock.getMonotonicNs()));
+        this.callDriver = host.createClientDriver(() -> calls.poll(clock.getMonotonicNs()));
+        this.linkDriver = host.createPeerDriver(() -> links.poll(clock.getMonotonicNs()));
     }
 
     public void updateDirectory(Directory directory) {
@@ -65,7 +64,7 @@ public final class RelayRouter {
         if (decoded.kind() != RelayFrame.Kind.CLIENT_CALLS) {
             throw new MalformedDataException("a client cannot send a RELAY frame of kind=" + decoded.kind());
         }
-        callExecutor.execute(() -> {
+        callDriver.deliverInput(() -> {
             try {
                 calls.receiveCalls(client, decoded, clock.getMonotonicNs());
             } catch (MalformedDataException e) {
@@ -74,16 +73,16 @@ public final class RelayRouter {
         });
     }
 
-    /** Handles a node's RELAY frame. A malformed one throws. The peer executor's thread only. */
+    /** Handles a node's RELAY frame. A malformed one throws. The peer driver's thread only. */
     public void receivePeerFrame(int senderNodeId, byte[] frame) {
         RelayFrame decoded = RelayFrame.decodeFrame(frame);
         switch (decoded.kind()) {
             case CALLS -> endpoint.receiveCalls(senderNodeId, decoded, clock.getMonotonicNs());
             case REPLIES ->
-                callExecutor.execute(() -> calls.receiveReplies(senderNodeId, decoded, clock.getMonotonicNs()));
+                callDriver.deliverInput(() -> calls.receiveReplies(senderNodeId, decoded, clock.getMonotonicNs()));
             case LINKS -> {
                 List<RoutedLinkFrame> frames = RoutedLinkFrame.decodeAll(decoded.payload());
-                linkExecutor.execute(() -> links.receiveFrames(senderNodeId, frames, clock.getMonotonicNs()));
+                linkDriver.deliverInput(() -> links.receiveFrames(senderNodeId, frames, clock.getMonotonicNs()));
             }
             case DECLINE -> links.handleDecline(senderNodeId, clock.getMonotonicNs());
             default ->
@@ -91,7 +90,7 @@ public final class RelayRouter {
         }
     }
 
-    /** Counts a LOANS frame that came directly from another node. The peer executor's thread only. */
+    /** Counts a LOANS frame that came directly from another node. The peer driver's thread only. */
     public void recordDirectLinkFrame(int senderNodeId, byte[] frame) {
         links.recordArrival(senderNodeId, Frames.getShardId(frame), clock.getMonotonicNs());
     }
@@ -100,13 +99,13 @@ public final class RelayRouter {
     public boolean offerLinkFrame(int targetNodeId, byte[] frame) {
         boolean isAccepted = targetNodeId != context.nodeId && links.isInUse(clock.getMonotonicNs());
         if (isAccepted) {
-            linkExecutor.execute(() -> links.sendFrame(targetNodeId, frame, clock.getMonotonicNs()));
+            linkDriver.deliverInput(() -> links.sendFrame(targetNodeId, frame, clock.getMonotonicNs()));
         }
         return isAccepted;
     }
 
     public void handlePeerDisconnect(int peerNodeId) {
-        callExecutor.execute(() -> calls.handleDisconnect(peerNodeId, clock.getMonotonicNs()));
-        linkExecutor.execute(() -> links.handleDisconnect(peerNodeId, clock.getMonotonicNs()));
+        callDriver.deliverInput(() -> calls.handleDisconnect(peerNodeId, clock.getMonotonicNs()));
+        linkDriver.deliverInput(() -> links.handleDisconnect(peerNodeId, clock.getMonotonicNs()));
     }
 }

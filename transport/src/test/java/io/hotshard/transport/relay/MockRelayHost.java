@@ -6,7 +6,6 @@ import io.hotshard.protocol.PeerNetwork;
 import io.hotshard.protocol.RelayFrame;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -41,12 +40,12 @@ final class MockRelayHost implements RelayHost, Clock {
     }
 
     @Override
-    public Executor createClientExecutor(LongSupplier poll) {
-        return createPeerExecutor(poll);
+    public Driver createClientDriver(LongSupplier poll) {
+        return createPeerDriver(poll);
     }
 
     @Override
-    public Executor createPeerExecutor(LongSupplier poll) {
+    public Driver createPeerDriver(LongSupplier poll) {
         polls.add(() -> {
             long unused = poll.getAsLong();
         });

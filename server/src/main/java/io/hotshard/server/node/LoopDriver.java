@@ -1,7 +1,7 @@
 package io.hotshard.server.node;
 
 import io.hotshard.client.net.SystemClock;
-import java.util.concurrent.Executor;
+import io.hotshard.transport.relay.RelayHost;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * Drives an I/O-free component on one loop: runs its inputs there, inline if possible, and polls it after them and at
  * the monotonic time that the poll returns. Thread-safe.
  */
-final class PolledExecutor implements Executor {
+final class LoopDriver implements RelayHost.Driver {
     private final NodeLoop loop;
     private final LongSupplier poll;
     private final Runnable pollTask = this::pollComponent;
@@ -19,15 +19,15 @@ final class PolledExecutor implements Executor {
     private @Nullable Future<?> timer;
     private long timerDeadlineNs = Long.MAX_VALUE;
 
-    PolledExecutor(NodeLoop loop, LongSupplier poll) {
+    LoopDriver(NodeLoop loop, LongSupplier poll) {
         this.loop = loop;
         this.poll = poll;
     }
 
     @Override
-    public void execute(Runnable input) {
+    public void deliverInput(Runnable input) {
         if (!loop.isCurrentThread()) {
-            loop.execute(() -> execute(input));
+            loop.execute(() -> deliverInput(input));
             return;
         }
         // Tasks run after the loop has read all ready sockets, so all of that input shares the poll.
