@@ -6,17 +6,23 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.FieldSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Takes each crowd through rising load, overload and recovery once, and prints and checks what it saw. */
-final class CrowdCheck {
+final class CrowdTest {
     private static final long SEED = Long.getLong("simulation.firstSeed", 1);
+    /** Each crowd takes several seconds, so only scripts/simulate runs all. */
+    private static final List<Crowd> CROWDS = Boolean.getBoolean("simulation.allCrowds")
+            ? List.of(Crowd.values())
+            : List.of(Crowd.FEW_CLIENTS, Crowd.MANY_CLIENTS);
 
     private enum Step {
         NORMAL(1, 1, 1),
@@ -42,8 +48,8 @@ final class CrowdCheck {
 
     @BeforeAll
     static void runCrowds() {
-        reports = Stream.of(Crowd.values()).parallel().collect(Collectors.toMap(crowd -> crowd, CrowdCheck::runSteps));
-        for (Crowd crowd : Crowd.values()) {
+        reports = CROWDS.parallelStream().collect(Collectors.toMap(crowd -> crowd, CrowdTest::runSteps));
+        for (Crowd crowd : CROWDS) {
             System.out.printf("%-22s%s%n", crowd, CrowdReport.HEADER);
             reports.get(crowd)
                     .forEach((step, report) ->
@@ -52,19 +58,19 @@ final class CrowdCheck {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"MANY_CLIENTS", "UNBATCHED"})
+    @MethodSource("selectLargeCrowds")
     void keepsPeakGoodputAsClientsAreAdded(Crowd crowd) {
         assertAtLeast(0.9 * getPeakGoodput(Crowd.FEW_CLIENTS), getPeakGoodput(crowd), crowd + " peakGoodput");
     }
 
     @ParameterizedTest
-    @EnumSource
+    @FieldSource("CROWDS")
     void keepsGoodputUnderOverload(Crowd crowd) {
         assertGoodputHolds(crowd, Step.OVERLOAD, getPeakGoodput(crowd));
     }
 
     @ParameterizedTest
-    @EnumSource
+    @FieldSource("CROWDS")
     void keepsGoodputOfSlowedLeaderUnderOverload(Crowd crowd) {
         int slowedPeakGoodput = getPurchases(crowd, Step.SLOWED_PEAK).getGoodput();
         // Heartbeats and fsyncs do not fall with the goodput, so half the CPU yields less than half.
@@ -73,7 +79,7 @@ final class CrowdCheck {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @FieldSource("CROWDS")
     void answersHighPriorityCallsPromptly(Crowd crowd) {
         assertInEachStep(crowd, (label, report) -> {
             assertAtMost(250, report.refunds().computeLatencyMs(99), label + " refundP99Ms");
@@ -82,17 +88,21 @@ final class CrowdCheck {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @FieldSource("CROWDS")
     void keepsLeaderUnderAnyLoad(Crowd crowd) {
         assertInEachStep(crowd, (label, report) -> assertEquals(0, report.electionCount(), label + " electionCount"));
     }
 
     @ParameterizedTest
-    @EnumSource
+    @FieldSource("CROWDS")
     void recoversWithinTwoSeconds(Crowd crowd) {
         CallRecorder purchases = getPurchases(crowd, Step.RECOVERED);
         assertEquals(0, purchases.getErrorCount(), crowd + " errorCount");
         assertAtMost(250, purchases.computeLatencyMs(99), crowd + " p99Ms");
+    }
+
+    static List<Crowd> selectLargeCrowds() {
+        return CROWDS.subList(1, CROWDS.size());
     }
 
     private static Map<Step, CrowdReport> runSteps(Crowd crowd) {
