@@ -52,6 +52,11 @@ state. That alone would make a returning node delete a shard that only it knows.
 its records, and sends them to the controller. A recovered directory founds no shard until every active node has
 accepted a version. Doing that after every election would block `isolate` whenever a node is dead.
 
+Two directories that run at once can still share an epoch: they can start in the same millisecond, or one can issue over
+1,000 versions and reach the other's. A delta of one then applied to a state of the other, which threw in the agent if the
+records did not fit, and went unnoticed if they did (`ForkedDirectoryTest`). An update now carries a checksum of the
+sender's state. After a mismatch the node logs the conflict and requests the whole state, to which the rule above applies.
+
 ## What the random simulation found
 
 `RangeRecoverySimulationTest` found no range with two owners, but two stalls:

@@ -34,6 +34,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One node's part of the control plane: the unit that a server or a simulator drives. It caches the cluster state,
@@ -46,6 +48,8 @@ public final class NodeAgent {
     public interface CommandCallback {
         void completeCommand(long version, @Nullable HotshardException error);
     }
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeAgent.class);
 
     private final int nodeId;
     private final ClusterState foundingState;
@@ -112,7 +116,13 @@ public final class NodeAgent {
                 }
                 sendUpdateIfBehind(senderNodeId, report.version());
             }
-            case Update update -> advanceState(senderNodeId, update.delta());
+            case Update update -> {
+                if (!tryApplyUpdate(senderNodeId, update)) {
+                    environment
+                            .network()
+                            .sendFrame(senderNodeId, new UpdateRequest(ClusterState.FOUNDING_VERSION).encodeFrame());
+                }
+            }
             case UpdateRequest request -> {
                 sendUpdateIfBehind(senderNodeId, request.version());
                 if (request.version() > state.getVersion()) {
@@ -221,21 +231,42 @@ public final class NodeAgent {
         }
     }
 
-    /** Refuses a state that has lost records, since it could delete the replicas of a shard that holds data. */
-    private void advanceState(int senderNodeId, StateDelta delta) {
+    /** Returns false if the sender's state does not descend from this node's, which then needs all of that state. */
+    private boolean tryApplyUpdate(int senderNodeId, Update update) {
+        StateDelta delta = update.delta();
         if (!state.isAdvancedBy(delta)) {
-            return;
+            return true;
         }
-        boolean replacesState = delta.baseVersion() == ClusterState.FOUNDING_VERSION;
-        ClusterState newState = (replacesState ? foundingState : state).applyDelta(delta);
+        if (delta.baseVersion() == ClusterState.FOUNDING_VERSION) {
+            replaceState(senderNodeId, foundingState.applyDelta(delta));
+            return true;
+        }
+        ClusterState newState = state.applyDelta(delta);
+        if (newState.computeChecksum() != update.stateChecksum()) {
+            LOGGER.warn(
+                    "Directory conflict: version={} of nodeId={} does not descend from this node's version={}",
+                    delta.version(),
+                    senderNodeId,
+                    state.getVersion());
+            return false;
+        }
         newState.validateRecords();
-        if (replacesState) {
-            StateDelta lostRecords = newState.selectLostRecords(state.createDelta(ClusterState.FOUNDING_VERSION));
-            if (!lostRecords.isEmpty()) {
-                environment.network().sendFrame(senderNodeId, new LostRecords(false, lostRecords).encodeFrame());
-                return;
-            }
+        adoptState(newState);
+        return true;
+    }
+
+    /** Refuses a state that has lost records, since it could delete the replicas of a shard that holds data. */
+    private void replaceState(int senderNodeId, ClusterState newState) {
+        newState.validateRecords();
+        StateDelta lostRecords = newState.selectLostRecords(state.createDelta(ClusterState.FOUNDING_VERSION));
+        if (lostRecords.isEmpty()) {
+            adoptState(newState);
+        } else {
+            environment.network().sendFrame(senderNodeId, new LostRecords(false, lostRecords).encodeFrame());
         }
+    }
+
+    private void adoptState(ClusterState newState) {
         long previousVersion = state.getVersion();
         state = newState;
         announceState();
@@ -272,7 +303,10 @@ public final class NodeAgent {
 
     private void sendUpdateIfBehind(int peerNodeId, long peerVersion) {
         if (peerVersion < state.getVersion()) {
-            environment.network().sendFrame(peerNodeId, new Update(state.createDelta(peerVersion)).encodeFrame());
+            environment
+                    .network()
+                    .sendFrame(
+                            peerNodeId, Update.createUpdate(state, peerVersion).encodeFrame());
         }
     }
 
@@ -297,8 +331,10 @@ public final class NodeAgent {
         }
 
         @Override
-        public void applyDelta(StateDelta delta) {
-            advanceState(nodeId, delta);
+        public void applyStoredState(ClusterState storedState) {
+            if (!tryApplyUpdate(nodeId, Update.createUpdate(storedState, state.getVersion()))) {
+                replaceState(nodeId, storedState);
+            }
         }
 
         @Override

@@ -38,8 +38,8 @@ public final class Controller {
         /** Returns the term in which the node leads the directory shard. */
         long getDirectoryTerm();
 
-        /** Advances the node's state by a delta that the directory shard has stored. */
-        void applyDelta(StateDelta delta);
+        /** Advances the node's state to one that the directory shard has stored. */
+        void applyStoredState(ClusterState storedState);
 
         /** Sends a CALLS frame to the local directory replica. Replies arrive at {@link Controller#handleReplies}. */
         void sendDirectoryFrame(byte[] frame);
@@ -178,7 +178,7 @@ public final class Controller {
     private void setStoredState(ClusterState state, long recoveryEpoch) {
         storedState = state;
         storedRecoveryEpoch = recoveryEpoch;
-        host.applyDelta(state.createDelta(host.getState().getVersion()));
+        host.applyStoredState(state);
     }
 
     private void planNextVersion(ClusterState state, long nowMs) {

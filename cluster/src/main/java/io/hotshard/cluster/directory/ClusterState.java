@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -157,6 +158,13 @@ public final class ClusterState {
                 shards.selectNewerValues(
                         records.shards(), Comparator.comparing(ShardRecord::replicas, ReplicaSet.CHANGE_ORDER)),
                 settings.selectNewerValues(records.settings(), Comparator.comparingLong(SettingRecord::version)));
+    }
+
+    /** Returns a checksum of the version and of the records that have changed since the founding. */
+    public int computeChecksum() {
+        CRC32C checksum = new CRC32C();
+        checksum.update(selectChanges(FOUNDING_VERSION).encodeBytes());
+        return (int) checksum.getValue();
     }
 
     public boolean isAdvancedBy(StateDelta delta) {

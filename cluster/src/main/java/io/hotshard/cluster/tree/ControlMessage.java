@@ -2,6 +2,7 @@ package io.hotshard.cluster.tree;
 
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.Codec;
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.StateDelta;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
@@ -27,8 +28,12 @@ public sealed interface ControlMessage {
             boolean toRoot, long version, long incarnation, long sequence, Summary summary, List<NodeReport> reports)
             implements ControlMessage {}
 
-    /** To a node that has an older version of the cluster state. */
-    record Update(StateDelta delta) implements ControlMessage {}
+    /** To a node that has an older version of the cluster state. stateChecksum is that of the sender's state. */
+    record Update(StateDelta delta, int stateChecksum) implements ControlMessage {
+        public static Update createUpdate(ClusterState state, long knownVersion) {
+            return new Update(state.createDelta(knownVersion), state.computeChecksum());
+        }
+    }
 
     /** From a node that no parent polls, or to one whose request had a later version. */
     record UpdateRequest(long version) implements ControlMessage {}

@@ -63,7 +63,7 @@ public final class Subtree {
 
     /** Sends state, which has just replaced previousVersion, to the children that respond. */
     public void spreadState(ClusterState state, long previousVersion, long nowMs) {
-        byte[] frame = new Update(state.createDelta(previousVersion)).encodeFrame();
+        byte[] frame = Update.createUpdate(state, previousVersion).encodeFrame();
         childrenByNodeId.forEach((nodeId, child) -> {
             if (!isSilent(child, nowMs)) {
                 network.sendFrame(nodeId, frame);

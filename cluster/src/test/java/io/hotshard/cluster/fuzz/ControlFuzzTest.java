@@ -73,12 +73,14 @@ final class ControlFuzzTest {
                         3,
                         new Summary(List.of(CHILD_NODE_ID), 1, List.of("name")),
                         List.of(new NodeReport(CHILD_NODE_ID, 2, 3, 4, 5, List.of(1), List.of(leader)))),
-                new ControlMessage.Update(new StateDelta(
-                        1,
-                        2,
-                        List.of(createNode(NODE_COUNT)),
-                        List.of(changedShard),
-                        List.of(new SettingRecord("name", 2, VALUE, false)))),
+                new ControlMessage.Update(
+                        new StateDelta(
+                                1,
+                                2,
+                                List.of(createNode(NODE_COUNT)),
+                                List.of(changedShard),
+                                List.of(new SettingRecord("name", 2, VALUE, false))),
+                        0),
                 new ControlMessage.UpdateRequest(0),
                 new ControlMessage.LostRecords(
                         false, new StateDelta(1, 2, List.of(), List.of(changedShard), List.of())),
