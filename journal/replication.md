@@ -84,7 +84,7 @@ A checkpoint has a position P, after which the log is replayed, and an end E. Bo
 A follower never installs a checkpoint whose P its log holds, because the reset would discard acknowledged entries. For the same reason it accepts no entries during an installation.
 
 ## Forced verification
-It moves the term to the next multiple of 10^9 ([shard-history.md](shard-history.md#recovery)), so that the survivors reuse no term of the lost replicas. A lost replica that returns has its log truncated as usual. If it knows a lost entry to be committed, it is refused as another timeline, and `status` says to empty its directory. Forcing exactly the intact replicas loses nothing.
+It moves the term to a later recovery epoch ([shard-history.md](shard-history.md#recovery)), so that the survivors reuse no term of the lost replicas. A lost replica that returns has its log truncated as usual. If it knows a lost entry to be committed, it is refused as another timeline, and `status` says to empty its directory. Forcing exactly the intact replicas loses nothing.
 
 A forced vote counts as verified only for a candidate whose log ends before that recovery, and the winner registers the forced voters as confirmed. So a forced process can be superseded like any other. The first version compared with the term in which the voter was forced; an empty replica had not yet learned the shard's term, and a second recovery failed.
 

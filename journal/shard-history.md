@@ -40,9 +40,15 @@ The cost is 20 to 30 bytes per frame (computed from the encoding), one row per b
 one commit and at most one round trip before loans resume.
 
 ## Recovery
-A recovery moves the shard's term to the next multiple of 10^9 (`Terms`). A lost position of an earlier such epoch counts as
+A recovery moves the shard's term to a later epoch of 10^7 terms (`Terms`). A lost position of an earlier epoch counts as
 accepted. A logged recovery record would need a second step after the forced election, which a crash can separate from it;
 the term changes with the election, and peers see it anyway. It also covers a peer that is down during the recovery.
+
+Epochs were first consecutive, so a copy from before a recovery, once restored and recovered, repeated that recovery's
+epoch and terms. An epoch is now at least the cluster's age in seconds. Terms must stay below 2^53 for JSON: 10^9 terms
+per epoch would leave only minutes, within which a script can restore and recover, and Unix time would make every term 16
+digits long. Each forced replica can add one to the epoch, so it is at most a few seconds ahead of the clock. If a wrong
+clock makes it too low, a peer that depends on the lost epoch reports a conflict, and a second `recover` passes it.
 
 Loans need no settlement protocol. Once IDs and terms are unique, an owner acknowledges and ignores the return of a loan
 that it has lost, and a borrower answers the recall of a loan that it has lost as unchanged.

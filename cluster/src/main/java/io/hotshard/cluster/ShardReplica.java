@@ -78,6 +78,7 @@ public final class ShardReplica implements AutoCloseable {
         ReplicaOptions replicaOptions = new ReplicaOptions(
                 nodeId,
                 shardId,
+                options.clusterCreationTimeMs(),
                 options.electionTimeoutMs(),
                 RETAINED_CHECKPOINT_INTERVALS * options.minCheckpointIntervalBytes(),
                 LEARNER_BYTES_PER_SECOND,

@@ -408,7 +408,7 @@ public final class RaftReplica implements Replica {
     public void forceVerification() {
         prepareForInput();
         if (!context.isVerified() || !role.hasLiveLeader()) {
-            transitionToFollower(Terms.getNextRecoveryTerm(context.getTerm()));
+            startRecoveryEpoch(context.getTerm());
             context.forceVerification();
         }
     }
@@ -422,7 +422,8 @@ public final class RaftReplica implements Replica {
     @Override
     public void startRecoveryEpoch(long lostTerm) {
         prepareForInput();
-        transitionToFollower(Terms.getNextRecoveryTerm(Math.max(lostTerm, context.getTerm())));
+        long clusterAgeMs = context.clock.getWallTimeMs() - context.options.clusterCreationTimeMs();
+        transitionToFollower(Terms.getNextRecoveryTerm(Math.max(lostTerm, context.getTerm()), clusterAgeMs));
     }
 
     @Override

@@ -12,6 +12,7 @@ package io.hotshard.replication;
 public record ReplicaOptions(
         int nodeId,
         int shardId,
+        long clusterCreationTimeMs,
         int electionTimeoutMs,
         long maxRetainedLogBytes,
         long learnerBytesPerSecond,

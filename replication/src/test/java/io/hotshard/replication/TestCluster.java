@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 
 /** The replicas of one shard on a simulated network and clock. The founding voters' node IDs equal their ranks. */
 final class TestCluster {
+    static final long CREATION_TIME_MS = 1_000_000_000;
     static final int ELECTION_TIMEOUT_MS = 200;
     static final long MILLISECOND_NS = 1_000_000;
     private static final long DEFAULT_RETAINED_LOG_BYTES = 1 << 20;
@@ -103,7 +104,13 @@ final class TestCluster {
 
     ReplicaOptions createOptions(int nodeId, boolean storeDamaged) {
         return new ReplicaOptions(
-                nodeId, 7, ELECTION_TIMEOUT_MS, maxRetainedLogBytes, learnerBytesPerSecond, storeDamaged);
+                nodeId,
+                7,
+                CREATION_TIME_MS,
+                ELECTION_TIMEOUT_MS,
+                maxRetainedLogBytes,
+                learnerBytesPerSecond,
+                storeDamaged);
     }
 
     TestNode getNode(int nodeId) {

@@ -82,7 +82,7 @@ final class TestNode implements Clock {
 
     @Override
     public long getWallTimeMs() {
-        return 1_000_000_000 + cluster.getNowMs() + wallClockOffsetMs;
+        return TestCluster.CREATION_TIME_MS + cluster.getNowMs() + wallClockOffsetMs;
     }
 
     boolean isRunning() {
