@@ -8,8 +8,10 @@ import io.hotshard.client.ClusterFile;
 import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.admin.NodeHttpClient.Response;
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.HttpURLConnection;
 import java.net.URLEncoder;
+import java.net.UnknownHostException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,6 +31,10 @@ final class CallCommand extends ClusterCommand {
 
     private static final int MAX_ATTEMPTED_NODES = 5;
 
+    private static final String NOT_APPLIED_FIELD = "\"outcome\":\"NOT_APPLIED\"";
+    private static final String UNKNOWN_OUTCOME_FIELD = "\"outcome\":\"UNKNOWN\"";
+    private static final String REQUEST_EXPIRED_FIELD = "\"error\":\"REQUEST_EXPIRED\"";
+
     @Parameters(index = "0", paramLabel = "FUNCTION", description = "The function's name.")
     private String functionName;
 
@@ -45,14 +51,16 @@ final class CallCommand extends ClusterCommand {
         NodeHttpClient http = new NodeHttpClient(cluster, cluster.token(), RESPONSE_TIMEOUT);
         String path = "/v1/functions/" + URLEncoder.encode(functionName, StandardCharsets.UTF_8);
         List<String> errors = new ArrayList<>();
+        boolean hasUnansweredAttempt = false;
         for (ClusterFile.Node node :
                 cluster.nodes().stream().limit(MAX_ATTEMPTED_NODES).toList()) {
             try {
                 Response response =
                         http.sendPostOnce(node, path, Map.of("Idempotency-Key", requestId.toString()), argumentsJson);
-                return printResponse(response, requestId, !errors.isEmpty());
+                return printResponse(response, requestId, hasUnansweredAttempt);
             } catch (IOException e) {
                 errors.add(node.httpUrl() + ": " + e.getMessage());
+                hasUnansweredAttempt |= !(e instanceof ConnectException || e instanceof UnknownHostException);
             }
         }
         throw new IOException("no node answered " + errors + "; retry with --request-id " + requestId);
@@ -68,8 +76,13 @@ final class CallCommand extends ClusterCommand {
             throw new HotshardException(
                     ErrorCode.UNAUTHENTICATED, Outcome.NOT_APPLIED, "the cluster refused the cluster file's token");
         }
-        getErrorOutput().println(response.getText());
-        if (hasUnansweredAttempt || !response.getText().contains("\"outcome\":\"NOT_APPLIED\"")) {
+        String errorJson = hasUnansweredAttempt
+                ? response.getText().replace(NOT_APPLIED_FIELD, UNKNOWN_OUTCOME_FIELD)
+                : response.getText();
+        getErrorOutput().println(errorJson);
+        if (errorJson.contains(REQUEST_EXPIRED_FIELD)) {
+            getErrorOutput().println("No retry can tell whether this request took effect; read the affected rows.");
+        } else if (!errorJson.contains(NOT_APPLIED_FIELD)) {
             getErrorOutput().println("The call may have taken effect; retry it with --request-id " + requestId);
         }
         return FAILURE;
