@@ -70,11 +70,7 @@ final class Surveyor {
     }
 
     NodeStatus getNodeStatus(int nodeId) throws IOException {
-        NodeStatus status = MAPPER.readValue(fetchBody(nodeId, AdminPaths.STATUS), NodeStatus.class);
-        if (status.nodeId() != nodeId) {
-            throw new IOException("nodeId=" + status.nodeId() + " answers at the address of nodeId=" + nodeId);
-        }
-        return status;
+        return MAPPER.readValue(fetchBody(nodeId, AdminPaths.STATUS), NodeStatus.class);
     }
 
     Collection<ClusterFile.Node> getNodes() {
