@@ -16,7 +16,7 @@ import picocli.CommandLine.IVersionProvider;
 import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 
-/** The entry point of bin/hotshard. Exits with 0 on success, 1 on failure and 2 on a usage error. */
+/** The entry point of bin/hotshard. Exits with 0 on success, 1 on failure, 2 on a usage error, or a command's own code. */
 @Command(
         name = "hotshard",
         description = "A transactional database for crowds that contend for the same records.",

@@ -1,8 +1,9 @@
 package io.hotshard.server.cli;
 
+import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.server.Server;
-import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.config.NodeDirectory;
+import io.hotshard.server.deploy.IncompatibleApplicationException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +15,9 @@ import picocli.CommandLine.Option;
 @Command(name = "server", description = "Runs one node. SIGTERM hands over its shards and stops it.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 final class ServerCommand extends BaseCommand {
+    /** EX_CONFIG of sysexits.h. A restart would fail in the same way, so hotshard.service makes none. */
+    private static final int PERMANENT_FAILURE = 78;
+
     private static final String DNS_CACHE_SECONDS = "1";
 
     @Option(names = "--config", paramLabel = "DIR", required = true, description = "A node directory from 'init'.")
@@ -26,15 +30,34 @@ final class ServerCommand extends BaseCommand {
         Security.setProperty("networkaddress.cache.ttl", DNS_CACHE_SECONDS);
         Security.setProperty("networkaddress.cache.negative.ttl", DNS_CACHE_SECONDS);
         Path directory = Files.isRegularFile(configPath) ? configPath.resolveSibling(".") : configPath;
-        Server server = Server.startServer(new NodeDirectory(directory));
+        Server server;
+        try {
+            server = Server.startServer(new NodeDirectory(directory));
+        } catch (RuntimeException e) {
+            if (isPermanentFailure(e)) {
+                return reportPermanentFailure(String.valueOf(e.getMessage()));
+            }
+            throw e;
+        }
         // Everything acknowledged is on disk, so the process exits without closing its replicas.
         Runtime.getRuntime().addShutdownHook(new Thread(server::drainReplicas, "drain"));
-        throw new ConfigurationException(server.getFatalError().join());
+        return reportPermanentFailure(server.getFatalError().join());
+    }
+
+    private int reportPermanentFailure(String message) {
+        getErrorOutput().println("hotshard: " + message);
+        return PERMANENT_FAILURE;
+    }
+
+    private static boolean isPermanentFailure(Throwable failure) {
+        return failure instanceof UnsupportedFormatException
+                || failure instanceof IncompatibleApplicationException
+                || (failure.getCause() != null && isPermanentFailure(failure.getCause()));
     }
 
     /** A node that has lost a thread would look alive and do nothing. Its supervisor can restart a dead one. */
     private static void haltProcess(Thread thread, Throwable failure) {
         LoggerFactory.getLogger(ServerCommand.class).error("Thread {} failed; halting", thread.getName(), failure);
-        Runtime.getRuntime().halt(FAILURE);
+        Runtime.getRuntime().halt(isPermanentFailure(failure) ? PERMANENT_FAILURE : FAILURE);
     }
 }

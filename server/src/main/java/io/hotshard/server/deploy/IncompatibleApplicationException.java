@@ -1,7 +1,7 @@
 package io.hotshard.server.deploy;
 
 /** The application of a node's configuration would misread the cluster's data, so the node must stop. */
-final class IncompatibleApplicationException extends Exception {
+public final class IncompatibleApplicationException extends Exception {
     private static final long serialVersionUID = 1;
 
     IncompatibleApplicationException(ApplicationCode code, String problems) {

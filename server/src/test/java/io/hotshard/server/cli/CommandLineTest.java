@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpHandlers;
 import com.sun.net.httpserver.HttpServer;
 import io.hotshard.api.RequestId;
 import io.hotshard.client.ClusterFile;
@@ -16,12 +18,14 @@ import io.hotshard.server.config.LoopbackPorts;
 import io.hotshard.server.config.NodeDirectory;
 import io.hotshard.server.config.Transport;
 import io.hotshard.server.local.LocalCluster;
+import io.hotshard.storage.disk.LocalFileSystem;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -117,10 +121,67 @@ final class CommandLineTest {
             file.withNode(new ClusterFile.Node(0, "localhost:1", "http://127.0.0.1:" + port, null, null))
                     .writeFile(directory.resolve("cluster.json"));
             dropsNextRequest.set(true);
-            assertFailure("call write {} --cluster FILE", "may have taken effect");
+            assertFailure("call write {} --cluster FILE", "\"outcome\":\"UNKNOWN\"}\nThe call may have taken effect");
         } finally {
             server.stop(0);
         }
+    }
+
+    @Test
+    void callKeepsOutcomeAfterRefusedConnection() throws IOException {
+        String error = "{\"error\":\"OVERLOADED\",\"outcome\":\"NOT_APPLIED\"}";
+        assertEquals(error + "\n", callWithFirstNodeStopped(429, error));
+    }
+
+    @Test
+    void callAdvisesNoRetryOfExpiredRequest() throws IOException {
+        String errorOutput = callWithFirstNodeStopped(410, "{\"error\":\"REQUEST_EXPIRED\",\"outcome\":\"UNKNOWN\"}");
+        assertFalse(errorOutput.contains("--request-id"), errorOutput);
+        assertTrue(errorOutput.contains("read the affected rows"), errorOutput);
+    }
+
+    /** Returns the error output of a call that the second node answers with statusCode and responseBody. */
+    private String callWithFirstNodeStopped(int statusCode, String responseBody) throws IOException {
+        InetSocketAddress anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        HttpServer server =
+                HttpServer.create(anyPort, 0, "/", HttpHandlers.of(statusCode, new Headers(), responseBody));
+        server.start();
+        // A bound socket that does not listen refuses connections.
+        try (Socket stoppedNode = new Socket()) {
+            stoppedNode.bind(anyPort);
+            List<ClusterFile.Node> nodes = List.of(
+                    new ClusterFile.Node(
+                            0, "localhost:1", "http://127.0.0.1:" + stoppedNode.getLocalPort(), null, null),
+                    new ClusterFile.Node(
+                            1,
+                            "localhost:1",
+                            "http://127.0.0.1:" + server.getAddress().getPort(),
+                            null,
+                            null));
+            new ClusterFile("token", null, null, nodes).writeFile(directory.resolve("cluster.json"));
+            return runCommand("call write {} --cluster FILE").errorOutput();
+        } finally {
+            server.stop(0);
+        }
+    }
+
+    @Test
+    void serverExitCodePreventsRestartAtUnknownFormat() throws IOException {
+        TestCluster cluster = new TestCluster(directory, 1, Transport.LOOPBACK, Map.of());
+        cluster.startAllNodes().close();
+        Path nodeDirectory = cluster.getNodeDirectory(0).path();
+        LocalFileSystem files = new LocalFileSystem(nodeDirectory.resolve("data"));
+        String ownerName = files.listFiles().stream()
+                .filter(name -> name.startsWith("owner-"))
+                .findFirst()
+                .orElseThrow();
+        files.renameFile(ownerName, ownerName.replaceFirst("v[0-9]+", "v99"));
+
+        Execution execution = runCommand("server --config " + nodeDirectory);
+
+        assertTrue(execution.errorOutput().contains("format version=99"), execution.errorOutput());
+        List<String> unitLines = Files.readAllLines(Path.of("../distribution/src/assembly/hotshard.service"));
+        assertTrue(unitLines.contains("RestartPreventExitStatus=" + execution.exitCode()), execution.toString());
     }
 
     @Test
