@@ -24,7 +24,9 @@ final class BlockAllocator implements AutoCloseable {
 
     private static final int GRANULE_BYTES = 16;
     private static final int SLAB_BYTES = 64 * 1024;
-    private static final int MAX_RECENT_COUNT = 8;
+    private static final int MAX_RECENT_COUNT = 16;
+    /** Blocks of up to this size move between the stacks and the slabs in groups, so that their cache misses overlap. */
+    private static final int MAX_GROUPED_BYTES = 256;
     private static final long MIN_CHUNK_BYTES = 4L * SLAB_BYTES;
     private static final long MAX_CHUNK_BYTES = 16L * 1024 * 1024;
 
@@ -55,6 +57,9 @@ final class BlockAllocator implements AutoCloseable {
     private long spareChunk;
     private long chunkBytes = MIN_CHUNK_BYTES;
     private long usedBytes;
+    /** Written so that the compiler keeps the prefetching loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
 
     /** Returns the usable size of a block of byteCount bytes. There are 8 small size classes per power of two. */
     static int roundUpSize(int byteCount) {
@@ -98,9 +103,25 @@ final class BlockAllocator implements AutoCloseable {
 
     private long allocateSmall(int blockBytes) {
         int listIndex = blockBytes / GRANULE_BYTES;
-        if (recentCounts[listIndex] > 0) {
-            return recentBlocks[listIndex * MAX_RECENT_COUNT + --recentCounts[listIndex]];
+        if (recentCounts[listIndex] == 0) {
+            refillStack(listIndex, blockBytes);
         }
+        return recentBlocks[listIndex * MAX_RECENT_COUNT + --recentCounts[listIndex]];
+    }
+
+    private void refillStack(int listIndex, int blockBytes) {
+        int blockCount = blockBytes <= MAX_GROUPED_BYTES ? MAX_RECENT_COUNT / 2 : 1;
+        int firstIndex = listIndex * MAX_RECENT_COUNT;
+        for (int index = firstIndex; index < firstIndex + blockCount; index++) {
+            recentBlocks[index] = takeFromSlab(listIndex, blockBytes);
+        }
+        for (int index = firstIndex; index < firstIndex + blockCount; index++) {
+            prefetchSink += getLong(recentBlocks[index]) + getLong(recentBlocks[index] + blockBytes - Long.BYTES);
+        }
+        recentCounts[listIndex] = blockCount;
+    }
+
+    private long takeFromSlab(int listIndex, int blockBytes) {
         if (listHeads[listIndex] == NULL) {
             addToList(listIndex, allocateSlab());
         }
@@ -122,10 +143,24 @@ final class BlockAllocator implements AutoCloseable {
 
     private void freeSmall(long block, int blockBytes) {
         int listIndex = blockBytes / GRANULE_BYTES;
-        if (recentCounts[listIndex] < MAX_RECENT_COUNT) {
-            recentBlocks[listIndex * MAX_RECENT_COUNT + recentCounts[listIndex]++] = block;
-            return;
+        if (recentCounts[listIndex] == MAX_RECENT_COUNT) {
+            halveStack(listIndex, blockBytes);
         }
+        recentBlocks[listIndex * MAX_RECENT_COUNT + recentCounts[listIndex]++] = block;
+    }
+
+    private void halveStack(int listIndex, int blockBytes) {
+        int endIndex = (listIndex + 1) * MAX_RECENT_COUNT;
+        for (int index = endIndex - MAX_RECENT_COUNT / 2; index < endIndex; index++) {
+            prefetchSink += getLong(recentBlocks[index] & -SLAB_BYTES);
+        }
+        for (int index = endIndex - MAX_RECENT_COUNT / 2; index < endIndex; index++) {
+            returnToSlab(recentBlocks[index], listIndex, blockBytes);
+        }
+        recentCounts[listIndex] = MAX_RECENT_COUNT / 2;
+    }
+
+    private void returnToSlab(long block, int listIndex, int blockBytes) {
         long slab = block & -SLAB_BYTES;
         int liveBytes = getInt(slab + LIVE_BYTES_OFFSET);
         setLong(block, getLong(slab + FREE_BLOCK_OFFSET));
