@@ -18,8 +18,10 @@ import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Two calls each hold a row that the other needs. The younger yields, before any hold timeout could end the cycle. */
+/** A call that holds one row and waits for another yields to older calls, before any hold timeout. */
 final class DeadlockScenarioTest {
     @AutoClose
     private final Scenario scenario = Scenario.startCluster();
@@ -52,6 +54,35 @@ final class DeadlockScenarioTest {
 
         assertTrue(oldest.isAnswered() && younger.isAnswered());
         assertEquals(List.of(3L, 3L), younger.awaitCounts());
+    }
+
+    /** HOME's calls overlap, and each holds the row while it waits for THIRD. A slow clock makes them look older. */
+    @ParameterizedTest(name = "ownerShardId={0}, homeClockOffsetMs={1}")
+    @CsvSource({"0, 0", "1, 0", "0, -5000", "1, -5000"})
+    void servesCallWhileAnotherShardKeepsClaimingItsRow(int ownerShardId, long homeClockOffsetMs) {
+        scenario.getLeader(HOME).getNode().setWallOffsetMs(homeClockOffsetMs);
+        CounterId busyCounter = scenario.getCounterId(ownerShardId, 0);
+        sendOverlappingCalls(busyCounter, 0, 100);
+        DirectCall call = scenario.sendCall(INCREMENT, OWNER, busyCounter);
+        sendOverlappingCalls(busyCounter, 100, 20);
+
+        assertTrue(call.isAnswered());
+    }
+
+    private void sendOverlappingCalls(CounterId busyCounter, int firstKey, int durationMs) {
+        for (CounterId counterId : scenario.getCounterIds(THIRD, firstKey, durationMs)) {
+            HeldFrames grants =
+                    network.holdFrames(frame -> frame.senderShardId() == THIRD && frame.hasMessage(Grant.class));
+            scenario.sendCall(INCREMENT, HOME, busyCounter, counterId);
+            scenario.cluster.runFor(1);
+            grants.dropFrames();
+            scenario.cluster
+                    .getEvents()
+                    .schedule(
+                            2 * EventQueue.MS,
+                            () -> grants.getFrames()
+                                    .forEach(frame -> network.deliverFrame(frame, frame.receiverNodeId())));
+        }
     }
 
     private void checkYoungerCallYields(int youngerShardId) {

@@ -59,6 +59,7 @@ final class CallPrefetcher {
         for (int index = 0; index < callCount && iterator.hasNext(); index++) {
             if (iterator.next() instanceof ClientCall call) {
                 sum += call.requestIdLow + (call.isValid() ? 1 : 0) + (call.nextWaitingCall == null ? 1 : 0);
+                sum += call.reservation == null ? 0 : call.reservation.prefetchRows();
             }
         }
         prefetchSink = sum;

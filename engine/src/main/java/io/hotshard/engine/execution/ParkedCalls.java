@@ -11,7 +11,6 @@ import io.hotshard.engine.transaction.LendableAccesses;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalInt;
@@ -27,12 +26,11 @@ final class ParkedCalls {
     private static final long MAX_DUE_CALL_BYTES = 16 * 1024 * 1024;
 
     private static final int UNCHARGED = Integer.MIN_VALUE;
-    private static final int MAX_SPARE_SLOTS = 16 * 1024;
 
     /** The state of one parked call. */
     private final class Slot extends Reservation {
         private @Nullable Call call;
-        private int index;
+
         private int byteCount;
 
         /** The shard against whose limit of parked bytes the call counts. */
@@ -55,12 +53,14 @@ final class ParkedCalls {
     }
 
     private final Loans loans;
-    /** The first callCount slots are in use, and the others are spare. */
+    /** Includes the spare slots. */
     private final List<Slot> slots = new ArrayList<>();
+
+    private final ArrayDeque<Slot> spareSlots = new ArrayDeque<>();
 
     private final ArrayDeque<Call> awakenedCalls = new ArrayDeque<>();
     private final Int2IntCounterMap parkedBytesByShardId = new Int2IntCounterMap(0);
-    private int callCount;
+
     private long parkedBytes;
     private long dueCallBytes;
 
@@ -69,11 +69,12 @@ final class ParkedCalls {
     }
 
     int getCallCount() {
-        return callCount;
+        return slots.size() - spareSlots.size();
     }
 
     List<Call> getCalls() {
-        return slots.subList(0, callCount).stream()
+        return slots.stream()
+                .filter(slot -> slot.call != null)
                 .map(slot -> Objects.requireNonNull(slot.call))
                 .toList();
     }
@@ -108,11 +109,11 @@ final class ParkedCalls {
 
     private void parkCall(Call call, RowKeys keys) {
         if (call.reservation == null) {
-            if (callCount == slots.size()) {
+            if (spareSlots.isEmpty()) {
                 slots.add(new Slot());
+                spareSlots.push(slots.getLast());
             }
-            Slot slot = slots.get(callCount);
-            slot.index = callCount++;
+            Slot slot = spareSlots.pop();
             slot.call = call;
             slot.byteCount = call.getParkedBytes();
             addParkedBytes(call, slot.byteCount);
@@ -153,11 +154,7 @@ final class ParkedCalls {
         addParkedBytes(call, -slot.byteCount);
         call.reservation = null;
         slot.call = null;
-        slots.get(--callCount).index = slot.index;
-        Collections.swap(slots, slot.index, callCount);
-        if (slots.size() > callCount + MAX_SPARE_SLOTS) {
-            slots.removeLast();
-        }
+        spareSlots.push(slot);
     }
 
     private boolean isShardFull(int shardId) {

@@ -209,6 +209,7 @@ final class Borrower {
     private void wakeCalls(OptimisticGroup group) {
         long contendedRowMask = group.findContendedRows(group.pendingRowMask);
         group.owner.removeRows(group, group.pendingRowMask);
+        group.prefetchReservations();
         for (Reservation reservation : group.reservations) {
             reservation.endWait();
             if ((reservation.groupRowMask & contendedRowMask) != 0) {

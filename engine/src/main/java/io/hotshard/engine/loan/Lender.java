@@ -152,6 +152,7 @@ final class Lender {
                     keys.getSecondKey(index));
         }
         rows.runPrefetches();
+        ownedRows.prefetchPartitions(keys);
     }
 
     private static boolean isRepetition(@Nullable Loan loan, ShardLink link, Acquire acquire) {
@@ -354,6 +355,7 @@ final class Lender {
     private void logLoan(Loan loan) {
         if (loan.rowMask == 0) {
             loansById.remove(loan.loanId);
+            ownedRows.removeLoan(loan);
             effects.deleteSystemRow(SystemTables.LOANS, loan.loanId, 0);
         } else {
             scratch.clear();

@@ -23,6 +23,10 @@ final class OptimisticGroup extends RowGroup {
     private @Nullable Grant grant;
     private int[] valueOffsets = NO_OFFSETS;
 
+    /** Written so that the compiler keeps the prefetching loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
+
     OptimisticGroup(RemoteOwner owner, long acquireNumber, int expectedRowCount) {
         super(owner, acquireNumber, CallTimestamps.NONE, expectedRowCount);
     }
@@ -34,6 +38,15 @@ final class OptimisticGroup extends RowGroup {
         reservations.add(reservation);
         reservation.group = this;
         reservation.groupRowMask = rowMask;
+    }
+
+    /** The reservations have left the processor's cache by the grant. In this short loop their misses overlap. */
+    void prefetchReservations() {
+        long sum = 0;
+        for (Reservation reservation : reservations) {
+            sum += reservation.groupRowMask + (reservation.isReady() ? 1 : 0);
+        }
+        prefetchSink = sum;
     }
 
     Grant getGrant() {

@@ -3,6 +3,7 @@ package io.hotshard.engine.loan;
 import io.hotshard.engine.batch.RowKey;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.LongFunction;
 import org.agrona.collections.Long2LongHashMap;
 import org.jspecify.annotations.Nullable;
@@ -23,6 +24,10 @@ final class OwnedRows {
 
     /** Each bucket is a doubly linked list. */
     private @Nullable OwnedRow[] rowsByTable = new OwnedRow[64];
+
+    /** Written so that the compiler keeps the prefetching loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
 
     OwnedRows(Lender lender, LongFunction<@Nullable Loan> loanFinder) {
         this.loanFinder = loanFinder;
@@ -82,6 +87,15 @@ final class OwnedRows {
         }
     }
 
+    /** Loads the partitions' entries into the processor's cache. In this short loop their misses overlap. */
+    void prefetchPartitions(RowKeys keys) {
+        long sum = 0;
+        for (int index = 0; index < keys.getKeyCount(); index++) {
+            sum += loanIdsByPartition.get(keys.getPartitionHash(index));
+        }
+        prefetchSink = sum;
+    }
+
     void removeLoan(Loan loan) {
         for (long mask = loan.indexedRowMask; mask != 0; mask &= mask - 1) {
             loanIdsByPartition.remove(loan.keys.getPartitionHash(Long.numberOfTrailingZeros(mask)));
@@ -119,7 +133,9 @@ final class OwnedRows {
 
     private @Nullable Loan findIndexedLoan(long partitionHash) {
         long loanId = loanIdsByPartition.isEmpty() ? NO_LOAN_ID : loanIdsByPartition.get(partitionHash);
-        return loanId == NO_LOAN_ID ? null : loanFinder.apply(loanId);
+        return loanId == NO_LOAN_ID
+                ? null
+                : Objects.requireNonNull(loanFinder.apply(loanId), "an ended loan is still indexed");
     }
 
     private OwnedRow addRow(RowKeys keys, int index) {

@@ -8,13 +8,14 @@ import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A hash table of {@link TrackedRow}s by key. The rows are its nodes, and are pooled, so it allocates only to grow. */
+/** A hash table of {@link TrackedRow}s by key. The rows are its nodes, and are pooled, so it allocates only to resize. */
 final class RowTable<R extends TrackedRow> {
+    private static final int MIN_BUCKET_COUNT = 64;
     private static final int MAX_SPARE_ROWS = 32 * 1024;
 
     private final Supplier<R> rowFactory;
     private final ArrayDeque<R> spareRows = new ArrayDeque<>();
-    private @Nullable TrackedRow[] buckets = new TrackedRow[64];
+    private @Nullable TrackedRow[] buckets = new TrackedRow[MIN_BUCKET_COUNT];
     private int rowCount;
 
     RowTable(Supplier<R> rowFactory) {
@@ -50,9 +51,7 @@ final class RowTable<R extends TrackedRow> {
     /** The key must be absent. The row's other fields are as they were at its last {@link #removeRow}. */
     R addRow(RowKeys keys, int index) {
         if (4 * rowCount == buckets.length) {
-            List<R> rows = listRows();
-            buckets = new TrackedRow[2 * buckets.length];
-            rows.forEach(this::linkRow);
+            resizeTable(2 * buckets.length);
         }
         R row = spareRows.isEmpty() ? rowFactory.get() : spareRows.pop();
         row.partitionHash = keys.getPartitionHash(index);
@@ -76,6 +75,10 @@ final class RowTable<R extends TrackedRow> {
             previous.nextInBucket = row.nextInBucket;
         }
         rowCount--;
+        if (buckets.length > MIN_BUCKET_COUNT && 32 * rowCount < buckets.length) {
+            // Every access of a lendable row probes this table, so after a burst it should fit the cache again.
+            resizeTable(buckets.length / 2);
+        }
         if (spareRows.size() < MAX_SPARE_ROWS) {
             spareRows.push(row);
         }
@@ -90,6 +93,12 @@ final class RowTable<R extends TrackedRow> {
             }
         }
         return rows;
+    }
+
+    private void resizeTable(int bucketCount) {
+        List<R> rows = listRows();
+        buckets = new TrackedRow[bucketCount];
+        rows.forEach(this::linkRow);
     }
 
     private void linkRow(R row) {
