@@ -220,7 +220,7 @@ public final class ShardEngine implements StateMachine {
 
     public EngineStatistics getStatistics() {
         return new EngineStatistics(
-                queue.getQueuedCallCount() + queue.countSenderBacklog(),
+                queue.getBacklogCallCount(),
                 leader == null ? 0 : leader.getParkedCallCount(),
                 leader == null ? 0 : leader.getLoans().countLentRows(),
                 leader == null ? 0 : leader.getLoans().countBorrowedRows(),

@@ -8,22 +8,31 @@ import io.hotshard.api.codec.ByteWriter;
  * What the receiver of a stream of calls tells its sender in every {@link ReplyFrame}. Each status replaces the last.
  *
  * <pre>
- * busy:1 ackedSequence:4 highCredit:4 normalCredit:4 timeNs:8 intervalUs:4
+ * busy:1 largeBacklog:1 ackedSequence:4 highCredit:4 normalCredit:4 timeNs:8 intervalUs:4 serviceDurationMs:4
  * </pre>
  *
  * @param busy whether the sender must await an acknowledgement before it sends again
+ * @param largeBacklog whether many calls wait at the receiver and all its senders together
  * @param ackedSequence the last {@link CallFrame} received, or 0 if the receiver has no stream with the sender
  * @param highCredit the number of HIGH calls that frames after ackedSequence may hold
  * @param normalCredit the same for NORMAL calls
  * @param timeNs the receiver's monotonic time
  * @param intervalUs the usual time between two answers
+ * @param serviceDurationMs how long the receiver has been serving calls without a stall
  */
 public record StreamStatus(
-        boolean busy, int ackedSequence, int highCredit, int normalCredit, long timeNs, int intervalUs) {
+        boolean busy,
+        boolean largeBacklog,
+        int ackedSequence,
+        int highCredit,
+        int normalCredit,
+        long timeNs,
+        int intervalUs,
+        int serviceDurationMs) {
 
-    public static final StreamStatus NONE = new StreamStatus(false, 0, 0, 0, 0, 0);
+    public static final StreamStatus NONE = new StreamStatus(false, false, 0, 0, 0, 0, 0, 0);
 
-    static final int ENCODED_BYTES = 1 + 4 * Integer.BYTES + Long.BYTES;
+    static final int ENCODED_BYTES = 2 + 5 * Integer.BYTES + Long.BYTES;
 
     public int getCredit(Priority priority) {
         return priority == Priority.HIGH ? highCredit : normalCredit;
@@ -31,20 +40,24 @@ public record StreamStatus(
 
     void encode(ByteWriter writer) {
         writer.writeBoolean(busy);
+        writer.writeBoolean(largeBacklog);
         writer.writeInt(ackedSequence);
         writer.writeInt(highCredit);
         writer.writeInt(normalCredit);
         writer.writeLong(timeNs);
         writer.writeInt(intervalUs);
+        writer.writeInt(serviceDurationMs);
     }
 
     static StreamStatus decode(ByteReader reader) {
         return new StreamStatus(
                 reader.readBoolean(),
+                reader.readBoolean(),
                 reader.readInt(),
                 reader.readInt(),
                 reader.readInt(),
                 reader.readLong(),
+                reader.readInt(),
                 reader.readInt());
     }
 }

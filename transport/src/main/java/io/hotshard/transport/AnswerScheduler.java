@@ -13,12 +13,17 @@ import java.util.Set;
 final class AnswerScheduler {
     static final long MAX_ACK_DELAY_NS = 10_000_000;
     static final int ANSWERS_PER_INTERVAL = 64;
+    /** Packets take their CPU time from the executor, so a backlog lowers their rate, by up to this factor. */
+    private static final int MAX_SLOWDOWN = 4;
+    /** The smallest machine sends this often without stalls. */
+    private static final long MAX_SPACING_NS = 250_000;
     /** The unused answers of this period remain available, so that only a sustained rate is limited. */
     private static final long MAX_SAVED_NS = 100_000_000;
     /** So many replies fill their packets, and gain nothing by waiting. */
     private static final int FULL_ANSWER_BYTES = 64 * 1024;
 
     private final int shardId;
+    private final ServiceTimer serviceTimer;
     private final Set<InboundStream<?>> dueStreams = new LinkedHashSet<>();
     private final Set<InboundStream<?>> fullStreams = new LinkedHashSet<>();
     private final Set<InboundStream<?>> streamsAwaitingCommit = new LinkedHashSet<>();
@@ -26,15 +31,21 @@ final class AnswerScheduler {
     private final Set<InboundStream<?>> streamsAwaitingDeadline = new LinkedHashSet<>();
 
     private long intervalNs;
+    private boolean largeBacklog;
     /** Each answer advances it by its share of the interval, and none leaves while it is in the future. */
     private long nextAnswerNs = Long.MIN_VALUE;
 
-    AnswerScheduler(int shardId) {
+    AnswerScheduler(int shardId, ServiceTimer serviceTimer) {
+        this.serviceTimer = serviceTimer;
         this.shardId = shardId;
     }
 
     void setIntervalNs(long value) {
         intervalNs = value;
+    }
+
+    void setLargeBacklog(boolean value) {
+        largeBacklog = value;
     }
 
     void scheduleNow(InboundStream<?> stream) {
@@ -71,7 +82,7 @@ final class AnswerScheduler {
             sendAnswer(removeFirst(fullStreams), false, nowNs);
         }
         nextAnswerNs = Math.max(nextAnswerNs, nowNs - MAX_SAVED_NS);
-        long spacingNs = intervalNs / ANSWERS_PER_INTERVAL;
+        long spacingNs = computeSpacingNs(nowNs);
         boolean limited = nextAnswerNs + dueStreams.size() * spacingNs > nowNs;
         for (; !dueStreams.isEmpty() && nextAnswerNs <= nowNs; nextAnswerNs += spacingNs) {
             sendAnswer(removeFirst(dueStreams), limited, nowNs);
@@ -85,6 +96,11 @@ final class AnswerScheduler {
         while (!dueStreams.isEmpty()) {
             sendAnswer(removeFirst(dueStreams), false, nowNs);
         }
+    }
+
+    private long computeSpacingNs(long nowNs) {
+        long slowdown = 1 + serviceTimer.getBacklogDurationNs(nowNs) / MAX_ACK_DELAY_NS;
+        return Math.min(MAX_SPACING_NS, intervalNs / ANSWERS_PER_INTERVAL * Math.min(MAX_SLOWDOWN, slowdown));
     }
 
     private void expireDeadlines(long timeNs) {
@@ -105,7 +121,9 @@ final class AnswerScheduler {
         fullStreams.remove(stream);
         streamsAwaitingCommit.remove(stream);
         streamsAwaitingDeadline.remove(stream);
-        stream.sendAnswer(shardId, stream.issueStatus(busy, intervalNs, nowNs));
+        stream.sendAnswer(
+                shardId,
+                stream.issueStatus(busy, largeBacklog, intervalNs, serviceTimer.getServiceDurationNs(nowNs), nowNs));
     }
 
     private static InboundStream<?> removeFirst(Set<InboundStream<?>> streams) {

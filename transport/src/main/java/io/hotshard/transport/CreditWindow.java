@@ -8,6 +8,8 @@ package io.hotshard.transport;
  */
 final class CreditWindow {
     static final long TARGET_DELAY_NS = 25_000_000;
+    /** The weight of earlier measurements, without which one turn just after an answer would open the window wide. */
+    private static final long HISTORY_NS = TARGET_DELAY_NS / 4;
     /** Added to every window, which lets those of competing streams converge. */
     private static final int MIN_WINDOW_CALLS = 2;
 
@@ -21,6 +23,9 @@ final class CreditWindow {
     private int servedCallCount;
     private long waitStartNs;
     private long waitedNs;
+    private long lastServiceDurationNs;
+    private double sampledCallCount;
+    private long sampledWaitNs;
 
     boolean hasQueuedCalls() {
         return queuedCallCount > 0;
@@ -48,15 +53,26 @@ final class CreditWindow {
     }
 
     /** Ends a measurement, and returns the number of further calls that the sender may send. */
-    int issueCredit(long nowNs) {
+    int issueCredit(long serviceDurationNs, long nowNs) {
         accumulateWait(nowNs);
-        if (servedCallCount > 0) {
-            long callCount = MIN_WINDOW_CALLS + servedCallCount * TARGET_DELAY_NS / Math.max(1, waitedNs);
-            windowCallCount = (int) Math.min(MAX_WINDOW_CALLS, callCount);
+        // A window that has shrunk is reached gradually, since a sender without credit delays all its partitions.
+        int minCredit = servedCallCount / 4;
+        boolean starved = waitedNs > TARGET_DELAY_NS && serviceDurationNs > lastServiceDurationNs;
+        lastServiceDurationNs = serviceDurationNs;
+        if (servedCallCount > 0 || starved) {
+            // A stall says nothing about the capacity.
+            sampledWaitNs += Math.min(waitedNs, serviceDurationNs + HISTORY_NS);
+            sampledCallCount += servedCallCount;
             servedCallCount = 0;
             waitedNs = 0;
+            double callsPerNs = sampledCallCount / Math.max(1, sampledWaitNs);
+            windowCallCount = (int) Math.min(MAX_WINDOW_CALLS, MIN_WINDOW_CALLS + callsPerNs * TARGET_DELAY_NS);
+            if (sampledWaitNs > HISTORY_NS) {
+                sampledWaitNs = HISTORY_NS;
+                sampledCallCount = callsPerNs * HISTORY_NS;
+            }
         }
-        int credit = Math.max(0, windowCallCount - queuedCallCount);
+        int credit = Math.max(minCredit, windowCallCount - queuedCallCount);
         if (credit > 0) {
             permittedCallCount = Math.max(permittedCallCount, credit);
         }

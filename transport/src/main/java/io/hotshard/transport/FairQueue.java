@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  * connections that hold less than an equal share of the first.
  */
 final class FairQueue<C extends StreamConnection> {
+    /** A connection keeps the head of the queue for this many calls, so that small frames do not lower its share. */
+    private static final int QUANTUM_CALLS = 32;
+
     private static final int RETRY_DELAY_MS = 50;
     private static final byte[] QUEUE_FULL = encodeRefusal("the shard's queue is full");
     private static final byte[] REPLIES_UNREAD = encodeRefusal("the connection has too many unread replies");
@@ -28,6 +31,7 @@ final class FairQueue<C extends StreamConnection> {
         final C connection;
         final ArrayDeque<QueuedFrame<C>> frames = new ArrayDeque<>(2);
         long byteCount;
+        int quantumCallCount;
 
         Backlog(C connection) {
             this.connection = connection;
@@ -135,13 +139,17 @@ final class FairQueue<C extends StreamConnection> {
         Backlog<C> backlog = turnOrder.removeFirst();
         QueuedFrame<C> frame = backlog.frames.getFirst();
         frame.remainingCallCount -= callCount;
+        backlog.quantumCallCount += callCount;
         addToSize(backlog, -callCount, frame.remainingCallCount == 0 ? -frame.byteCount : 0);
         if (frame.remainingCallCount == 0) {
             onFrameRemoved.accept(backlog.frames.removeFirst());
         }
         if (backlog.frames.isEmpty()) {
             backlogsByConnection.remove(backlog.connection);
+        } else if (backlog.quantumCallCount < QUANTUM_CALLS) {
+            turnOrder.addFirst(backlog);
         } else {
+            backlog.quantumCallCount %= QUANTUM_CALLS;
             turnOrder.add(backlog);
         }
         return callCount;

@@ -46,6 +46,13 @@ final class InboundStream<C extends StreamConnection> {
         return backlogCallCount;
     }
 
+    /** Sets the number of calls that wait at the sender, and returns its change. */
+    int replaceBacklog(int callCount) {
+        int change = Math.max(0, callCount) - backlogCallCount;
+        backlogCallCount += change;
+        return change;
+    }
+
     int getUnackedCallCount() {
         return unackedCallCount;
     }
@@ -75,7 +82,6 @@ final class InboundStream<C extends StreamConnection> {
     void recordArrival(CallFrame calls, int callCount, long nowNs) {
         lastArrivalNs = nowNs;
         unackedCallCount += callCount;
-        backlogCallCount = Math.max(0, calls.getBacklogCallCount());
         if (calls.getSequence() != 0) {
             lastSequence = calls.getSequence();
         }
@@ -89,17 +95,19 @@ final class InboundStream<C extends StreamConnection> {
         }
     }
 
-    StreamStatus issueStatus(boolean busy, long intervalNs, long nowNs) {
+    StreamStatus issueStatus(boolean busy, boolean largeBacklog, long intervalNs, long serviceDurationNs, long nowNs) {
         unackedCallCount = 0;
         lastAnswerNs = nowNs;
         creditWithheld = hasQueuedCalls();
         return new StreamStatus(
                 busy || creditWithheld,
+                largeBacklog,
                 lastSequence,
-                highWindow.issueCredit(nowNs),
-                normalWindow.issueCredit(nowNs),
+                highWindow.issueCredit(serviceDurationNs, nowNs),
+                normalWindow.issueCredit(serviceDurationNs, nowNs),
                 nowNs,
-                (int) (intervalNs / 1000));
+                (int) (intervalNs / 1000),
+                (int) Math.min(Integer.MAX_VALUE, serviceDurationNs / 1_000_000));
     }
 
     void sendAnswer(int shardId, StreamStatus status) {

@@ -4,6 +4,7 @@ import io.hotshard.api.Priority;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.ReplyFrame;
+import io.hotshard.protocol.StreamStatus;
 import java.util.IdentityHashMap;
 import java.util.function.IntPredicate;
 
@@ -22,22 +23,26 @@ public final class StreamReceiver<C extends StreamConnection> {
     /** A new leader ignores priorities for this long. The retries that it gets have already waited through an outage. */
     private static final long ARRIVAL_ORDER_PERIOD_NS = 500_000_000;
 
+    private static final int LARGE_BACKLOG_CALLS = 10_000;
     private static final long SWEEP_INTERVAL_NS = 100_000_000;
 
     private final IntPredicate isHighPriority;
+    private final ServiceTimer serviceTimer = new ServiceTimer();
     private final AnswerScheduler answers;
     private final QueueTotals totals;
     private final PriorityQueues<C> highPriority;
     private final PriorityQueues<C> normalPriority;
     private final IdentityHashMap<C, InboundStream<C>> streamsByConnection = new IdentityHashMap<>();
     private int consecutiveHighPriorityTurns;
+    private long senderBacklogCallCount;
+    private boolean largeDownstreamBacklog;
     private long lastSweepNs;
     private long arrivalOrderEndNs = Long.MIN_VALUE;
 
     /** isHighPriority tests a function ID. */
     public StreamReceiver(int shardId, long maxQueuedBytes, IntPredicate isHighPriority) {
         this.isHighPriority = isHighPriority;
-        this.answers = new AnswerScheduler(shardId);
+        this.answers = new AnswerScheduler(shardId, serviceTimer);
         this.totals = new QueueTotals(maxQueuedBytes, answers);
         this.highPriority = new PriorityQueues<>(totals);
         this.normalPriority = new PriorityQueues<>(totals);
@@ -55,13 +60,9 @@ public final class StreamReceiver<C extends StreamConnection> {
         return totals.queuedCallCount;
     }
 
-    /** Returns the calls that wait for credit at the active senders, as they last reported. */
-    public int countSenderBacklog() {
-        long callCount = streamsByConnection.values().stream()
-                .filter(this::isActive)
-                .mapToLong(InboundStream::getBacklogCallCount)
-                .sum();
-        return (int) Math.min(callCount, Integer.MAX_VALUE / 2);
+    /** Returns the queued calls plus those that wait for credit at the senders, as they last reported. */
+    public int getBacklogCallCount() {
+        return (int) Math.min(Integer.MAX_VALUE, totals.queuedCallCount + senderBacklogCallCount);
     }
 
     public long getRefusedCallCount() {
@@ -73,6 +74,11 @@ public final class StreamReceiver<C extends StreamConnection> {
         answers.setIntervalNs(intervalNs);
     }
 
+    /** Makes a relay pass on the leader's {@link StreamStatus#largeBacklog}. */
+    public void setLargeDownstreamBacklog(boolean value) {
+        largeDownstreamBacklog = value;
+    }
+
     public void startTerm(long nowNs) {
         arrivalOrderEndNs = nowNs + ARRIVAL_ORDER_PERIOD_NS;
     }
@@ -81,6 +87,7 @@ public final class StreamReceiver<C extends StreamConnection> {
     public void offerFrame(C connection, byte[] frame, long nowNs) {
         InboundStream<C> stream = ensureStream(connection, nowNs);
         QueuedFrame<C> queued = new QueuedFrame<>(stream, frame, nowNs);
+        senderBacklogCallCount += stream.replaceBacklog(queued.calls.getBacklogCallCount());
         stream.recordArrival(queued.calls, queued.remainingCallCount, nowNs);
         if (queued.calls.getSequence() != 0) {
             scheduleAcknowledgement(stream, nowNs);
@@ -100,7 +107,9 @@ public final class StreamReceiver<C extends StreamConnection> {
 
     /** Does the same for a priority that {@link #hasCalls has calls}. */
     public int serveTurn(Priority priority, int maxCallCount, long nowNs, CallHandler<C> handler) {
-        return getQueues(priority).serveTurn(maxCallCount, nowNs, handler);
+        int callCount = getQueues(priority).serveTurn(maxCallCount, nowNs, handler);
+        serviceTimer.recordTurn(isEmpty(), nowNs);
+        return callCount;
     }
 
     /** Adds a reply that is safe to reveal to connection's next answer. */
@@ -141,7 +150,7 @@ public final class StreamReceiver<C extends StreamConnection> {
 
     /** A sender of a single call is unlikely to have another before the reply, which then saves a packet. */
     private void scheduleAcknowledgement(InboundStream<C> stream, long nowNs) {
-        if (stream.getUnackedCallCount() > 1) {
+        if (stream.getUnackedCallCount() > 1 || stream.getBacklogCallCount() > 0) {
             answers.scheduleAtCommit(stream, nowNs);
         } else {
             answers.scheduleAtDeadline(stream, nowNs);
@@ -172,11 +181,13 @@ public final class StreamReceiver<C extends StreamConnection> {
         lastSweepNs = nowNs;
         highPriority.removeEmptyQueues();
         normalPriority.removeEmptyQueues();
+        for (InboundStream<C> stream : streamsByConnection.values()) {
+            if (nowNs - stream.lastArrivalNs > StreamSender.ANSWER_TIMEOUT_NS) {
+                senderBacklogCallCount += stream.replaceBacklog(0);
+            }
+        }
         streamsByConnection.values().removeIf(stream -> stream.isExpired(nowNs));
-    }
-
-    private boolean isActive(InboundStream<C> stream) {
-        return lastSweepNs - stream.lastArrivalNs <= SWEEP_INTERVAL_NS;
+        answers.setLargeBacklog(largeDownstreamBacklog || getBacklogCallCount() >= LARGE_BACKLOG_CALLS);
     }
 
     private PriorityQueues<C> getQueues(Priority priority) {

@@ -26,7 +26,8 @@ public final class StreamSender {
     /** The receiver's clock is assumed to lose at most one part in this many against the sender's. */
     private static final int CLOCK_DRIFT_DIVISOR = 64;
 
-    private static final StreamStatus INITIAL_STATUS = new StreamStatus(false, 0, INITIAL_CREDIT, INITIAL_CREDIT, 0, 0);
+    private static final StreamStatus INITIAL_STATUS =
+            new StreamStatus(false, false, 0, INITIAL_CREDIT, INITIAL_CREDIT, 0, 0, 0);
 
     private record SentFrame(int sequence, int burstNumber, Priority priority, int callCount) {}
 
@@ -71,6 +72,11 @@ public final class StreamSender {
     /** Returns the number of calls of priority that may be sent. */
     public int getCredit(Priority priority) {
         return Math.max(0, status.getCredit(priority) - unackedCallCountsByPriority[priority.ordinal()]);
+    }
+
+    /** Returns the last status since {@link #reset}. */
+    public StreamStatus getStatus() {
+        return status;
     }
 
     /** Starts a group of frames that leave together. */

@@ -2,6 +2,7 @@ package io.hotshard.client.core;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.hotshard.protocol.StreamStatus;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -19,10 +20,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class CallQueue {
     private static final long MAX_WAIT_NS = MILLISECONDS.toNanos(1_000);
+    /** The usual cause of a small backlog is uncompiled code, after which it is cleared at once. */
+    private static final long SMALL_BACKLOG_MAX_WAIT_NS = MILLISECONDS.toNanos(5_000);
+
     private static final long OVERLOAD_WAIT_NS = MILLISECONDS.toNanos(100);
-    /** A shard that accepts no call for this long is stalled or has no leader. */
-    private static final long MIN_OUTAGE_NS = MILLISECONDS.toNanos(500);
-    /** A call that has waited is sent only if as much time remains for its reply, or else this much. */
+    /** A call that has waited is sent only if four times as long remains for its reply, or else this much. */
     private static final long MAX_REPLY_ALLOWANCE_NS = MILLISECONDS.toNanos(500);
 
     /** Empty while there is a backlog. */
@@ -32,10 +34,9 @@ final class CallQueue {
     private final Queue<Queue<PendingCall<?>>> turnOrder = new ArrayDeque<>();
     private int callCount;
     private int peakCallCount;
-    private boolean growing;
+    private long overloadThresholdNs;
     private boolean overloaded;
-    private long lastServiceNs;
-    private long serviceStartNs;
+    private long serviceDurationNs;
 
     int getCallCount() {
         return callCount;
@@ -51,13 +52,11 @@ final class CallQueue {
         }
     }
 
-    /** Reports that there is credit for a burst. */
-    void beginBurst(long nowNs) {
-        if (!isServed(nowNs)) {
-            serviceStartNs = nowNs;
-        }
-        lastServiceNs = nowNs;
-        growing = callCount > peakCallCount;
+    /** Reports that status has credit for a burst. */
+    void beginBurst(StreamStatus status) {
+        serviceDurationNs = MILLISECONDS.toNanos(status.serviceDurationMs());
+        long maxWaitNs = status.largeBacklog() ? MAX_WAIT_NS : SMALL_BACKLOG_MAX_WAIT_NS;
+        overloadThresholdNs = callCount > peakCallCount ? maxWaitNs : Long.MAX_VALUE;
         peakCallCount = Math.max(peakCallCount, callCount);
     }
 
@@ -66,9 +65,9 @@ final class CallQueue {
     PendingCall<?> findNextCall(long nowNs, Queue<PendingCall<?>> refusedCalls) {
         while (!turnOrder.isEmpty()) {
             PendingCall<?> call = turnOrder.element().element();
-            long waitNs = nowNs - (overloaded ? call.queuedNs : Math.max(call.queuedNs, serviceStartNs));
-            overloaded |= growing && waitNs > MAX_WAIT_NS;
-            boolean tooLate = call.deadlineNs - nowNs < Math.min(waitNs, MAX_REPLY_ALLOWANCE_NS);
+            long waitNs = Math.min(nowNs - call.queuedNs, serviceDurationNs);
+            overloaded |= waitNs > overloadThresholdNs;
+            boolean tooLate = call.deadlineNs - nowNs < Math.min(4 * waitNs, MAX_REPLY_ALLOWANCE_NS);
             if (!tooLate && !(overloaded && waitNs > OVERLOAD_WAIT_NS)) {
                 return call;
             }
@@ -102,8 +101,8 @@ final class CallQueue {
     }
 
     /** Treats a backlog as overload, unless an outage is its cause. */
-    void markOverloaded(long nowNs) {
-        overloaded |= !turnOrder.isEmpty() && isServed(nowNs);
+    void markOverloaded(StreamStatus status) {
+        overloaded |= !turnOrder.isEmpty() && MILLISECONDS.toNanos(status.serviceDurationMs()) > OVERLOAD_WAIT_NS;
     }
 
     /** Moves the calls that match filter to removedCalls. */
@@ -115,10 +114,6 @@ final class CallQueue {
         turnOrder.removeIf(Queue::isEmpty);
         backlogsByPartition.values().removeIf(Queue::isEmpty);
         callCount -= removedCalls.size() - initialSize;
-    }
-
-    private boolean isServed(long nowNs) {
-        return nowNs - lastServiceNs < MIN_OUTAGE_NS;
     }
 
     private void addToBacklog(PendingCall<?> call) {

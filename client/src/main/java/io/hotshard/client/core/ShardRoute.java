@@ -89,8 +89,8 @@ final class ShardRoute {
         queuesByPriority.forEach(queue -> queue.removeCalls(filter, removedCalls));
     }
 
-    void markOverloaded(long nowNs) {
-        getQueue(Priority.NORMAL).markOverloaded(nowNs);
+    void markOverloaded() {
+        getQueue(Priority.NORMAL).markOverloaded(stream.getStatus());
     }
 
     void receiveStatus(NodeConnection node, StreamStatus status, long nowNs) {
@@ -197,7 +197,7 @@ final class ShardRoute {
         sendOverdueCalls(leader, nowNs);
         for (Priority priority : PRIORITIES) {
             if (countSendableCalls(priority) > 0) {
-                getQueue(priority).beginBurst(nowNs);
+                getQueue(priority).beginBurst(stream.getStatus());
             }
         }
         PendingCall<?> call = selectNextCall(nowNs);

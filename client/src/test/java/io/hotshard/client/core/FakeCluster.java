@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** A client and three scripted nodes on simulated time. One node leads all shards. */
@@ -56,7 +57,8 @@ final class FakeCluster implements Connector, Clock {
             Message message) {
         void sendReply(byte[] reply) {
             ByteWriter frame = new ByteWriter();
-            ReplyFrame.writeHeader(frame, shardId, new StreamStatus(false, sequence, CREDIT, CREDIT, timeNs, 0));
+            ReplyFrame.writeHeader(
+                    frame, shardId, new StreamStatus(false, false, sequence, CREDIT, CREDIT, timeNs, 0, 0));
             ReplyFrame.writeReply(frame, callId, reply, reply.length);
             connection.sendToClient(frame.toByteArray());
         }
@@ -106,6 +108,9 @@ final class FakeCluster implements Connector, Clock {
     final List<FakeConnection> connections = new ArrayList<>();
     /** Returns the leader's reply, or null for none. */
     Function<Attempt, byte[]> leaderScript = Attempt::encodeEcho;
+
+    /** Gets each CALLS frame that reaches a node. */
+    BiConsumer<FakeConnection, byte[]> callReceiver = FakeConnection::answerCalls;
 
     Directory directory = createDirectory(1, RangeMap.divideEqually(1));
     String acceptedToken = TOKEN;
@@ -250,7 +255,7 @@ final class FakeCluster implements Connector, Clock {
             if (nodeStates[nodeId] == NodeState.DOWN) {
                 closeFromNode();
             } else if (type == FrameType.CALLS) {
-                answerCalls(frame);
+                callReceiver.accept(this, frame);
             } else if (type == FrameType.HELLO
                     && !Hello.decodeFrame(frame).token().equals(acceptedToken)) {
                 ByteWriter writer = new ByteWriter();

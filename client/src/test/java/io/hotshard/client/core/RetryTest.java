@@ -12,6 +12,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Limits;
 import io.hotshard.api.Outcome;
+import io.hotshard.client.EchoApplication;
 import io.hotshard.client.EchoApplication.Message;
 import io.hotshard.client.core.FakeCluster.Attempt;
 import io.hotshard.client.core.FakeCluster.Completion;
@@ -131,6 +132,28 @@ class RetryTest {
         Completion call = cluster.submitCall(1);
         cluster.advanceMs(3_020);
         assertNotNull(call.result);
+    }
+
+    @Test
+    void acceptsLateResultOfRepeatedAttempt() {
+        cluster.leaderScript = attempt -> null;
+        Completion call = cluster.submitCall(1);
+        cluster.advanceMs(3_020);
+        assertEquals(2, cluster.attempts.size());
+        cluster.attempts.get(0).sendReply(cluster.attempts.get(0).encodeEcho());
+        cluster.advanceMs(1);
+        assertNotNull(call.result);
+    }
+
+    @Test
+    void retriesHighPriorityCallAfterOthersExhaustedTheirBudget() {
+        cluster.leaderScript = attempt -> encodeError(ErrorCode.OVERLOADED, Outcome.NOT_APPLIED);
+        Completion urgentCall = cluster.submitCall(EchoApplication.URGENT_ECHO, new Message(1, ""), 10_000);
+        cluster.submitCalls(3 * RetryBudget.BURST_RETRIES);
+        cluster.advanceMs(50);
+        cluster.leaderScript = Attempt::encodeEcho;
+        cluster.advanceMs(500);
+        assertNotNull(urgentCall.result);
     }
 
     @Test

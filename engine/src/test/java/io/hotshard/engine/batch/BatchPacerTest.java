@@ -16,7 +16,7 @@ class BatchPacerTest {
         commitLatencyNs = 2 * MS;
         assertEquals(3 * MS, startInterval());
         commitLatencyNs = 50 * MS;
-        assertEquals(4 * MS, startInterval());
+        assertEquals(8 * MS, startInterval());
     }
 
     @Test

@@ -82,7 +82,7 @@ final class CallForwarder implements CallHandler<StreamConnection> {
         }
         byte[] bytes = frame.toByteArray();
         CallFrame.setTimeoutMs(bytes, (int) Math.max(1, (frameDeadlineNs - nowNs) / 1_000_000));
-        sender.stampFrame(bytes, priority, callCount, receiver.getQueuedCallCount());
+        sender.stampFrame(bytes, priority, callCount, receiver.getBacklogCallCount());
         return bytes;
     }
 }

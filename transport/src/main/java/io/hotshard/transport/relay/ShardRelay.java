@@ -126,6 +126,7 @@ final class ShardRelay {
             tracker.restartWait(nowNs);
             sender.receiveStatus(replies.getStatus(), nowNs);
             if (replies.getStatus().ackedSequence() != 0) {
+                receiver.setLargeDownstreamBacklog(replies.getStatus().largeBacklog());
                 reviewClients(frame.hasCrowd(), nowNs);
                 receiver.setIntervalNs(Math.max(replies.getStatus().intervalUs() * 1000L, minAnswerIntervalNs));
             }

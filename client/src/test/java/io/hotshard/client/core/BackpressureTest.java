@@ -1,0 +1,286 @@
+package io.hotshard.client.core;
+
+import static io.hotshard.client.EchoApplication.ECHO;
+import static io.hotshard.client.EchoApplication.URGENT_ECHO;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Outcome;
+import io.hotshard.api.Result;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.client.EchoApplication;
+import io.hotshard.client.EchoApplication.Message;
+import io.hotshard.client.core.FakeCluster.FakeConnection;
+import io.hotshard.protocol.CallFrame;
+import io.hotshard.transport.StreamConnection;
+import io.hotshard.transport.StreamReceiver;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntConsumer;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Connects clients to a real receiver on simulated time. Its executor serves and commits callsPerMs each millisecond. */
+final class BackpressureTest {
+    private static final long MS = 1_000_000;
+    private static final int CALLS_PER_MS = 100;
+    private static final byte[] REPLY = EchoApplication.encodeReply(new Message(0, ""));
+
+    private record NodeSide(FakeConnection connection) implements StreamConnection {
+        @Override
+        public void sendFrame(byte[] frame) {
+            connection.sendToClient(frame);
+        }
+
+        @Override
+        public boolean isWritable() {
+            return true;
+        }
+    }
+
+    /** The calls of one function to partitionCount partitions, and how they ended. */
+    private final class CallGroup {
+        final TransactionFunction<Message, Message> function;
+        final int partitionCount;
+        int submittedCount;
+        int resultCount;
+        int refusedCount;
+        long maxLatencyMs;
+
+        CallGroup(TransactionFunction<Message, Message> function, int partitionCount) {
+            this.function = function;
+            this.partitionCount = partitionCount;
+        }
+
+        void submitCalls(int clientIndex, int callCount) {
+            long startNs = nowNs;
+            CallCallback<Result<Message>> callback = new CallCallback<>() {
+                @Override
+                public void handleResult(Result<Message> result) {
+                    resultCount++;
+                    maxLatencyMs = Math.max(maxLatencyMs, (nowNs - startNs) / MS);
+                }
+
+                @Override
+                public void handleError(CallException error) {
+                    assertEquals(ErrorCode.OVERLOADED, error.getErrorCode());
+                    assertEquals(Outcome.NOT_APPLIED, error.getOutcome());
+                    refusedCount++;
+                }
+            };
+            ClientCore client = clients.get(clientIndex % clients.size()).client;
+            for (int count = 0; count < callCount; count++) {
+                Message message = new Message(partitionCount + submittedCount++ % partitionCount, "");
+                client.submitCall(function, message, null, timeoutMs * MS, callback);
+            }
+        }
+
+        void resetCounts() {
+            resultCount = 0;
+            refusedCount = 0;
+            maxLatencyMs = 0;
+        }
+    }
+
+    private final StreamReceiver<NodeSide> receiver =
+            new StreamReceiver<>(0, 8 << 20, functionId -> functionId == URGENT_ECHO.getId());
+    private final Map<FakeConnection, NodeSide> nodeSides = new HashMap<>();
+    private final List<FakeCluster> clients = new ArrayList<>();
+    private final CallGroup hot = new CallGroup(ECHO, 1);
+    private final CallGroup urgent = new CallGroup(URGENT_ECHO, 1);
+    private final CallGroup other = new CallGroup(ECHO, 500);
+    private int callsPerMs = CALLS_PER_MS;
+    private int timeoutMs = 10_000;
+    private int remainingCallCount;
+    private long nowNs;
+
+    @ParameterizedTest(name = "{0} calls per ms")
+    @CsvSource({"120,6500", "200,2500", "1000,1500"})
+    void boundsDelayUnderOverloadAndRecovers(int offeredPerMs, int detectionMs) {
+        createClients(16);
+        IntConsumer overload = ms -> hot.submitCalls(ms, offeredPerMs);
+        runFor(detectionMs, overload);
+        assertAtMost(1_100, hot.maxLatencyMs);
+        hot.resetCounts();
+        runFor(2_000, overload);
+        assertAtMost(200, hot.maxLatencyMs);
+        assertEquals(2_000 * CALLS_PER_MS, hot.resultCount);
+
+        IntConsumer normalLoad = ms -> hot.submitCalls(ms, CALLS_PER_MS / 2);
+        runFor(300, normalLoad);
+        hot.resetCounts();
+        runFor(1_000, normalLoad);
+        assertEquals(1, hot.maxLatencyMs);
+        submitBurst();
+        runFor(1_000, normalLoad);
+        assertEquals(0, hot.refusedCount);
+    }
+
+    @Test
+    void boundsDelayWhenManyPartitionsOverloadTheShard() {
+        createClients(1);
+        runFor(1_000, ms -> other.submitCalls(0, 3 * CALLS_PER_MS));
+        other.resetCounts();
+        runFor(1_000, ms -> other.submitCalls(0, 3 * CALLS_PER_MS));
+        assertAtMost(130, other.maxLatencyMs);
+        assertEquals(1_000 * CALLS_PER_MS, other.resultCount);
+    }
+
+    @Test
+    void servesOtherPartitionsHighPriorityAndLightClientUnderOverload() {
+        createClients(17);
+        CallGroup light = new CallGroup(ECHO, 1);
+        IntConsumer load = ms -> {
+            hot.submitCalls(ms % 16, 10 * CALLS_PER_MS);
+            other.submitCalls(ms % 16, CALLS_PER_MS / 10);
+            urgent.submitCalls(ms % 16, CALLS_PER_MS / 4);
+            light.submitCalls(16, 1);
+        };
+        runFor(1_000, load);
+        List<CallGroup> groups = List.of(other, urgent, light);
+        groups.forEach(group -> group.maxLatencyMs = 0);
+        runFor(1_000, load);
+        assertTrue(hot.refusedCount > 0);
+        groups.forEach(group -> assertEquals(0, group.refusedCount));
+        assertAtMost(5, urgent.maxLatencyMs);
+        assertAtMost(30, other.maxLatencyMs);
+        assertAtMost(50, light.maxLatencyMs);
+    }
+
+    @Test
+    void servesFailoverBurstBesideNewCalls() {
+        createClients(64);
+        submitBurst();
+        runFor(2_100, ms -> hot.submitCalls(ms, CALLS_PER_MS * 4 / 5));
+        runFor(1, ms -> {});
+        assertEquals(hot.submittedCount, hot.resultCount);
+    }
+
+    @Test
+    void servesBurstOfSeveralSeconds() {
+        createClients(1);
+        callsPerMs = 5;
+        submitBurst();
+        runFor(8_010, ms -> {});
+        assertEquals(40_000, hot.resultCount);
+    }
+
+    @Test
+    void refusesNothingDuringOrAfterStall() {
+        createClients(8);
+        for (int rate : new int[] {CALLS_PER_MS, 0, CALLS_PER_MS}) {
+            callsPerMs = rate;
+            runFor(1_500, ms -> hot.submitCalls(ms, 40));
+            if (rate == 0) {
+                assertEquals(60_000.0, receiver.getBacklogCallCount(), 4_000.0);
+            }
+        }
+        runFor(1, ms -> {});
+        assertEquals(hot.submittedCount, hot.resultCount);
+    }
+
+    @Test
+    void servesRepeatedSlowdownsButShedsLastingOne() {
+        createClients(1);
+        IntConsumer load = ms -> hot.submitCalls(0, CALLS_PER_MS * 9 / 10);
+        for (int slowdown = 0; slowdown < 4; slowdown++) {
+            callsPerMs = CALLS_PER_MS * 3 / 4;
+            runFor(1_500, load);
+            callsPerMs = CALLS_PER_MS;
+            runFor(2_500, load);
+        }
+        assertEquals(0, hot.refusedCount);
+        assertAtMost(300, hot.maxLatencyMs);
+
+        callsPerMs = CALLS_PER_MS * 3 / 4;
+        runFor(6_500, load);
+        hot.resetCounts();
+        runFor(1_000, load);
+        assertAtMost(200, hot.maxLatencyMs);
+    }
+
+    @Test
+    void servesSlowStartButShedsPermanentSlowness() {
+        createClients(1);
+        IntConsumer load = ms -> hot.submitCalls(0, 3);
+        callsPerMs = 1;
+        runFor(1_900, load);
+        callsPerMs = CALLS_PER_MS;
+        runFor(1_000, load);
+        assertEquals(0, hot.refusedCount);
+
+        callsPerMs = 1;
+        runFor(6_000, load);
+        hot.resetCounts();
+        runFor(1_000, load);
+        assertEquals(1_000, hot.resultCount);
+        assertAtMost(200, hot.maxLatencyMs);
+    }
+
+    @Test
+    void shedsBeforeCallsReachTheirTimeout() {
+        createClients(16);
+        timeoutMs = 500;
+        runFor(3_001, ms -> hot.submitCalls(ms, 3 * CALLS_PER_MS));
+        assertEquals(3_000 * CALLS_PER_MS, hot.resultCount);
+    }
+
+    @Test
+    void freesPendingCallLimitForHighPriority() {
+        createClients(1);
+        runFor(500, ms -> hot.submitCalls(0, 5 * CALLS_PER_MS));
+        runFor(500, ms -> {
+            hot.submitCalls(0, 5 * CALLS_PER_MS);
+            urgent.submitCalls(0, 1);
+        });
+        assertEquals(0, urgent.refusedCount);
+    }
+
+    private void createClients(int clientCount) {
+        while (clients.size() < clientCount) {
+            FakeCluster client = FakeCluster.startConnected(ClientOptions.DEFAULT);
+            var scriptedReceiver = client.callReceiver;
+            client.callReceiver = (connection, frame) -> {
+                if (CallFrame.isProbe(frame)) {
+                    scriptedReceiver.accept(connection, frame);
+                } else {
+                    receiver.offerFrame(nodeSides.computeIfAbsent(connection, NodeSide::new), frame, nowNs);
+                }
+            };
+            clients.add(client);
+        }
+    }
+
+    private void submitBurst() {
+        for (int index = 0; index < clients.size(); index++) {
+            hot.submitCalls(index, 40_000 / clients.size());
+        }
+    }
+
+    private void runFor(int durationMs, IntConsumer submitCalls) {
+        for (int ms = 0; ms < durationMs; ms++) {
+            submitCalls.accept(ms);
+            clients.forEach(client -> client.advanceMs(1));
+            nowNs += MS;
+            for (remainingCallCount = callsPerMs; remainingCallCount > 0 && !receiver.isEmpty(); ) {
+                receiver.serveTurn(Math.min(32, remainingCallCount), nowNs, this::executeCall);
+                receiver.releaseAnswers();
+            }
+            receiver.poll(nowNs);
+        }
+    }
+
+    private boolean executeCall(NodeSide connection, CallFrame calls, long arrivalNs) {
+        remainingCallCount--;
+        receiver.addReply(connection, calls.getCallId(), REPLY, 0, REPLY.length);
+        return true;
+    }
+
+    private static void assertAtMost(long limit, long value) {
+        assertTrue(value <= limit, () -> "value=" + value + " exceeds limit=" + limit);
+    }
+}

@@ -1,0 +1,319 @@
+package io.hotshard.transport;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Outcome;
+import io.hotshard.api.Priority;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.ReplyFrame;
+import io.hotshard.protocol.StreamStatus;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Drives a receiver on simulated time, with an executor of CALLS_PER_MS and senders that ignore their credit. A call's functionId names its group. */
+final class StreamReceiverTest {
+    private static final long MS = 1_000_000;
+    private static final int CALLS_PER_MS = 100;
+    private static final int MAX_QUEUED_BYTES = 8 << 20;
+    private static final int ARGUMENT_BYTES = 12;
+    private static final int CALL_BYTES = 27 + ARGUMENT_BYTES;
+    private static final long SENDER_CLOCK_OFFSET_NS = 123_456 * MS;
+    private static final int HOT = 2;
+    private static final int OTHER = 3;
+    private static final long HOT_PARTITION = 42;
+
+    private static final class Group {
+        int servedCount;
+        int refusedCount;
+        long maxDelayMs;
+    }
+
+    private final class Connection implements StreamConnection {
+        boolean writable = true;
+        int servedCount;
+        long receivedBytes;
+        int answerCount;
+        long pauseNs;
+        StreamStatus status = StreamStatus.NONE;
+        final StreamSender stream = new StreamSender();
+
+        @Override
+        public void pauseReading(long durationNs) {
+            pauseNs = durationNs;
+        }
+
+        @Override
+        public void sendFrame(byte[] frame) {
+            receivedBytes += frame.length;
+            answerCount++;
+            status = new ReplyFrame(frame).getStatus();
+            stream.receiveStatus(status, nowNs + SENDER_CLOCK_OFFSET_NS);
+            for (ReplyFrame replies = new ReplyFrame(frame); replies.hasNextReply(); ) {
+                replies.readNextReply();
+                assertTrue(replies.getError().code().isRetryable());
+                assertEquals(Outcome.NOT_APPLIED, replies.getError().outcome());
+                finishCall(replies.getCallId()).refusedCount++;
+            }
+        }
+
+        @Override
+        public boolean isWritable() {
+            return writable;
+        }
+    }
+
+    private boolean functionsHaveHighPriority = true;
+    private final StreamReceiver<Connection> queue =
+            new StreamReceiver<>(0, MAX_QUEUED_BYTES, functionId -> functionsHaveHighPriority);
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final Connection connection = new Connection();
+    private final BitSet pendingCallIds = new BitSet();
+    private final BitSet otherCallIds = new BitSet();
+    private final Group hot = new Group();
+    private final Group other = new Group();
+    private int callsPerMs = CALLS_PER_MS;
+    private int timeoutMs = 2_000;
+    private int nextCallId;
+    private long nowNs;
+
+    @AfterEach
+    void checkEveryCallEndsOnce() {
+        queue.poll(nowNs);
+        assertEquals(pendingCallIds.cardinality(), queue.getQueuedCallCount());
+        queue.refuseAll(new CallError(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, "deposed"), nowNs);
+        assertTrue(pendingCallIds.isEmpty() && queue.isEmpty());
+    }
+
+    @Test
+    void isolatesOtherPartitionsInTheFramesOfAnOverloadedOne() {
+        runFor(2_000, ms -> offerFrame(connection, Priority.NORMAL, 10 * CALLS_PER_MS, CALLS_PER_MS / 5));
+        // One call in 4,096 shares the hot partition's slot, so offerFrame avoids that slot.
+        assertEquals(0, other.refusedCount);
+        assertAtMost(5, other.maxDelayMs);
+        assertEquals(2_000 * CALLS_PER_MS, hot.servedCount + other.servedCount);
+    }
+
+    @Test
+    void isolatesOtherPartitionsFromThousandsOfUnbatchedConnections() {
+        List<Connection> connections = createConnections(5_000);
+        runFor(2_000, ms -> {
+            for (int count = 0; count < 10 * CALLS_PER_MS; count++) {
+                offerFrame(connections.get(random.nextInt(connections.size())), Priority.NORMAL, 1, 0);
+            }
+            offerFrame(connections.get(random.nextInt(connections.size())), Priority.NORMAL, 0, 20);
+            assertAtMost(MAX_QUEUED_BYTES, (long) queue.getQueuedCallCount() * (CALL_BYTES + 128));
+        });
+        assertEquals(0, other.refusedCount);
+        assertAtMost(5, other.maxDelayMs);
+        assertTrue(connections.stream().allMatch(candidate -> candidate.servedCount > 0));
+    }
+
+    @Test
+    void servesFailoverBurstBeforeLaterHighPriorityCalls() {
+        queue.startTerm(nowNs);
+        offerBurst(List.of(connection));
+        int burstEndCallId = nextCallId;
+        runFor(burstEndCallId / CALLS_PER_MS, ms -> offerFrame(connection, Priority.HIGH, CALLS_PER_MS / 2, 0));
+        assertEquals(burstEndCallId, pendingCallIds.nextSetBit(0));
+    }
+
+    @Test
+    void refusesNothingWhileTheExecutorIsStalled() {
+        for (int ms = 0; ms < 1_000; ms++) {
+            queue.poll(nowNs += MS);
+            offerFrame(connection, Priority.NORMAL, 40, 0);
+        }
+        runFor(1_000, ms -> offerFrame(connection, Priority.NORMAL, 40, 0));
+        assertEquals(80_000, hot.servedCount);
+    }
+
+    @Test
+    void servesLightConnectionAndHighPriorityOnTheOverloadedPartition() {
+        Connection light = new Connection();
+        Connection checkouts = new Connection();
+        runFor(2_000, ms -> {
+            offerFrame(connection, Priority.NORMAL, 10 * CALLS_PER_MS, 0);
+            offerFrame(light, Priority.NORMAL, 1, 0);
+            offerFrame(checkouts, Priority.HIGH, CALLS_PER_MS / 4, 0);
+        });
+        assertAtMost(2, 2_000 - light.servedCount);
+        assertEquals(2_000 * CALLS_PER_MS / 4, checkouts.servedCount);
+    }
+
+    @Test
+    void executesNothingForConnectionThatDoesNotRead() {
+        connection.writable = false;
+        runFor(1, ms -> offerFrame(connection, Priority.NORMAL, 1_000, 0));
+        runFor(1, ms -> {});
+        assertEquals(1_000, hot.refusedCount);
+        assertAtMost(5 * 1_000 + 100, connection.receivedBytes);
+    }
+
+    @Test
+    void rejectsTruncatedFrameWithoutChange() {
+        byte[] frame = createFrame(Priority.NORMAL, 300, 300);
+        pendingCallIds.clear();
+        assertThrows(
+                MalformedDataException.class,
+                () -> queue.offerFrame(connection, Arrays.copyOf(frame, frame.length - 1), 0));
+        assertEquals(0, connection.receivedBytes);
+    }
+
+    @Test
+    void ignoresHighPriorityThatTheFunctionDoesNotHave() {
+        functionsHaveHighPriority = false;
+        offerFrame(connection, Priority.NORMAL, 1_000, 0);
+        offerFrame(connection, Priority.HIGH, 1_000, 0);
+        runFor(10, ms -> {});
+        assertEquals(1_000, pendingCallIds.nextSetBit(0));
+    }
+
+    @Test
+    void acknowledgesWithoutCommitAndReleasesCreditOfCallsWithoutReplies() {
+        queue.offerFrame(connection, createSequencedFrame(connection, StreamSender.INITIAL_CREDIT), nowNs);
+        nowNs = queue.poll(nowNs);
+        assertEquals(AnswerScheduler.MAX_ACK_DELAY_NS, nowNs);
+        queue.poll(nowNs);
+        assertEquals(1, connection.status.ackedSequence());
+        assertEquals(0, connection.stream.getCredit(Priority.NORMAL));
+        assertEquals(StreamSender.INITIAL_CREDIT, connection.stream.getCredit(Priority.HIGH));
+
+        runFor(20, ms -> {});
+        assertEquals(CALLS_PER_MS * 25.0, connection.stream.getCredit(Priority.NORMAL), CALLS_PER_MS * 10.0);
+    }
+
+    @Test
+    void restoresCreditOfLostFrame() {
+        byte[] lostFrame = createSequencedFrame(connection, StreamSender.INITIAL_CREDIT);
+        assertEquals(1, new CallFrame(lostFrame).getSequence());
+        pendingCallIds.clear();
+        nowNs = connection.stream.getProbeTimeNs() - SENDER_CLOCK_OFFSET_NS;
+        queue.offerFrame(connection, createSequencedFrame(connection, 0), nowNs);
+        runFor(10, ms -> {});
+        assertEquals(StreamSender.INITIAL_CREDIT, connection.stream.getCredit(Priority.NORMAL));
+    }
+
+    @Test
+    void pausesOnlyConnectionThatExceedsItsCredit() {
+        Connection cooperative = new Connection();
+        runFor(500, ms -> {
+            offerFrame(connection, Priority.NORMAL, CALLS_PER_MS, 0);
+            queue.offerFrame(
+                    cooperative,
+                    createSequencedFrame(cooperative, cooperative.stream.getCredit(Priority.NORMAL)),
+                    nowNs);
+        });
+        assertTrue(connection.pauseNs > 100 * MS, "pauseNs=" + connection.pauseNs);
+        assertEquals(0, cooperative.pauseNs);
+    }
+
+    @Test
+    void countsTimeInTransitTowardTimeout() {
+        timeoutMs = 100;
+        queue.offerFrame(connection, createSequencedFrame(connection, 2), nowNs);
+        runFor(1_000, ms -> {});
+        byte[] timelyFrame = createSequencedFrame(connection, 3);
+        byte[] lateFrame = createSequencedFrame(connection, 4);
+        nowNs += 90 * MS;
+        runFor(1, ms -> queue.offerFrame(connection, timelyFrame, nowNs));
+        nowNs += 10 * MS;
+        runFor(1, ms -> queue.offerFrame(connection, lateFrame, nowNs));
+        runFor(1, ms -> {});
+        assertEquals(2 + 3, hot.servedCount);
+        assertEquals(4, hot.refusedCount);
+    }
+
+    @Test
+    void boundsAnswerRateAndAnswersEveryStream() {
+        queue.setIntervalNs(4 * MS);
+        List<Connection> connections = createConnections(1_000);
+        runFor(
+                1_000,
+                ms -> connections.stream()
+                        .filter(sender -> sender.stream.getSendTimeNs() == Long.MIN_VALUE)
+                        .forEach(sender -> queue.offerFrame(sender, createSequencedFrame(sender, 2), nowNs)));
+        assertAtMost(
+                1_100 / 4 * AnswerScheduler.ANSWERS_PER_INTERVAL,
+                connections.stream().mapToInt(sender -> sender.answerCount).sum());
+        assertTrue(connections.stream().allMatch(sender -> sender.answerCount >= 10));
+    }
+
+    private byte[] createSequencedFrame(Connection sender, int callCount) {
+        byte[] frame = createFrame(Priority.NORMAL, callCount, 0);
+        sender.stream.beginBurst(nowNs + SENDER_CLOCK_OFFSET_NS);
+        sender.stream.stampFrame(frame, Priority.NORMAL, callCount, 0);
+        return frame;
+    }
+
+    private void offerBurst(List<Connection> connections) {
+        connections.forEach(sender -> offerFrame(sender, Priority.NORMAL, 40_000 / connections.size(), 0));
+    }
+
+    private List<Connection> createConnections(int count) {
+        return Stream.generate(Connection::new).limit(count).toList();
+    }
+
+    private void runFor(int durationMs, IntConsumer offerCalls) {
+        for (int ms = 0; ms < durationMs; ms++) {
+            queue.poll(nowNs += MS);
+            offerCalls.accept(ms);
+            int endCount = hot.servedCount + other.servedCount + callsPerMs;
+            while (!queue.isEmpty() && hot.servedCount + other.servedCount < endCount) {
+                queue.serveTurn(Math.min(32, endCount - hot.servedCount - other.servedCount), nowNs, this::startCall);
+            }
+            queue.releaseAnswers();
+        }
+    }
+
+    private boolean startCall(Connection sender, CallFrame calls, long arrivalNs) {
+        assertEquals(otherCallIds.get(calls.getCallId()) ? OTHER : HOT, calls.getFunctionId());
+        assertEquals(ARGUMENT_BYTES, calls.getArgumentLength());
+        Group group = finishCall(calls.getCallId());
+        group.servedCount++;
+        group.maxDelayMs = Math.max(group.maxDelayMs, (nowNs - arrivalNs) / MS);
+        sender.servedCount++;
+        return true;
+    }
+
+    private Group finishCall(int callId) {
+        assertTrue(pendingCallIds.get(callId), "the call has already ended");
+        pendingCallIds.clear(callId);
+        return otherCallIds.get(callId) ? other : hot;
+    }
+
+    private void offerFrame(Connection sender, Priority priority, int hotCount, int otherCount) {
+        queue.offerFrame(sender, createFrame(priority, hotCount, otherCount), nowNs);
+    }
+
+    /** The calls of other partitions come last, so they would wait for all the hot ones. */
+    private byte[] createFrame(Priority priority, int hotCount, int otherCount) {
+        ByteWriter writer = new ByteWriter();
+        CallFrame.writeHeader(writer, 0, priority, timeoutMs);
+        for (int index = 0; index < hotCount + otherCount; index++) {
+            int group = index < hotCount ? HOT : OTHER;
+            long partitionHash = HOT_PARTITION + (group == HOT ? 0 : random.nextInt(1, 4_096));
+            if (group == OTHER) {
+                otherCallIds.set(nextCallId);
+            }
+            pendingCallIds.set(nextCallId);
+            CallFrame.writeCall(writer, nextCallId++, group, partitionHash, 0, 0, new byte[ARGUMENT_BYTES]);
+        }
+        return writer.toByteArray();
+    }
+
+    private static void assertAtMost(long limit, long value) {
+        assertTrue(value <= limit, () -> "value=" + value + " exceeds limit=" + limit);
+    }
+}
