@@ -60,7 +60,33 @@ No fresh ID needed the disk, and memory never exceeded the budget. The cause of 
 
 ## Limits
 - One background thread wrote about 5 million results/s to this disk. A higher sustained rate ends in `isBacklogged`.
-- Files are never merged: 80 million results make about 1,000. A lookup reads the files whose range covers its ID,
+- With fresh IDs, files are not merged: 80 million results make about 1,000. A lookup reads the files whose range covers its ID,
   which is one or two per lane plus most files of the old lane.
 - After a restart or an install, all results of the checkpoint are on disk. If one client's clock was ahead, fresh IDs
   read the disk until that time has passed.
+
+## New IDs with old timestamps
+Fans in a waiting room send IDs that are 0 to 10 minutes old. Every file of the sale then covers every timestamp, so a
+new ID read hundreds of files, and the on-sale fell from 80,000 to 20,000 results/s. A ten-minute sale has 48 million
+results in 600 files, and the budget leaves about 14 bits for each.
+
+| Option (estimates) | Verdict |
+|---|---|
+| A filter per file | 600 cache misses per call |
+| A table of fingerprints with file numbers | 9 of the 14 bits name the file, so several percent of new IDs would read the disk |
+| Five filters that are recycled in turn | Each is always full: 2% of new IDs match, and 96,000 reads/s |
+| Lanes by ID time | No help if all IDs have one timestamp, such as the start of the sale |
+| One Bloom filter | 0.2% match at the end, but each match reads 300 files: 48,000 reads/s |
+| **One Bloom filter, and merges of 16 overlapping files** | Chosen: about 5,000 reads/s at the end |
+
+The filter is derived state. A background task fills it from the files, so no format changed, a restart rebuilds it, and
+the executor only tests it. It exists only while more than one in 32 added IDs is old, because it takes 80 of the 128 MiB.
+
+One node on two cores of a rented machine, one replica, 8 clients, one run:
+`bench onsale --duration 600 --connections 8 --background-rate 2000 --set hot.maxRequestIdAgeMs=600000` gave 80,004
+decisions/s (lowest second 76,921), a rejection p99 of 7.3 ms and a background p99 of 6.4 ms. It left 94 files, and passed
+its audit.
+
+**Limits.** The filter takes keys down to 8 bits each, which is 84 million. It is rebuilt once at most half of its keys
+are still needed; until then, later files are read without it. While it is being built, after a restart too, old IDs
+take the slow path.

@@ -6,14 +6,16 @@ transaction mixes a huge partition (the event), a cold small one (the fan) and a
 order, memory must stay within 1.3 times the encoded rows, and no operation may pause for more than about 100 µs.
 
 ## Design
-- One B+tree structure (`EntryTree`) serves both the partition index and the leaf indexes of large partitions. The height
-  and entry count are in the node's reference, and a node's block is the smallest that holds it. Nodes are dense in any
-  insertion order, so there is no merging.
-- The partition index searches by interpolation, with bounds from the parent.
-- A partition is an inline row (key (0, 0), at most 6 value bytes, no block), one leaf of up to 1 KiB, or a tree. A leaf
+- The partition index is a burst trie over the hash, whose buckets are small hash tables of 32-byte entries. An entry
+  holds one row with the key (0, 0) and at most 14 value bytes. [Below](#a-burst-trie-with-one-row-inline) is why.
+- A partition's other rows are in one leaf of up to 1 KiB, or in a B+tree (`EntryTree`) of leaves. The height and entry
+  count are in the node's reference, and a node's block is the smallest that holds it, so there is no merging. A leaf
   has 20-byte slots and a value heap; values of 255 bytes or more have their own block.
-- `RowCursor` caches 256 partitions and 256 leaves, each leaf with the last row index.
+- `RowCursor` caches two leaves per recently used table: one for appends, and one for other accesses.
 - Slabs of 64 KiB come from `aligned_alloc` chunks that start at 256 KiB. Empty slabs change size class.
+
+Until the last section, the figures are for the first design, whose partition index was a B+tree searched by
+interpolation, with an inline row only in a partition that had no other.
 
 ## Options that were only reasoned about
 - **Extendible hashing.** It saves two cached levels, but clustered hashes double its directory without bound, so it
@@ -106,3 +108,31 @@ The guess was that overlapping the misses would halve the follower's time. But i
 12 ns per cache line here, so a leaf of 1 KiB takes 200 ns overlapped, against 270 to 450 ns alone. Searching twice costs
 about that difference, so a prefetch pays only where it also hides the misses in the indexes. The profile is now flat.
 async-profiler twice charged a quarter of a large compiled method to a comparison; forbidding inlining showed the loads.
+
+## A burst trie with one row inline
+In `scripts/benchmark-executor`, the store took 37% of the leader's samples in `sales` (prefetch 13, put 16, get 8) and
+20% in `churn`. A wallet cost a search with two or three misses in a 4 KiB node, and then its leaf. Nearly every order
+of a fan reallocated that leaf, because size classes were 16 bytes apart.
+
+A flat hash table would lose the order that checkpoints, exports and range moves scan in, and its resizing would pause.
+The trie keeps both properties: it takes 4 bits per level, a bucket has at most 96 entries, and a bucket's home slots
+follow the hash order, so a scan's insertion sort is nearly linear.
+
+| Change | Effect on the leader | Evidence | Kept |
+|---|---|---|---|
+| The trie, the inline wallet, leaves in whole cache lines, interpolation in nodes and leaves | Store's share of `sales` 37% to 25-28% (get 8 to 3.5); `churn` unchanged | Three profiles on a loaded machine | Yes |
+| Walking the trie level by level for a group; loading 5 lines of a full leaf instead of 16 | Trie walk 5% to 2.4% of `sales`; leaf loads 4-5% to 3.6% of `churn` | One or two profiles each | Yes |
+| Blocks move between stack and slab in groups of 8 | `sales` 2,421 to 2,292 and 2,204 to 2,157 ns | Alternating slices | Yes |
+| A cache of 512 found partition entries | 2,292 to 2,214 and 2,157 to 2,171 ns | Alternating slices | No |
+| `Unsafe` instead of the foreign memory API | `sales` 2,561 to 2,362 and 2,487 to 2,214 ns; `churn` 6,373 to 6,647; follower -9 to -12% | Alternating slices | No: every user of the test kit would need a JVM flag |
+
+Whole runs of one build varied from 1,612 to 3,345 ns on a rented machine, so the first two rows could not be timed.
+The benchmark has alternated in slices since.
+
+**The price** is memory for wallets without orders: about 53 bytes each (32 at a load of 0.6) instead of 16. A fan with
+orders saves the wallet's 28 bytes in its leaf.
+
+**Not built.** The prototype appends a fan's order without reading the leaf, and indexes orders directly. The first needs
+a physical undo log, since ours stores the previous value, and a filter that answers "absent" for the lender. It would
+save the leaf prefetch and the reallocation, about 8% of `sales`. The second would save the descent for a refund's order,
+about 8% of `churn`.
