@@ -9,15 +9,15 @@ import org.jspecify.annotations.Nullable;
  * A frame to or from a relay, or a notice about relays.
  *
  * <pre>
- * header kind:1 argument:8 hasCrowd:1 payload
+ * header kind:1 argument:8 crowdLoad:4 payload
  * </pre>
  *
- * @param hasCrowd between a relay and a leader, whether the sender has enough clients for the shard to need relays
+ * @param crowdLoad 0 unless the sender has a crowd. From a busy node, its load. In DECLINE, the least load of a node for which the relay still works.
  */
 @SuppressWarnings("ArrayRecordComponent") // payload is immutable once sent, and frames are not compared.
-public record RelayFrame(Kind kind, int shardId, long argument, boolean hasCrowd, byte[] payload) {
+public record RelayFrame(Kind kind, int shardId, long argument, int crowdLoad, byte[] payload) {
     private static final Kind[] KINDS = Kind.values();
-    private static final int HEADER_BYTES = Frames.HEADER_BYTES + 2 + Long.BYTES;
+    private static final int HEADER_BYTES = Frames.HEADER_BYTES + 1 + Long.BYTES + Integer.BYTES;
 
     public enum Kind {
         /** Leader to client: send the shard's calls through a relay. */
@@ -44,7 +44,7 @@ public record RelayFrame(Kind kind, int shardId, long argument, boolean hasCrowd
 
     /** Returns a frame without a payload. */
     public static byte[] encodeNotice(Kind kind, int shardId, long argument) {
-        return new RelayFrame(kind, shardId, argument, false, new byte[0]).encodeFrame();
+        return new RelayFrame(kind, shardId, argument, 0, new byte[0]).encodeFrame();
     }
 
     public byte[] encodeFrame() {
@@ -52,7 +52,7 @@ public record RelayFrame(Kind kind, int shardId, long argument, boolean hasCrowd
         Frames.writeHeader(writer, FrameType.RELAY, shardId);
         writer.writeByte(kind.ordinal());
         writer.writeLong(argument);
-        writer.writeBoolean(hasCrowd);
+        writer.writeInt(crowdLoad);
         writer.writeBytes(payload);
         return writer.toByteArray();
     }
@@ -62,13 +62,13 @@ public record RelayFrame(Kind kind, int shardId, long argument, boolean hasCrowd
         ByteReader reader = Frames.readBody(frame);
         Kind kind = reader.readEnum(KINDS);
         long argument = reader.readLong();
-        boolean hasCrowd = reader.readBoolean();
+        int crowdLoad = reader.readInt();
         byte[] payload = reader.readBytes(reader.getRemainingBytes());
         if (kind.payloadType != null
                 && (Frames.getType(payload) != kind.payloadType || Frames.getShardId(payload) != shardId)) {
             throw new MalformedDataException("the payload of kind=" + kind + " is not a frame of type="
                     + kind.payloadType + " for shardId=" + shardId);
         }
-        return new RelayFrame(kind, shardId, argument, hasCrowd, payload);
+        return new RelayFrame(kind, shardId, argument, crowdLoad, payload);
     }
 }

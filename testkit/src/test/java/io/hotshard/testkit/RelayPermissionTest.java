@@ -36,7 +36,7 @@ final class RelayPermissionTest {
             ByteWriter calls = new ByteWriter();
             CallFrame.writeHeader(calls, 0, Priority.NORMAL, 1_000);
             CallFrame.writeCall(calls, 0, function.getId(), Long.MIN_VALUE, 0, 0, new byte[0]);
-            RelayFrame frame = new RelayFrame(RelayFrame.Kind.CLIENT_CALLS, 0, 0, false, calls.toByteArray());
+            RelayFrame frame = new RelayFrame(RelayFrame.Kind.CLIENT_CALLS, 0, 0, 0, calls.toByteArray());
 
             cluster.getNodes()
                     .getLast()

@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Clients buy seats of one event with default settings. After each scenario, every purchase has been applied once. */
+/** Clients buy seats of one event. After each scenario, every purchase has been applied once. */
 final class RelayScenarioTest {
     private static final long EVENT_ID = 45;
     private static final int CROWD_SIZE = 48;
@@ -35,18 +35,22 @@ final class RelayScenarioTest {
     private final List<Buyer> buyers = new ArrayList<>();
     private SimulatedCluster cluster;
     private int shardId;
-    private int callCount;
+    private int purchaseCount;
     private int resultCount;
+    private int depositsPerPurchase;
 
     @AfterEach
     void auditOrders() {
         try (SimulatedCluster _ = cluster) {
             buyers.clear();
             cluster.getEvents()
-                    .runUntil(() -> resultCount == callCount, TIMEOUT_MS, () -> "resultCount=" + resultCount);
+                    .runUntil(
+                            () -> resultCount == purchaseCount * (1 + depositsPerPurchase),
+                            TIMEOUT_MS,
+                            () -> "resultCount=" + resultCount);
             CallOutcome<Count> orders =
                     cluster.getRequests().executeRequest(application.countOrders, new Request(EVENT_ID, 0));
-            assertEquals(callCount, TicketingScenario.requireOk(orders).value());
+            assertEquals(purchaseCount, TicketingScenario.requireOk(orders).value());
         }
     }
 
@@ -120,6 +124,19 @@ final class RelayScenarioTest {
     }
 
     @Test
+    void relaysOnlyHottestShardWhenEveryShardHasCrowd() {
+        startCluster(5, 500);
+        depositsPerPurchase = 1;
+        startBuyers(CROWD_SIZE);
+        cluster.runFor(800);
+        assertEquals(
+                List.copyOf(new TreeSet<>(cluster.getDirectory().getRelayNodeIds(shardId))), getUsedRelayNodeIds());
+        cluster.getNodes().stream()
+                .filter(node -> node != getLeaderNode())
+                .forEach(node -> assertEquals(List.of(), node.getRelay().getRelayNodeIds()));
+    }
+
+    @Test
     void connectsLeaderOfLargeClusterOnlyToRelaysAndReplicas() {
         startCluster(28);
         startBuyers(CROWD_SIZE);
@@ -142,12 +159,16 @@ final class RelayScenarioTest {
     }
 
     private void startCluster(int nodeCount) {
+        startCluster(nodeCount, RelayRouter.DEFAULT_FRAMES_PER_SECOND);
+    }
+
+    private void startCluster(int nodeCount, int relayFramesPerSecond) {
         ShardOptions options = ShardOptions.createDefault(EventQueue.START_WALL_TIME_MS, 1L << 30);
         cluster = new SimulatedCluster(
                 1,
                 application,
                 new ClusterOptions(nodeCount, nodeCount, 3, 1, 0.5, 0.5, options)
-                        .withRelayThreshold(RelayRouter.DEFAULT_FRAMES_PER_SECOND));
+                        .withRelayThreshold(relayFramesPerSecond));
         cluster.waitUntilHealthy(TIMEOUT_MS);
         cluster.runFor(3_000); // Each shard's leadership reaches its preferred node.
         shardId = cluster.getDirectory().findShardId(CrowdApplication.EVENT.hashPartition(EVENT_ID));
@@ -208,10 +229,18 @@ final class RelayScenarioTest {
             if (buyers.contains(this)) {
                 client.submitCall(
                         application.purchase,
-                        new Request(EVENT_ID, callCount++),
+                        new Request(EVENT_ID, purchaseCount++),
                         null,
                         TIMEOUT_MS * EventQueue.MS,
                         this);
+                for (int index = 0; index < depositsPerPurchase; index++) {
+                    client.submitCall(
+                            application.deposit,
+                            new Request(0, -1L - random.nextInt(1_000_000)),
+                            null,
+                            TIMEOUT_MS * EventQueue.MS,
+                            this);
+                }
                 cluster.getEvents().schedule(intervalNs, this::submitPurchases);
             }
         }

@@ -106,7 +106,7 @@ final class ConnectionPool {
      * client ranks the nodes at random, so the clients of a failed relay spread over all the others.
      */
     @Nullable
-    NodeConnection openRelay(int shardId, @Nullable NodeConnection leader, long nowNs) {
+    NodeConnection openRelay(int shardId, @Nullable NodeConnection leader, int leaderLoad, long nowNs) {
         List<Integer> relayNodeIds = Objects.requireNonNull(directory).getRelayNodeIds(shardId);
         if (relayNodeIds.contains(localNodeId)
                 || directory.getReplicaNodeIds(shardId).contains(localNodeId)) {
@@ -114,7 +114,7 @@ final class ConnectionPool {
         }
         NodeConnection relay = relayNodeIds.stream()
                 .map(this::getNode)
-                .filter(node -> node != leader && node.canRelay(nowNs))
+                .filter(node -> node != leader && node.canRelay(leaderLoad, nowNs))
                 .min(Comparator.comparingLong(
                         node -> relayRanksByNode.computeIfAbsent(node, unused -> random.nextLong())))
                 .orElse(null);
@@ -248,7 +248,7 @@ final class ConnectionPool {
         for (int nodeId : Objects.requireNonNull(directory).getReplicaNodeIds(shardId)) {
             scheduleCheck(getNode(nodeId).ensureOpen(nowNs));
         }
-        openRelay(shardId, null, nowNs);
+        openRelay(shardId, null, Integer.MAX_VALUE, nowNs);
     }
 
     private void openAllNodes(Directory current, long nowNs) {

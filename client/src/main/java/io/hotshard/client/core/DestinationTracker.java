@@ -40,6 +40,9 @@ final class DestinationTracker {
     /** Calls go to the leader until its connection is ready. */
     private @Nullable NodeConnection relay;
 
+    /** An upper bound for the load of the leader's node. */
+    private int leaderLoad;
+
     private long nextSelectionNs;
     private long selectionEndNs = Long.MIN_VALUE;
     /** When to probe the relay, or if relayProbed, to leave it. */
@@ -97,7 +100,7 @@ final class DestinationTracker {
         Objects.requireNonNull(getDestination())
                 .sendRequest(
                         isRelayed()
-                                ? new RelayFrame(RelayFrame.Kind.CLIENT_CALLS, shardId, leaderNodeId, false, frame)
+                                ? new RelayFrame(RelayFrame.Kind.CLIENT_CALLS, shardId, leaderNodeId, 0, frame)
                                         .encodeFrame()
                                 : frame,
                         nowNs);
@@ -123,7 +126,10 @@ final class DestinationTracker {
 
     void handleNotice(NodeConnection node, RelayFrame notice, long nowNs) {
         switch (notice.kind()) {
-            case REDIRECT -> startSelection(nowNs);
+            case REDIRECT -> {
+                leaderLoad = notice.crowdLoad();
+                startSelection(nowNs);
+            }
             case RELEASE -> {
                 if (node == relay) {
                     relay = null;
@@ -133,7 +139,10 @@ final class DestinationTracker {
             }
             case DECLINE -> {
                 if (node == relay) {
-                    replaceRelay(node, MILLISECONDS.toNanos(notice.argument()), nowNs);
+                    int maxDeclinedLoad = notice.crowdLoad() == 0 ? Integer.MAX_VALUE : notice.crowdLoad() - 1;
+                    leaderLoad = Math.min(leaderLoad, maxDeclinedLoad);
+                    node.avoidAsRelay(maxDeclinedLoad, nowNs + MILLISECONDS.toNanos(notice.argument()));
+                    leaveRelay(nowNs);
                 }
             }
             default ->
@@ -156,7 +165,7 @@ final class DestinationTracker {
     void handleDisconnect(NodeConnection node, long nowNs) {
         leaderTracker.handleDisconnect(node, nowNs);
         if (node == relay) {
-            replaceRelay(node, FAILED_RELAY_RETRY_DELAY_NS, nowNs);
+            leaveFailedRelay(node, nowNs);
         }
     }
 
@@ -166,7 +175,7 @@ final class DestinationTracker {
 
     private void handleRelaySilence(NodeConnection silentRelay, long nowNs) {
         if (relayProbed) {
-            replaceRelay(silentRelay, FAILED_RELAY_RETRY_DELAY_NS, nowNs);
+            leaveFailedRelay(silentRelay, nowNs);
             selectRelay(nowNs);
         } else {
             sendCalls(CallFrame.encodeProbe(shardId), nowNs);
@@ -175,8 +184,12 @@ final class DestinationTracker {
         }
     }
 
-    private void replaceRelay(NodeConnection oldRelay, long retryDelayNs, long nowNs) {
-        oldRelay.avoidAsRelayUntil(nowNs + retryDelayNs);
+    private void leaveFailedRelay(NodeConnection failedRelay, long nowNs) {
+        failedRelay.avoidAsRelay(Integer.MAX_VALUE, nowNs + FAILED_RELAY_RETRY_DELAY_NS);
+        leaveRelay(nowNs);
+    }
+
+    private void leaveRelay(long nowNs) {
         relay = null;
         restartWait(nowNs);
         startSelection(nowNs);
@@ -191,7 +204,7 @@ final class DestinationTracker {
 
     private void selectRelay(long nowNs) {
         nextSelectionNs = nowNs + SELECTION_INTERVAL_NS;
-        relay = pool.openRelay(shardId, leaderTracker.getLeader(), nowNs);
+        relay = pool.openRelay(shardId, leaderTracker.getLeader(), leaderLoad, nowNs);
         if (relay != null) {
             nodes.add(relay);
         }

@@ -33,6 +33,7 @@ final class NodeConnection implements ReplicaNode {
     private long reconnectTimeNs;
     private long responseDeadlineNs = Long.MAX_VALUE;
     private long relayRetryTimeNs = Long.MIN_VALUE;
+    private int maxDeclinedLoad;
 
     NodeConnection(ConnectionPool pool, int nodeId) {
         this.pool = pool;
@@ -91,11 +92,13 @@ final class NodeConnection implements ReplicaNode {
         Objects.requireNonNull(connection).sendFrame(frame);
     }
 
-    boolean canRelay(long nowNs) {
-        return nowNs >= relayRetryTimeNs && (isOpen() || nowNs >= reconnectTimeNs);
+    boolean canRelay(int leaderLoad, long nowNs) {
+        return (nowNs >= relayRetryTimeNs || leaderLoad > maxDeclinedLoad) && (isOpen() || nowNs >= reconnectTimeNs);
     }
 
-    void avoidAsRelayUntil(long timeNs) {
+    /** Excludes this node as a relay until timeNs, for leaders whose load is at most maxLoad. */
+    void avoidAsRelay(int maxLoad, long timeNs) {
+        maxDeclinedLoad = maxLoad;
         relayRetryTimeNs = timeNs;
     }
 

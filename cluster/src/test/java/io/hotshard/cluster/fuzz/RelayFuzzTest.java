@@ -135,7 +135,7 @@ final class RelayFuzzTest implements RelayHost {
     }
 
     private void fuzzRouters(Kind kind, byte[] payload, Consumer<byte[]> receiver) {
-        fuzzDecoder(new RelayFrame(kind, 0, 0, false, payload).encodeFrame(), input -> {
+        fuzzDecoder(new RelayFrame(kind, 0, 0, 0, payload).encodeFrame(), input -> {
             routersByNodeId.clear();
             polls.clear();
             deliveries.clear();

@@ -44,7 +44,7 @@ final class CallRelay {
             relay = new ShardRelay(context, shardId, random.nextLong(), (int) calls.argument(), nowNs);
             relaysByShardId.put(shardId, relay);
         }
-        if (context.isBusy(nowNs) || relay.isLeaderLocal()) {
+        if (relay.isLeaderLocal()) {
             client.sendFrame(RelayFrame.encodeNotice(Kind.DECLINE, shardId, RelayContext.BUSY_RETRY_DELAY_MS));
         } else if (relay.isLeaderUnreachable(nowNs)) {
             client.sendFrame(RelayFrame.encodeNotice(Kind.DECLINE, shardId, UNREACHABLE_RETRY_DELAY_MS));

@@ -40,10 +40,8 @@ final class LeaderEndpoint {
 
     void recordDirectCalls(StreamConnection client, byte[] frame, long nowNs) {
         int shardId = Frames.getShardId(frame);
-        if (context.hasShard(shardId)
-                && !CallFrame.isProbe(frame)
-                && ensureShard(shardId).recordFrame(client, nowNs)) {
-            client.sendFrame(RelayFrame.encodeNotice(Kind.REDIRECT, shardId, 0));
+        if (context.hasShard(shardId) && !CallFrame.isProbe(frame)) {
+            ensureShard(shardId).recordFrame(client, frame.length, nowNs);
         }
     }
 
@@ -53,7 +51,7 @@ final class LeaderEndpoint {
         if (!CallFrame.isProbe(calls.payload())) {
             lastUseNsByRelayNodeId.put(relayNodeId, nowNs);
         }
-        shard.recordReport(calls.hasCrowd(), nowNs);
+        shard.recordReport(calls.crowdLoad() > 0, calls.payload().length, nowNs);
         shard.ensureSession(relayNodeId, calls.argument()).callReceiver().accept(calls.payload());
     }
 
@@ -69,26 +67,27 @@ final class LeaderEndpoint {
         private final Set<StreamConnection> redirectedClients = new HashSet<>();
         private final Map<Integer, Session> sessionsByRelayNodeId = new ConcurrentHashMap<>();
         private long nextRedirectNs = Long.MIN_VALUE;
-        /** As of the last frame. */
-        private volatile boolean hasCrowd;
+        /** The node's load as of the last frame, or 0 if this shard has no crowd. */
+        private volatile int crowdLoad;
 
         Shard(int shardId) {
             this.shardId = shardId;
         }
 
-        /** Returns whether to redirect client. */
-        synchronized boolean recordFrame(StreamConnection client, long nowNs) {
+        synchronized void recordFrame(StreamConnection client, int byteCount, long nowNs) {
             detector.recordFrame(client, nowNs);
-            updateCrowd(nowNs);
-            return hasCrowd && redirectedClients.add(client);
+            updateCrowd(byteCount, nowNs);
+            if (crowdLoad > 0 && redirectedClients.add(client)) {
+                client.sendFrame(new RelayFrame(Kind.REDIRECT, shardId, 0, crowdLoad, new byte[0]).encodeFrame());
+            }
         }
 
         /** A crowd that is divided among the relays gives at least one of them its share, and that one reports it. */
-        synchronized void recordReport(boolean relayHasCrowd, long nowNs) {
+        synchronized void recordReport(boolean relayHasCrowd, int byteCount, long nowNs) {
             if (relayHasCrowd) {
                 detector.recordCrowd(nowNs);
             }
-            updateCrowd(nowNs);
+            updateCrowd(byteCount, nowNs);
         }
 
         /** Replies carry the session ID of their calls, even after the relay has started another session. */
@@ -96,18 +95,20 @@ final class LeaderEndpoint {
             Session session = sessionsByRelayNodeId.get(relayNodeId);
             if (session == null || session.sessionId() != sessionId) {
                 Consumer<byte[]> replySender = replies -> context.sendFrame(
-                        relayNodeId, new RelayFrame(Kind.REPLIES, shardId, sessionId, hasCrowd, replies).encodeFrame());
+                        relayNodeId,
+                        new RelayFrame(Kind.REPLIES, shardId, sessionId, crowdLoad, replies).encodeFrame());
                 session = new Session(sessionId, context.host.openConnection(replySender));
                 sessionsByRelayNodeId.put(relayNodeId, session);
             }
             return session;
         }
 
-        private void updateCrowd(long nowNs) {
-            hasCrowd = detector.hasCrowd(nowNs);
+        private void updateCrowd(int byteCount, long nowNs) {
+            boolean hasCrowd = detector.hasCrowd(nowNs);
             if (hasCrowd) {
-                context.markBusyUntil(detector.getCrowdEndNs());
+                context.load.recordFrame(byteCount, detector.getCrowdEndNs(), nowNs);
             }
+            crowdLoad = hasCrowd ? context.load.getReportedLoad(nowNs) : 0;
             if (!hasCrowd || nowNs >= nextRedirectNs) {
                 nextRedirectNs = nowNs + REDIRECT_INTERVAL_NS;
                 redirectedClients.clear();

@@ -1,7 +1,6 @@
 package io.hotshard.transport.relay;
 
 import io.hotshard.protocol.Frames;
-import io.hotshard.protocol.RelayFrame;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -67,11 +66,12 @@ final class LinkRelay {
         return nowNs < useEndNs;
     }
 
-    void recordArrival(int sourceNodeId, int shardId, long nowNs) {
+    void recordArrival(int sourceNodeId, byte[] frame, long nowNs) {
+        int shardId = Frames.getShardId(frame);
         boolean hadCrowd = detector.hasCrowd(nowNs);
         detector.recordFrame(sourceNodeId, nowNs);
         if (detector.hasCrowd(nowNs)) {
-            context.markBusyUntil(detector.getCrowdEndNs());
+            context.load.recordFrame(frame.length, detector.getCrowdEndNs(), nowNs);
             extendUse(detector.getCrowdEndNs());
             if (!hadCrowd && context.hasShard(shardId)) {
                 relayNodeIds = context.directory.getRelayNodeIds(shardId).stream()
@@ -100,7 +100,7 @@ final class LinkRelay {
         }
     }
 
-    void receiveFrames(int senderNodeId, List<RoutedLinkFrame> frames, long nowNs) {
+    void receiveFrames(int senderNodeId, int senderLoad, List<RoutedLinkFrame> frames, long nowNs) {
         ensurePeer(senderNodeId).answerDeadlineNs = Long.MAX_VALUE;
         boolean isRelayOfSender = false;
         for (RoutedLinkFrame routed : frames) {
@@ -115,11 +115,9 @@ final class LinkRelay {
                 streams.addFrame(routed.targetNodeId(), routed, !routed.isSourceBusy());
             }
         }
-        if (isRelayOfSender && context.isBusy(nowNs)) {
-            context.sendFrame(
-                    senderNodeId,
-                    RelayFrame.encodeNotice(
-                            RelayFrame.Kind.DECLINE, Frames.NO_SHARD, RelayContext.BUSY_RETRY_DELAY_MS));
+        byte[] decline = isRelayOfSender ? context.findDecline(Frames.NO_SHARD, senderLoad, nowNs) : null;
+        if (decline != null) {
+            context.sendFrame(senderNodeId, decline);
         }
     }
 
@@ -143,7 +141,7 @@ final class LinkRelay {
             source.returnPathExpiryNs = nowNs + RETURN_PATH_TIMEOUT_NS;
             extendUse(source.returnPathExpiryNs);
         }
-        recordArrival(routed.sourceNodeId(), Frames.getShardId(routed.frame()), nowNs);
+        recordArrival(routed.sourceNodeId(), routed.frame(), nowNs);
         context.host.deliverLinkFrame(routed.sourceNodeId(), routed.frame());
     }
 

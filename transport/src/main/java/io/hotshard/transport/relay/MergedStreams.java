@@ -58,8 +58,12 @@ final class MergedStreams {
         if (stream.flushTimeNs > nowNs) {
             return false;
         }
-        RelayFrame frame =
-                new RelayFrame(RelayFrame.Kind.LINKS, Frames.NO_SHARD, 0, false, stream.payload.toByteArray());
+        RelayFrame frame = new RelayFrame(
+                RelayFrame.Kind.LINKS,
+                Frames.NO_SHARD,
+                0,
+                context.load.getReportedLoad(nowNs),
+                stream.payload.toByteArray());
         context.sendFrame(stream.nodeId, frame.encodeFrame());
         stream.payload.clear();
         stream.flushTimeNs = nowNs + INTERVAL_PER_RELAY_NS * context.directory.getMaxRelayCount();

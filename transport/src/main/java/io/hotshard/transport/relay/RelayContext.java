@@ -4,8 +4,9 @@ import io.hotshard.api.Priority;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.RangeMap;
+import io.hotshard.protocol.RelayFrame;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** The state that the parts of one {@link RelayRouter} share. Thread-safe. */
 final class RelayContext {
@@ -15,9 +16,8 @@ final class RelayContext {
     final int nodeId;
     final int framesPerSecond;
     final RelayHost host;
+    final CrowdLoad load = new CrowdLoad();
     volatile Directory directory = new Directory(0, List.of(), List.of(), RangeMap.divideEqually(1));
-
-    private final AtomicLong busyEndNs = new AtomicLong(Long.MIN_VALUE);
 
     RelayContext(int nodeId, int framesPerSecond, RelayHost host) {
         this.nodeId = nodeId;
@@ -25,13 +25,13 @@ final class RelayContext {
         this.host = host;
     }
 
-    /** Returns whether this node is the target of a crowd, and so declines to relay. */
-    boolean isBusy(long nowNs) {
-        return nowNs < busyEndNs.get();
-    }
-
-    void markBusyUntil(long timeNs) {
-        busyEndNs.accumulateAndGet(timeNs, Math::max);
+    /** Returns the notice with which this node declines to relay for a node of peerLoad, or null if it accepts. */
+    byte @Nullable [] findDecline(int shardId, int peerLoad, long nowNs) {
+        int minLoad = load.getMinRelayedLoad(nowNs);
+        return peerLoad >= minLoad
+                ? null
+                : new RelayFrame(RelayFrame.Kind.DECLINE, shardId, BUSY_RETRY_DELAY_MS, minLoad, new byte[0])
+                        .encodeFrame();
     }
 
     boolean hasShard(int shardId) {

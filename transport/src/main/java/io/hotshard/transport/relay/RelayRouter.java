@@ -3,7 +3,6 @@ package io.hotshard.transport.relay;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Directory;
-import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RelayFrame;
 import io.hotshard.transport.StreamConnection;
 import java.util.List;
@@ -82,7 +81,8 @@ public final class RelayRouter {
                 callDriver.deliverInput(() -> calls.receiveReplies(senderNodeId, decoded, clock.getMonotonicNs()));
             case LINKS -> {
                 List<RoutedLinkFrame> frames = RoutedLinkFrame.decodeAll(decoded.payload());
-                linkDriver.deliverInput(() -> links.receiveFrames(senderNodeId, frames, clock.getMonotonicNs()));
+                linkDriver.deliverInput(
+                        () -> links.receiveFrames(senderNodeId, decoded.crowdLoad(), frames, clock.getMonotonicNs()));
             }
             case DECLINE -> links.handleDecline(senderNodeId, clock.getMonotonicNs());
             default ->
@@ -92,7 +92,7 @@ public final class RelayRouter {
 
     /** Counts a LOANS frame that came directly from another node. The peer driver's thread only. */
     public void recordDirectLinkFrame(int senderNodeId, byte[] frame) {
-        links.recordArrival(senderNodeId, Frames.getShardId(frame), clock.getMonotonicNs());
+        links.recordArrival(senderNodeId, frame, clock.getMonotonicNs());
     }
 
     /** Takes a local shard's LOANS frame if it may need a relay. If this returns false, the caller sends it directly. */

@@ -127,7 +127,7 @@ final class ShardRelay {
             sender.receiveStatus(replies.getStatus(), nowNs);
             if (replies.getStatus().ackedSequence() != 0) {
                 receiver.setLargeDownstreamBacklog(replies.getStatus().largeBacklog());
-                reviewClients(frame.hasCrowd(), nowNs);
+                reviewClients(frame.crowdLoad(), nowNs);
                 receiver.setIntervalNs(Math.max(replies.getStatus().intervalUs() * 1000L, minAnswerIntervalNs));
             }
         }
@@ -174,16 +174,18 @@ final class ShardRelay {
         return !receiver.isEmpty() || !forwardedCalls.isEmpty();
     }
 
-    /** Periodically adapts the answer interval to the number of clients, and releases them once the crowd has ended. */
-    private void reviewClients(boolean leaderHasCrowd, long nowNs) {
+    /** Periodically adapts the answer interval to the number of clients, and dismisses them if relaying no longer helps. */
+    private void reviewClients(int leaderLoad, long nowNs) {
         if (nowNs < nextReviewNs) {
             return;
         }
         nextReviewNs = nowNs + REVIEW_INTERVAL_NS;
         minAnswerIntervalNs = Math.min(recentClients.size(), MAX_CLIENTS_PER_INTERVAL) * INTERVAL_PER_CLIENT_NS;
-        if (!leaderHasCrowd) {
-            byte[] release = RelayFrame.encodeNotice(RelayFrame.Kind.RELEASE, shardId, 0);
-            recentClients.forEach(client -> client.sendFrame(release));
+        byte[] notice = leaderLoad == 0
+                ? RelayFrame.encodeNotice(RelayFrame.Kind.RELEASE, shardId, 0)
+                : context.findDecline(shardId, leaderLoad, nowNs);
+        if (notice != null) {
+            recentClients.forEach(client -> client.sendFrame(notice));
         }
         recentClients.clear();
     }
@@ -250,7 +252,8 @@ final class ShardRelay {
 
         void sendCalls(byte[] calls, boolean hasCrowd) {
             context.sendFrame(
-                    nodeId, new RelayFrame(RelayFrame.Kind.CALLS, shardId, sessionId, hasCrowd, calls).encodeFrame());
+                    nodeId,
+                    new RelayFrame(RelayFrame.Kind.CALLS, shardId, sessionId, hasCrowd ? 1 : 0, calls).encodeFrame());
         }
     }
 }

@@ -20,6 +20,7 @@ import io.hotshard.protocol.RelayFrame;
 import io.hotshard.protocol.RelayFrame.Kind;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.transport.StreamConnection;
+import io.hotshard.transport.StreamReceiver;
 import io.hotshard.transport.relay.MockRelayHost.SentFrame;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -122,13 +123,17 @@ final class RelayRouterTest {
     }
 
     @Test
-    void redirectsEachClientOfCrowdOnceAndThenDeclinesToRelay() {
+    void redirectsEachClientOfCrowdOnceAndThenRelaysOnlyForBusierNode() {
         List<Client> crowd = Stream.generate(Client::new).limit(100).toList();
-        for (int round = 0; round < 5; round++) {
+        for (int round = 0; round < 30; round++) {
             crowd.forEach(client -> router.recordDirectCalls(client, encodeCall()));
+            host.advanceMs(10);
         }
         crowd.forEach(client -> assertEquals(List.of(Kind.REDIRECT), client.notices));
-        assertEquals(List.of(Kind.DECLINE), new Client().sendCall().notices);
+        int ownLoad = 10_000 * encodeCall().length / 1024;
+        assertEquals(List.of(), collectNotices(3 * ownLoad));
+        assertEquals(List.of(Kind.DECLINE), collectNotices(ownLoad));
+        assertEquals(List.of(Kind.RELEASE), collectNotices(0));
     }
 
     @Test
@@ -191,6 +196,29 @@ final class RelayRouterTest {
         return attempts;
     }
 
+    /** Returns the notices that a new client gets once the leader has acknowledged its call and reported leaderLoad. */
+    private List<Kind> collectNotices(int leaderLoad) {
+        Client client = new Client().sendCall();
+        host.advanceMs(60);
+        RelayFrame calls = host.sentFrames.get(host.sentFrames.size() - 1).frame();
+        StreamReceiver<StreamConnection> leader = new StreamReceiver<>(0, 1 << 20, functionId -> false);
+        StreamConnection relay = new StreamConnection() {
+            @Override
+            public void sendFrame(byte[] replies) {
+                router.receivePeerFrame(
+                        0, new RelayFrame(Kind.REPLIES, 0, calls.argument(), leaderLoad, replies).encodeFrame());
+            }
+
+            @Override
+            public boolean isWritable() {
+                return true;
+            }
+        };
+        leader.offerFrame(relay, calls.payload(), host.getMonotonicNs());
+        leader.refuseAll(FIRST_REPLY, host.getMonotonicNs());
+        return client.notices;
+    }
+
     private void announceLeader(int nodeId, long sessionId) {
         sendReply(
                 new Attempt(nodeId, sessionId, -1), new CallError(ErrorCode.UNKNOWN_FUNCTION, Outcome.NOT_APPLIED, ""));
@@ -203,7 +231,7 @@ final class RelayRouterTest {
         ReplyFrame.writeReply(writer, attempt.callId(), reply, reply.length);
         router.receivePeerFrame(
                 attempt.nodeId(),
-                new RelayFrame(Kind.REPLIES, 0, attempt.sessionId(), true, writer.toByteArray()).encodeFrame());
+                new RelayFrame(Kind.REPLIES, 0, attempt.sessionId(), 1, writer.toByteArray()).encodeFrame());
         host.advanceMs(1);
     }
 
@@ -217,7 +245,7 @@ final class RelayRouterTest {
         }
 
         void sendToRelay(Kind kind, byte[] payload) {
-            router.receiveClientFrame(this, new RelayFrame(kind, 0, 0, false, payload).encodeFrame(), error -> {
+            router.receiveClientFrame(this, new RelayFrame(kind, 0, 0, 0, payload).encodeFrame(), error -> {
                 throw error;
             });
         }

@@ -1,0 +1,50 @@
+package io.hotshard.transport.relay;
+
+/**
+ * The KiB per second that crowds send to this node, directly or through relays. Relays add packets in total, so a node
+ * relays only for one with a much higher load. When all nodes are equally busy, none relays. Thread-safe.
+ */
+final class CrowdLoad {
+    private static final long WINDOW_NS = 200_000_000;
+    private static final int MIN_LOAD_RATIO = 2;
+    /** The load falls slowly, so that a stalled node keeps its relays. */
+    private static final double DECAY_PER_WINDOW = 0.9;
+
+    private long crowdEndNs = Long.MIN_VALUE;
+    private long windowStartNs;
+    private long windowBytes;
+    /** 0 until the first window of a crowd has ended. */
+    private int load;
+
+    /** Counts a frame of a crowd that lasts at least until endNs. */
+    synchronized void recordFrame(int byteCount, long endNs, long nowNs) {
+        if (nowNs >= crowdEndNs) {
+            load = 0;
+            startWindow(nowNs);
+        } else if (nowNs - windowStartNs >= WINDOW_NS) {
+            double windowLoad = windowBytes / 1024.0 * 1e9 / (nowNs - windowStartNs);
+            load = Math.max(1, (int) Math.max(windowLoad, DECAY_PER_WINDOW * load));
+            startWindow(nowNs);
+        }
+        windowBytes += byteCount;
+        crowdEndNs = Math.max(crowdEndNs, endNs);
+    }
+
+    /** Returns the load to report to relays: 0 without a crowd, and the maximum for one too new to be measured. */
+    synchronized int getReportedLoad(long nowNs) {
+        if (nowNs >= crowdEndNs) {
+            return 0;
+        }
+        return load == 0 ? Integer.MAX_VALUE : load;
+    }
+
+    /** Returns the least load of a node for which this one relays. */
+    synchronized int getMinRelayedLoad(long nowNs) {
+        return nowNs >= crowdEndNs ? 0 : MIN_LOAD_RATIO * load;
+    }
+
+    private void startWindow(long nowNs) {
+        windowStartNs = nowNs;
+        windowBytes = 0;
+    }
+}
