@@ -37,6 +37,9 @@ public enum Setting {
     CONNECT_ALL_PEERS("connectAllPeers", 0, 1, () -> 0),
     ELECTION_TIMEOUT_MS("electionTimeoutMs", 20, 60_000, fromShard(ShardOptions::electionTimeoutMs));
 
+    /** A released node.json can hold these. They have no effect. */
+    private static final List<String> IGNORED_KEYS = List.of("relayMinNodeCount", "relayMaxLeafCount", "relayFanIn");
+
     private static final long MIN_RESERVED_MEMORY_BYTES = 1536L << 20;
 
     private final String key;
@@ -70,6 +73,9 @@ public enum Setting {
     static void validateSettings(Map<String, Long> settings) {
         List<String> keys = Arrays.stream(values()).map(Setting::getKey).toList();
         settings.forEach((key, value) -> {
+            if (IGNORED_KEYS.contains(key)) {
+                return;
+            }
             if (!keys.contains(key)) {
                 throw new ConfigurationException("settings." + key + " is unknown; use one of " + keys);
             }

@@ -115,6 +115,17 @@ public final class ConfigurationTest {
         assertTrue(message.endsWith("must hold one JSON object and nothing else"), message);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"relayMinNodeCount", "relayMaxLeafCount", "relayFanIn"})
+    void readsReleasedSettingThatHasNoEffect(String key) throws IOException {
+        writeCluster("localhost");
+        NodeDirectory node = NodeDirectory.locateInCluster(directory, 0);
+        Files.writeString(
+                node.getConfigFile(),
+                Files.readString(node.getConfigFile()).replace("warmUpMs", key + "\" : 8, \"warmUpMs"));
+        assertEquals(0, node.readConfig().getSetting(Setting.WARM_UP_MS));
+    }
+
     @Test
     void readsFilesWithByteOrderMarkAndCrLf() throws IOException {
         ClusterFile expectedCluster = writeCluster("localhost");
