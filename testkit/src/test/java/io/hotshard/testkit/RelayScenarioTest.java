@@ -128,7 +128,7 @@ final class RelayScenarioTest {
         startCluster(5, 500);
         depositsPerPurchase = 1;
         startBuyers(CROWD_SIZE);
-        cluster.runFor(800);
+        cluster.runFor(1_500); // Until the loads are measured, every shard is relayed.
         assertEquals(
                 List.copyOf(new TreeSet<>(cluster.getDirectory().getRelayNodeIds(shardId))), getUsedRelayNodeIds());
         cluster.getNodes().stream()
