@@ -25,8 +25,26 @@ The checkpoint's rows hold an older floor than the one that expired the files. T
 replica serves only after it has applied all committed entries, so no ID of a deleted file is executed again. Only
 `recover --accept-data-loss` can lose that entry, and it states that a retry can take effect twice.
 
+## A follower that fills alone
+While a quorum had ample space, a full follower appended until a write failed. It then missed the floor, and needed an
+operator. Emptying it automatically would give up a voter's log, so that one more restart stops the shard. Instead:
+
+- Below half of the reserve, its leader pauses replication to it, unless the quorum needs it. Pausing at "full" would stop
+  a follower that has gigabytes free but no room for a checkpoint, and withhold the deletions that make room.
+- The paused follower is sent the committed floor beside the heartbeats. The argument of the previous section applies.
+
+That was expected to be enough, and all five cases of the test still failed. A checkpoint transfer took the last byte
+between two checks of the disk. The log opens before the store deletes unfinished files, and needs space to open, so
+4,074 openings failed. On an exhausted disk those files now go first. The reopened replica reports the exhaustion, so that
+it gets the floor before the next transfer.
+
+## A removed replica that cannot open
+It was never deleted, because only an open replica compared its history with its successors'. Deleting it after a
+timeout could lose a second history. The comparison needs only a commit point, which the vote file and the manifest hold,
+so the agent reads those and asks the leader (`RemovalChecker`).
+
 ## Limits
-- A follower that fills while a quorum has ample space keeps appending until a write fails. It then misses the floor,
-  and needs an operator, like any failed disk. Catching up takes space for the leader's checkpoint beside its own.
+- Catching up takes space for the leader's checkpoint beside the follower's own. Until it fits, the transfer repeats
+  every 5 s, and can fail a write, which reopens the replica.
 - The files of a damaged checkpoint are kept until a new one is durable, since they can be the last copy.
 - The size of a checkpoint is estimated by the rows' memory, which is larger than the file.

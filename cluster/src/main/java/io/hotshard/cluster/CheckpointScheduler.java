@@ -105,6 +105,9 @@ final class CheckpointScheduler {
     }
 
     private void deleteUnneededFiles() {
+        // A follower that has no space for entries cannot learn the floor from its log.
+        store.getResults().expireBefore(replica.getLeaderExpiryFloorMs());
+        replica.setExpiryFloorMs(store.getResults().getExpiryFloorMs());
         store.deleteExpiredResultFiles();
         if (resources.isOwnDiskFull() || !resources.hasSpaceForCheckpoint()) {
             log.deleteSurplusFiles();

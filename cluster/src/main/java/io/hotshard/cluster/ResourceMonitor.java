@@ -2,10 +2,12 @@ package io.hotshard.cluster;
 
 import io.hotshard.engine.execution.WriteLimits;
 import io.hotshard.protocol.Frames;
+import io.hotshard.replication.DiskState;
 import io.hotshard.replication.Replica;
 import io.hotshard.storage.checkpoint.ShardStore;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Watches a replica's memory and disk, so that it refuses writes before either runs out. */
@@ -29,6 +31,7 @@ final class ResourceMonitor implements WriteLimits {
     private long chargedBytes;
     private int fullNodeId = Frames.NO_NODE;
     private long nextDiskCheckNs;
+    private long remainingExhaustedCheckCount;
     private long usableDiskBytes = Long.MAX_VALUE;
 
     ResourceMonitor(int shardId, ShardOptions options, ShardStore store, Disk disk) {
@@ -44,6 +47,7 @@ final class ResourceMonitor implements WriteLimits {
             disk.submit(Disk.Queue.READ, FileSystem::getUsableBytes, usableBytes -> {
                 nextDiskCheckNs = nowNs + DISK_CHECK_INTERVAL_NS;
                 usableDiskBytes = usableBytes;
+                remainingExhaustedCheckCount = Math.max(0, remainingExhaustedCheckCount - 1);
                 diskRefusal = usableBytes >= options.minUsableDiskBytes()
                         ? null
                         : "shard " + shardId + " is out of disk space: usableBytes=" + usableBytes + " is below "
@@ -81,11 +85,11 @@ final class ResourceMonitor implements WriteLimits {
     }
 
     /**
-     * A follower cannot refuse entries, and stops once they have used up its reserve. A quorum must keep running, because
+     * A follower falls behind or stops once entries have used up its reserve. A quorum must keep running, because
      * only a committed batch lets results expire. Nor is a follower worth losing for the last space of this disk.
      */
     private void checkFollowerDisks(Replica replica) {
-        replica.setDiskFull(isOwnDiskFull());
+        replica.setDiskState(getDiskState());
         int nodeId = replica.findFollowerWithFullDisk();
         if (nodeId == Frames.NO_NODE || (replica.hasQuorumWithDiskSpace() && !isDiskSpaceLow())) {
             followerDiskRefusal = null;
@@ -126,6 +130,22 @@ final class ResourceMonitor implements WriteLimits {
                         + " is too little for a checkpoint of rowBytes="
                         + store.getRows().getUsedBytes()
                 : null;
+    }
+
+    static boolean isDiskExhausted(long usableBytes, ShardOptions options) {
+        return usableBytes < options.minUsableDiskBytes() / 2;
+    }
+
+    /** Reports an exhausted disk for a second, so that the leader does not at once resend the data that did not fit. */
+    void recordDiskExhaustion() {
+        remainingExhaustedCheckCount = TimeUnit.SECONDS.toNanos(1) / DISK_CHECK_INTERVAL_NS;
+    }
+
+    private DiskState getDiskState() {
+        if (remainingExhaustedCheckCount > 0 || isDiskExhausted(usableDiskBytes, options)) {
+            return DiskState.EXHAUSTED;
+        }
+        return isOwnDiskFull() ? DiskState.FULL : DiskState.AVAILABLE;
     }
 
     boolean isOwnDiskFull() {

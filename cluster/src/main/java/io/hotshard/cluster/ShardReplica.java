@@ -10,9 +10,11 @@ import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ShardRange;
+import io.hotshard.replication.CommitPoint;
 import io.hotshard.replication.RaftReplica;
 import io.hotshard.replication.Replica;
 import io.hotshard.replication.ReplicaOptions;
+import io.hotshard.storage.checkpoint.CheckpointStart;
 import io.hotshard.storage.checkpoint.CheckpointedShardStore;
 import io.hotshard.storage.checkpoint.ShardStore;
 import io.hotshard.storage.disk.FileSystem;
@@ -114,6 +116,13 @@ public final class ShardReplica implements AutoCloseable {
         SegmentedLog.format(files, RaftReplica.createFoundingHardState(voterNodeIds));
     }
 
+    /** Returns what a closed replica knows to be committed. Blocks, but needs neither disk space nor row memory. */
+    public static CommitPoint readCommitPoint(FileSystem files) throws IOException {
+        CheckpointStart checkpoint = CheckpointStart.readFrom(files);
+        return CommitPoint.decodeStoredPoint(
+                SegmentedLog.readHardState(files), checkpoint.index(), checkpoint.metadata());
+    }
+
     /** Loads the replica from its files. Blocks, submits no disk task, and can run on any thread. */
     public static ShardReplica open(
             int nodeId,
@@ -123,6 +132,12 @@ public final class ShardReplica implements AutoCloseable {
             ShardOptions options,
             ShardEnvironment environment)
             throws IOException {
+        boolean diskExhausted = ResourceMonitor.isDiskExhausted(
+                environment.disk().getFileSystem().getUsableBytes(), options);
+        if (diskExhausted) {
+            // The log needs space to open, and a transfer that did not fit may have taken all of it.
+            CheckpointedShardStore.deleteUnfinishedFiles(environment.disk());
+        }
         SegmentedLog log = SegmentedLog.open(
                 environment.disk(),
                 options.logSegmentBytes(),
@@ -135,7 +150,11 @@ public final class ShardReplica implements AutoCloseable {
         if (log.wasDamaged()) {
             LOGGER.warn("shardId={} has a damaged log, and will be repaired by its leader", shardId);
         }
-        return new ShardReplica(nodeId, shardId, directory, catalog, options, environment, log, store);
+        ShardReplica opened = new ShardReplica(nodeId, shardId, directory, catalog, options, environment, log, store);
+        if (diskExhausted) {
+            opened.resources.recordDiskExhaustion();
+        }
+        return opened;
     }
 
     /** Handles a REPLICATION or LOANS frame. */
@@ -186,6 +205,11 @@ public final class ShardReplica implements AutoCloseable {
     /** See {@link Replica#checkRemoval}. */
     public boolean checkRemoval(List<Integer> voterNodeIds) {
         return replica.checkRemoval(voterNodeIds);
+    }
+
+    /** See {@link Replica#confirmRemoval}. */
+    public boolean confirmRemoval(int nodeId, CommitPoint point) {
+        return replica.confirmRemoval(nodeId, point);
     }
 
     /** See {@link Replica#changeMembership}. */

@@ -5,6 +5,7 @@ import io.hotshard.replication.Message.Append;
 import io.hotshard.replication.Message.AppendResponse;
 import io.hotshard.replication.Message.CheckpointChunk;
 import io.hotshard.replication.Message.Header;
+import io.hotshard.replication.Message.PauseNotice;
 import io.hotshard.replication.Message.TransferProgress;
 import io.hotshard.storage.log.Log;
 import io.hotshard.storage.log.LogEntry;
@@ -26,6 +27,7 @@ final class Follower implements Role {
     private long matchedIndex;
     private long acknowledgedIndex;
     private long reportedDirectoryId;
+    private long leaderExpiryFloorMs;
     private boolean responseDue;
     private @Nullable LogPosition rejectionHint;
     private @Nullable CheckpointReceiver checkpointReceiver;
@@ -190,6 +192,16 @@ final class Follower implements Role {
         receiver.handleChunk(chunk);
     }
 
+    /** Frees the space of a partly received checkpoint, whose transfer the leader has abandoned. */
+    void handlePauseNotice(PauseNotice notice) {
+        leaderExpiryFloorMs = notice.expiryFloorMs();
+        closeCheckpointReceiver();
+    }
+
+    long getLeaderExpiryFloorMs() {
+        return leaderExpiryFloorMs;
+    }
+
     private void handleCheckpointCovered(LogPosition position) {
         matchedIndex = Math.max(matchedIndex, position.index());
         rejectionHint = null;
@@ -224,7 +236,7 @@ final class Follower implements Role {
                 context.clock.getWallTimeMs(),
                 context.canStandForElection() && !context.isLastResort(),
                 context.isOutOfMemory(),
-                context.isDiskFull(),
+                context.getDiskState(),
                 context.getCompetingLoad());
     }
 

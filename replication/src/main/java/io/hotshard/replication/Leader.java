@@ -135,6 +135,7 @@ final class Leader implements Role {
         if (log.getDurableIndex() != countedDurableIndex) {
             advanceCommitIndex();
         }
+        replicators.updatePauses();
         quorumClock.prepareRequests();
         long deadlineNs = Math.min(quorumDeadlineNs, entrySender.poll());
         deadlineNs = Math.min(deadlineNs, Math.min(readConfirmer.poll(), transfer.poll()));

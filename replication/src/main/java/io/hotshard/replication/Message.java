@@ -67,7 +67,7 @@ sealed interface Message {
             long wallTimeMs,
             boolean electable,
             boolean outOfMemory,
-            boolean diskFull,
+            DiskState diskState,
             long competingLoad)
             implements Message {}
 
@@ -75,6 +75,9 @@ sealed interface Message {
     record TransferProgress(long transferId, long receivedCount, long writtenCount) {
         static final TransferProgress NONE = new TransferProgress(0, 0, 0);
     }
+
+    /** Tells a follower with an exhausted disk that it is sent no data for now, and which results it can delete. */
+    record PauseNotice(Header header, long expiryFloorMs) implements Message {}
 
     /** Tells a follower to stand for election without a pre-vote. */
     record TimeoutNow(Header header) implements Message {}

@@ -9,6 +9,7 @@ import io.hotshard.replication.Message.Append;
 import io.hotshard.replication.Message.AppendResponse;
 import io.hotshard.replication.Message.CheckpointChunk;
 import io.hotshard.replication.Message.Header;
+import io.hotshard.replication.Message.PauseNotice;
 import io.hotshard.replication.Message.Refusal;
 import io.hotshard.replication.Message.RemovalNotice;
 import io.hotshard.replication.Message.RemovalQuery;
@@ -33,6 +34,7 @@ final class MessageCodec {
     private static final int PAYLOAD_PREFIX_BYTES = HEADER_BYTES + Integer.BYTES;
     private static final int SMALL_FRAME_BYTES = 160;
     private static final Kind[] KINDS = Kind.values();
+    private static final DiskState[] DISK_STATES = DiskState.values();
 
     private enum Kind {
         VOTE_REQUEST,
@@ -44,7 +46,8 @@ final class MessageCodec {
         TERM_NOTICE,
         REMOVAL_NOTICE,
         REFUSAL,
-        REMOVAL_QUERY
+        REMOVAL_QUERY,
+        PAUSE_NOTICE
     }
 
     private MessageCodec() {}
@@ -64,6 +67,7 @@ final class MessageCodec {
             case RemovalQuery _ -> writer.writeByte(Kind.REMOVAL_QUERY.ordinal());
             case RemovalNotice notice -> writeRemovalNotice(writer, notice);
             case Refusal refusal -> writeRefusal(writer, refusal);
+            case PauseNotice notice -> writePauseNotice(writer, notice);
         }
         return writer.getLength() == writer.getArray().length ? writer.getArray() : writer.toByteArray();
     }
@@ -79,6 +83,7 @@ final class MessageCodec {
             case APPEND_RESPONSE -> readAppendResponse(reader, header);
             case TIMEOUT_NOW -> new TimeoutNow(header);
             case TERM_NOTICE -> new TermNotice(header);
+            case PAUSE_NOTICE -> new PauseNotice(header, readCounter(reader));
             case REMOVAL_QUERY -> new RemovalQuery(header);
             case REMOVAL_NOTICE -> new RemovalNotice(header, readCounter(reader), readCounter(reader));
             case REFUSAL -> new Refusal(header, reader.readLong(), reader.readEnum(Refusal.Reason.values()));
@@ -195,6 +200,11 @@ final class MessageCodec {
         writer.writeLong(notice.version());
     }
 
+    private static void writePauseNotice(ByteWriter writer, PauseNotice notice) {
+        writer.writeByte(Kind.PAUSE_NOTICE.ordinal());
+        writer.writeLong(notice.expiryFloorMs());
+    }
+
     private static void writeRefusal(ByteWriter writer, Refusal refusal) {
         writer.writeByte(Kind.REFUSAL.ordinal());
         writer.writeLong(refusal.refusedIncarnation());
@@ -234,7 +244,7 @@ final class MessageCodec {
         writer.writeLong(response.wallTimeMs());
         writer.writeBoolean(response.electable());
         writer.writeBoolean(response.outOfMemory());
-        writer.writeBoolean(response.diskFull());
+        writer.writeByte(response.diskState().ordinal());
         writer.writeLong(response.competingLoad());
     }
 
@@ -250,7 +260,7 @@ final class MessageCodec {
                 reader.readLong(),
                 reader.readBoolean(),
                 reader.readBoolean(),
-                reader.readBoolean(),
+                reader.readEnum(DISK_STATES),
                 readCounter(reader));
     }
 

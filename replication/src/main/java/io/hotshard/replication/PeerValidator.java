@@ -43,6 +43,16 @@ final class PeerValidator {
         return false;
     }
 
+    /** Returns whether this replica's committed history includes nodeId's point. Records a conflict if there is one. */
+    boolean validateCommitPoint(int nodeId, CommitPoint point) {
+        long commitIndex = context.applier.getCommitIndex();
+        if (context.membership.findConfigurationAt(commitIndex).registry().conflictsWith(point, commitIndex)) {
+            recordConflict(nodeId);
+            return false;
+        }
+        return point.index() <= commitIndex;
+    }
+
     List<Integer> listConflictingNodeIds() {
         conflictDeadlinesNsByNodeId.values().removeIf(deadlineNs -> deadlineNs <= context.getNowNs());
         return List.copyOf(conflictDeadlinesNsByNodeId.keySet());

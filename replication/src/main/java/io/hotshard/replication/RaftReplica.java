@@ -7,6 +7,7 @@ import io.hotshard.protocol.PeerNetwork;
 import io.hotshard.replication.Message.Append;
 import io.hotshard.replication.Message.AppendResponse;
 import io.hotshard.replication.Message.CheckpointChunk;
+import io.hotshard.replication.Message.PauseNotice;
 import io.hotshard.replication.Message.RemovalNotice;
 import io.hotshard.replication.Message.RemovalQuery;
 import io.hotshard.replication.Message.TermNotice;
@@ -111,7 +112,7 @@ public final class RaftReplica implements Replica {
     /** A leader is followed whatever the configuration says, since only a leader can bring a newer one. */
     private boolean admitMessage(int senderNodeId, Message message) {
         return switch (message) {
-            case Append _, CheckpointChunk _, TimeoutNow _ -> true;
+            case Append _, CheckpointChunk _, PauseNotice _, TimeoutNow _ -> true;
             case VoteRequest request ->
                 context.membership.isMember(senderNodeId) || voter.admitRequestOfNonMember(senderNodeId, request, role);
             default ->
@@ -139,6 +140,7 @@ public final class RaftReplica implements Replica {
         switch (message) {
             case Append append -> followLeader(senderNodeId).handleAppend(senderNodeId, append);
             case CheckpointChunk chunk -> followLeader(senderNodeId).handleCheckpointChunk(senderNodeId, chunk);
+            case PauseNotice notice when role instanceof Follower follower -> follower.handlePauseNotice(notice);
             case AppendResponse response
             when role instanceof Leader leader -> leader.handleResponse(senderNodeId, response);
             case VoteResponse response
@@ -341,6 +343,12 @@ public final class RaftReplica implements Replica {
     }
 
     @Override
+    public boolean confirmRemoval(int nodeId, CommitPoint point) {
+        prepareForInput();
+        return removalCheck.confirmRemoval(nodeId, point);
+    }
+
+    @Override
     public int getPreferredLeaderNodeId() {
         List<Integer> voterNodeIds = context.membership.getConfiguration().voterNodeIds();
         return voterNodeIds.isEmpty() ? Frames.NO_NODE : voterNodeIds.getFirst();
@@ -374,8 +382,18 @@ public final class RaftReplica implements Replica {
     }
 
     @Override
-    public void setDiskFull(boolean diskFull) {
-        context.setDiskFull(diskFull);
+    public void setDiskState(DiskState diskState) {
+        context.setDiskState(diskState);
+    }
+
+    @Override
+    public void setExpiryFloorMs(long expiryFloorMs) {
+        context.setExpiryFloorMs(expiryFloorMs);
+    }
+
+    @Override
+    public long getLeaderExpiryFloorMs() {
+        return role instanceof Follower follower ? follower.getLeaderExpiryFloorMs() : 0;
     }
 
     @Override

@@ -35,6 +35,14 @@ final class RemovalCheck {
         return false;
     }
 
+    /** See {@link Replica#confirmRemoval}. */
+    boolean confirmRemoval(int nodeId, CommitPoint point) {
+        return peerValidator.validateCommitPoint(nodeId, point)
+                && context.applier.isLeading()
+                && !context.membership.isMember(nodeId)
+                && context.membership.isSettled(context.applier.getCommitIndex());
+    }
+
     void handleRemovalNotice(int senderNodeId) {
         if (successorNodeIds.contains(senderNodeId)) {
             confirmedCommitIndex = context.applier.getCommitIndex();

@@ -85,6 +85,12 @@ public interface Replica {
      */
     boolean checkRemoval(List<Integer> voterNodeIds);
 
+    /**
+     * Returns whether nodeId may delete a closed replica whose files have point: this replica leads, has committed that
+     * node's removal, and has point in its history. Another history is reported as a conflict.
+     */
+    boolean confirmRemoval(int nodeId, CommitPoint point);
+
     /** Returns the first voter of the latest configuration, or -1 if this replica has none. */
     int getPreferredLeaderNodeId();
 
@@ -111,8 +117,14 @@ public interface Replica {
      */
     int findOutOfMemoryFollower();
 
-    /** Sets whether this replica tells its leader that its disk is full. It still accepts entries. */
-    void setDiskFull(boolean diskFull);
+    /** Sets what this replica reports. A leader pauses replication to an exhausted disk, unless its quorum needs it. */
+    void setDiskState(DiskState diskState);
+
+    /** Sets the committed expiry floor of request results, which a leader sends to its paused followers. */
+    void setExpiryFloorMs(long expiryFloorMs);
+
+    /** Returns the committed expiry floor that this term's leader has sent ahead of the log, or 0. */
+    long getLeaderExpiryFloorMs();
 
     /** Returns a reachable voter that has reported a full disk to this leader, or Frames.NO_NODE. */
     int findFollowerWithFullDisk();

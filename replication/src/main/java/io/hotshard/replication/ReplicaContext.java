@@ -41,7 +41,8 @@ final class ReplicaContext {
     private boolean lastResort;
     private long competingLoad;
     private boolean outOfMemory;
-    private boolean diskFull;
+    private DiskState diskState = DiskState.AVAILABLE;
+    private long expiryFloorMs;
     private boolean installingCheckpoint;
     private long lastSequence;
 
@@ -229,12 +230,20 @@ final class ReplicaContext {
         return outOfMemory;
     }
 
-    void setDiskFull(boolean diskFull) {
-        this.diskFull = diskFull;
+    void setDiskState(DiskState diskState) {
+        this.diskState = diskState;
     }
 
-    boolean isDiskFull() {
-        return diskFull;
+    DiskState getDiskState() {
+        return diskState;
+    }
+
+    void setExpiryFloorMs(long expiryFloorMs) {
+        this.expiryFloorMs = expiryFloorMs;
+    }
+
+    long getExpiryFloorMs() {
+        return expiryFloorMs;
     }
 
     void setCompetingLoad(long competingLoad) {
@@ -305,8 +314,7 @@ final class ReplicaContext {
     }
 
     private CommitPoint createCommitPoint(long index) {
-        return new CommitPoint(
-                membership.findConfigurationAt(index).registry().timelines().getLast(), index);
+        return CommitPoint.createPoint(membership.findConfigurationAt(index), index);
     }
 
     byte[] encodeFrame(Message message) {

@@ -2,6 +2,7 @@ package io.hotshard.replication;
 
 import io.hotshard.replication.Message.Append;
 import io.hotshard.replication.Message.AppendResponse;
+import io.hotshard.replication.Message.PauseNotice;
 import io.hotshard.replication.ReplicaStatus.FollowerStatus;
 import io.hotshard.storage.log.Log;
 import io.hotshard.storage.log.LogEntry;
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class Replicator {
     /** A follower that lags by at most this many entries can take over without a noticeable wait. */
     private static final int MAX_CAUGHT_UP_LAG_ENTRIES = 256;
+
+    /** How long a pause outlasts an exhausted disk. The follower deletes its expired results in that time. */
+    private static final long PAUSE_NS = 5_000_000_000L;
 
     /** An encoded append. All followers that need firstIndex next can share it. */
     record AppendFrame(long firstIndex, long lastIndex, long sequence, byte[] bytes) {}
@@ -40,6 +44,8 @@ final class Replicator {
     private long adoptionSequence;
 
     private long nextIndex;
+    private long pauseDeadlineNs = Long.MIN_VALUE;
+    private boolean paused;
     private boolean probing;
     private boolean reading;
     private boolean connected;
@@ -140,6 +146,15 @@ final class Replicator {
         return diskFull && isReachable();
     }
 
+    boolean needsPause() {
+        return context.getNowNs() < pauseDeadlineNs;
+    }
+
+    /** While paused, the follower is sent heartbeats and the expiry floor, but no entries and no checkpoint. */
+    void setPaused(boolean paused) {
+        this.paused = paused;
+    }
+
     long getCompetingLoad() {
         return competingLoad;
     }
@@ -149,7 +164,7 @@ final class Replicator {
     }
 
     boolean isCaughtUp() {
-        return isReachable() && !probing && log.getLastIndex() - durableIndex <= MAX_CAUGHT_UP_LAG_ENTRIES;
+        return isReachable() && !probing && !paused && log.getLastIndex() - durableIndex <= MAX_CAUGHT_UP_LAG_ENTRIES;
     }
 
     /** Returns whether this follower counts toward a quorum, and needs only the newest entries. */
@@ -219,7 +234,10 @@ final class Replicator {
             electable = response.electable();
             outOfMemory = response.outOfMemory();
             competingLoad = response.competingLoad();
-            diskFull = response.diskFull();
+            diskFull = response.diskState() != DiskState.AVAILABLE;
+            if (response.diskState() == DiskState.EXHAUSTED) {
+                pauseDeadlineNs = context.getNowNs() + PAUSE_NS;
+            }
         }
         durableIndex = Math.max(durableIndex, response.durableIndex());
         window.removeThrough(durableIndex);
@@ -249,7 +267,7 @@ final class Replicator {
             } else if (!checkpointSender.handleResponse(response)) {
                 closeCheckpointSender();
             }
-        } else if (response.sequence() > rewindSequence) {
+        } else if (!paused && response.sequence() > rewindSequence) {
             if (rejectionHint != null) {
                 rewindTo(Math.max(RaftLog.findLastPossibleMatch(log, rejectionHint), response.matchedIndex()));
             } else if (response.matchedIndex() >= nextIndex - 1) {
@@ -291,7 +309,7 @@ final class Replicator {
      */
     @Nullable
     AppendFrame sendEntries(@Nullable AppendFrame sharedFrame) {
-        if (probing || nextIndex > log.getLastIndex() || window.isFull() || !throttle.allowsSending()) {
+        if (probing || paused || nextIndex > log.getLastIndex() || window.isFull() || !throttle.allowsSending()) {
             return null;
         }
         if (nextIndex <= log.getStartPosition().index()) {
@@ -349,7 +367,9 @@ final class Replicator {
 
     /** Call this after sending entries. Returns the time by which to call it again. */
     long poll() {
-        if (checkpointSender != null) {
+        if (paused) {
+            closeCheckpointSender();
+        } else if (checkpointSender != null) {
             checkpointSender.readChunks();
         }
         return Math.min(pollHeartbeat(), throttle.getDeadlineNs());
@@ -384,6 +404,9 @@ final class Replicator {
                         log, Math.max(nextIndex - 1, log.getStartPosition().index()));
         Append heartbeat = createAppend(previous, List.of());
         context.sendMessage(nodeId, heartbeat);
+        if (paused) {
+            context.sendMessage(nodeId, new PauseNotice(context.createHeader(), context.getExpiryFloorMs()));
+        }
         heartbeatDue = false;
         sentSequence = heartbeat.sequence();
         lastSendNs = context.getNowNs();

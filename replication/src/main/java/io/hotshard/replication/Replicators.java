@@ -79,6 +79,14 @@ final class Replicators {
         return computeQuorumValue(1, replicator -> replicator.isReachable() && !replicator.isDiskFull() ? 1 : 0) == 1;
     }
 
+    /** Pauses replication to the followers whose disks are exhausted, provided that the others form a quorum. */
+    void updatePauses() {
+        for (Replicator replicator : replicators) {
+            replicator.setPaused(replicator.needsPause()
+                    && computeQuorumValue(1, other -> other.isReachable() && !other.needsPause() ? 1 : 0) == 1);
+        }
+    }
+
     /** Returns the greatest value that a quorum has reached, or Quorum.NO_VALUE. */
     long computeQuorumValue(long ownValue, ToLongFunction<Replicator> followerValue) {
         Quorum quorum = context.membership.getQuorum();

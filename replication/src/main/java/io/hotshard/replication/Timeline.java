@@ -7,7 +7,7 @@ import io.hotshard.api.codec.ByteWriter;
  * The part of a shard's history that begins where it resumed without a verified majority. Only there can copied
  * directories or a forced recovery fork the history, and each branch then has another random id.
  */
-record Timeline(long id, long startIndex) {
+public record Timeline(long id, long startIndex) {
     static final Timeline INITIAL = new Timeline(0, 0);
 
     static Timeline readFrom(ByteReader reader) {

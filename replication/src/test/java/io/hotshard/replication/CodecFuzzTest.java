@@ -44,11 +44,23 @@ final class CodecFuzzTest {
                 new Append(header, 1, position, 3, entries),
                 new CheckpointChunk(header, 1, 2, position, 3, new byte[3]),
                 new AppendResponse(
-                        header, 2, 1, 4, 3, position, new TransferProgress(1, 2, 1), 1_000, true, false, true, 5),
+                        header,
+                        2,
+                        1,
+                        4,
+                        3,
+                        position,
+                        new TransferProgress(1, 2, 1),
+                        1_000,
+                        true,
+                        false,
+                        DiskState.FULL,
+                        5),
                 new TimeoutNow(header),
                 new RemovalNotice(header, 6, 2),
                 new Refusal(header, 2, Refusal.Reason.SUPERSEDED),
                 new Message.RemovalQuery(header),
+                new Message.PauseNotice(header, 5),
                 new TermNotice(header));
     }
 

@@ -243,7 +243,18 @@ final class ReplicationTest {
                 new Message.VoteRequest(header, false, position),
                 new Message.TermNotice(header),
                 new AppendResponse(
-                        header, 1, 1_000, 1_000, 1_000, null, Message.TransferProgress.NONE, 0, true, false, false, 0));
+                        header,
+                        1,
+                        1_000,
+                        1_000,
+                        1_000,
+                        null,
+                        Message.TransferProgress.NONE,
+                        0,
+                        true,
+                        false,
+                        DiskState.AVAILABLE,
+                        0));
         for (TestNode node : List.of(leader, follower)) {
             ReplicaStatus expectedStatus = node.replica.getStatus();
             for (Message message : messages) {

@@ -28,6 +28,7 @@ final class ReplicaHost {
     private @Nullable SimulatedDisk disk;
     private double diskSlowdown = 1;
     private boolean everCorrupted;
+    private boolean openable = true;
     private int openCount;
     /** Whether the node's agent wants the replica open. Without an agent, always true. */
     private boolean enabled;
@@ -106,8 +107,14 @@ final class ReplicaHost {
         enabled = value;
     }
 
+    /** Closes the replica and makes every later opening fail, as a lack of memory would. */
+    void preventOpening() {
+        openable = false;
+        closeReplica();
+    }
+
     void openReplica() {
-        if (replica != null || !enabled || !node.allowsRestarts()) {
+        if (replica != null || !enabled || !openable || !node.allowsRestarts()) {
             return;
         }
         disk = new SimulatedDisk(events, this);

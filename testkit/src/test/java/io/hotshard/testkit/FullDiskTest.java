@@ -3,12 +3,15 @@ package io.hotshard.testkit;
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
 import static io.hotshard.testkit.Scenario.HOME;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.ErrorCode;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A shard whose own files have filled its disks frees them without an operator. */
 final class FullDiskTest {
@@ -49,6 +52,54 @@ final class FullDiskTest {
         scenario.cluster.runFor(2 * RETENTION_MS);
         sendIncrement().awaitResult();
         scenario.checkConvergence();
+    }
+
+    /** With 40 rows, the leader's checkpoint fits only after the follower has deleted its own results. */
+    @ParameterizedTest(name = "usableKib={0}, rowCount={1}")
+    @CsvSource({"130, 0", "170, 0", "130, 40", "170, 40"})
+    void followerWithFullDiskCatchesUpOnceResultsExpire(int usableKib, int rowCount) {
+        scenario = Scenario.startWithRetention(RETENTION_MS, SHORT_CHECKPOINT_INTERVAL_BYTES);
+        ReplicaHost leader = scenario.getLeader(HOME);
+        ReplicaHost follower = scenario.getHosts(HOME).stream()
+                .filter(host -> host != leader)
+                .findFirst()
+                .orElseThrow();
+        for (int key = 1; key <= rowCount; key++) {
+            writeRow(key, KIB);
+        }
+        scenario.cluster.runFor(1_000);
+        follower.getFiles().setCapacityBytes(follower.getFiles().getUsedBytes() + (long) usableKib * KIB);
+        for (int callCount = 0; callCount < 8_000; callCount++) {
+            sendIncrement().awaitResult();
+            scenario.cluster.runFor(5);
+        }
+        assertFalse(scenario.cluster.isHealthy());
+
+        scenario.cluster.runFor(2 * RETENTION_MS);
+
+        assertTrue(scenario.cluster.isHealthy(), scenario.cluster::describeShards);
+        assertFalse(isOutOfDiskSpace(follower));
+        scenario.checkConvergence();
+    }
+
+    @Test
+    void resumesReplicationToExhaustedDiskThatQuorumNeeds() {
+        scenario = Scenario.startCluster();
+        ReplicaHost leader = scenario.getLeader(HOME);
+        List<ReplicaHost> followers =
+                scenario.getHosts(HOME).stream().filter(host -> host != leader).toList();
+        ReplicaHost pausedFollower = followers.getFirst();
+        pausedFollower.getFiles().setCapacityBytes(pausedFollower.getFiles().getUsedBytes() + KIB);
+        scenario.cluster.runFor(1_000);
+        sendIncrement().awaitResult();
+        scenario.cluster.runFor(1_000);
+        long lastIndex = leader.findStatus().replica().lastIndex();
+        assertTrue(pausedFollower.findStatus().replica().lastIndex() < lastIndex);
+
+        followers.getLast().closeReplica();
+        scenario.cluster.runFor(1_000);
+
+        assertEquals(lastIndex, pausedFollower.findStatus().replica().lastIndex());
     }
 
     @Test

@@ -4,6 +4,7 @@ import static io.hotshard.testkit.ControlledCluster.TIMEOUT_MS;
 import static io.hotshard.testkit.ReturningProcessScenarioTest.SHARD_OPTIONS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -11,6 +12,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.controller.Command;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -115,10 +117,39 @@ final class ReturningVotersScenarioTest {
         checkSecondHistory(backups, directoryOvertakes);
     }
 
-    private void checkSecondHistory(List<DiskImage> backups, boolean directoryOvertakes) {
+    @Test
+    void deletesRemovedReplicaThatCannotOpen() {
+        ReplicaHost removedVoter = getNode(0).getHost(SplitBrainProbe.SHARD_ID);
+        removedVoter.preventOpening();
+        replaceVoter(0);
+        assertNotEquals(0, removedVoter.getFiles().getUsedBytes());
+
+        getNode(0).resumeProcess();
+        healNetwork();
+
+        assertEquals(0, removedVoter.getFiles().getUsedBytes());
+    }
+
+    @Test
+    void keepsSecondHistoryOfRemovedReplicaThatCannotOpen() {
+        List<DiskImage> backups = founders.stream().map(SimulatedNode::copyDisk).toList();
+        replaceVoter(0);
+        replaceVoter(1);
+        startSecondHistory(backups);
+        ReplicaHost removedVoter = getNode(0).getHost(SplitBrainProbe.SHARD_ID);
+        removedVoter.preventOpening();
+
+        healNetwork();
+        cluster.runFor(10 * SETTLE_TIME_MS);
+
+        assertEquals(List.of(), getNode(0).getState().getShardsOnNode(0));
+        assertNotEquals(0, removedVoter.getFiles().getUsedBytes());
+        assertTrue(listConflictingNodeIds().contains(0), cluster::describeShards);
+    }
+
+    private void startSecondHistory(List<DiskImage> backups) {
         probe.assertServing(cluster.getNodes());
         cluster.waitUntilIdle(TIMEOUT_MS);
-        ReplicaHost currentVoter = getNode(FOUNDER_COUNT).getHost(SplitBrainProbe.SHARD_ID);
         cluster.getNetwork().createPartition(founders, List.of());
         for (SimulatedNode founder : founders) {
             founder.crashProcess(true);
@@ -129,6 +160,11 @@ final class ReturningVotersScenarioTest {
         SplitBrainProbe secondHistory = new SplitBrainProbe(cluster);
         secondHistory.assertServing(founders);
         secondHistory.assertServing(founders);
+    }
+
+    private void checkSecondHistory(List<DiskImage> backups, boolean directoryOvertakes) {
+        startSecondHistory(backups);
+        ReplicaHost currentVoter = getNode(FOUNDER_COUNT).getHost(SplitBrainProbe.SHARD_ID);
         if (directoryOvertakes) {
             overtakeCurrentDirectory();
         }
@@ -170,10 +206,15 @@ final class ReturningVotersScenarioTest {
     }
 
     private boolean reportsConflict() {
+        return !listConflictingNodeIds().isEmpty();
+    }
+
+    private List<Integer> listConflictingNodeIds() {
         return cluster.getNodes().stream()
                 .map(node -> node.getHost(SplitBrainProbe.SHARD_ID).findStatus())
-                .anyMatch(status ->
-                        status != null && !status.replica().conflictingNodeIds().isEmpty());
+                .filter(Objects::nonNull)
+                .flatMap(status -> status.replica().conflictingNodeIds().stream())
+                .toList();
     }
 
     /** Pauses a node, and moves its replicas to a new one. The directory keeps three voters. */

@@ -17,6 +17,8 @@ import io.hotshard.cluster.tree.ControlMessage.CommandReply;
 import io.hotshard.cluster.tree.ControlMessage.CommandRequest;
 import io.hotshard.cluster.tree.ControlMessage.LostRecords;
 import io.hotshard.cluster.tree.ControlMessage.Poll;
+import io.hotshard.cluster.tree.ControlMessage.RemovalConfirmation;
+import io.hotshard.cluster.tree.ControlMessage.RemovalQuery;
 import io.hotshard.cluster.tree.ControlMessage.Report;
 import io.hotshard.cluster.tree.ControlMessage.Update;
 import io.hotshard.cluster.tree.ControlMessage.UpdateRequest;
@@ -87,7 +89,7 @@ public final class NodeAgent {
         long incarnation = environment.random().nextLong();
         files = new NodeFiles(environment.disk().getFileSystem(), host);
         fileTasks = new FileTasks(environment.disk());
-        replicas = new ReplicaSupervisor(nodeId, incarnation, host, files, fileTasks);
+        replicas = new ReplicaSupervisor(nodeId, incarnation, options, environment, host, files, fileTasks);
         reports = new ReportBuilder(nodeId, incarnation, options);
         subtree = new Subtree(nodeId, environment.network(), options);
         uplink = new Uplink(nodeId, incarnation, subtree, environment.network(), options);
@@ -131,6 +133,9 @@ public final class NodeAgent {
                 }
             }
             case LostRecords lost -> handleLostRecords(lost);
+            case RemovalQuery query -> replicas.handleRemovalQuery(senderNodeId, query);
+            case RemovalConfirmation confirmation ->
+                replicas.handleRemovalConfirmation(senderNodeId, confirmation.query());
             case CommandRequest request -> {
                 if (controller != null) {
                     controller.handleCommand(senderNodeId, request);

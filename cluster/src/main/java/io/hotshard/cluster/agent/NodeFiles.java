@@ -100,12 +100,14 @@ final class NodeFiles {
         return markers;
     }
 
+    /** Renames previous if it exists, because a full disk can refuse a new file. */
     void replaceMarker(@Nullable Marker previous, Marker marker) throws IOException {
-        files.createFile(marker.getFileName()).close();
-        files.syncDirectory();
         if (previous != null && files.listFiles().contains(previous.getFileName())) {
-            files.deleteFile(previous.getFileName());
+            files.renameFile(previous.getFileName(), marker.getFileName());
+        } else {
+            files.createFile(marker.getFileName()).close();
         }
+        files.syncDirectory();
     }
 
     void deleteReplicaFiles(int shardId) throws IOException {

@@ -1,12 +1,18 @@
 package io.hotshard.cluster.agent;
 
+import io.hotshard.cluster.ControlOptions;
+import io.hotshard.cluster.ShardEnvironment;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.agent.NodeFiles.Marker;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.tree.ControlMessage.RemovalConfirmation;
+import io.hotshard.cluster.tree.ControlMessage.RemovalQuery;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -22,20 +28,32 @@ final class ReplicaSupervisor {
 
     private final int nodeId;
     private final long incarnation;
+    private final ControlOptions options;
+    private final ShardEnvironment environment;
     private final NodeHost host;
     private final NodeFiles files;
     private final FileTasks tasks;
     private final SortedMap<Integer, Marker> markersByShardId;
     private final SortedSet<Integer> openShardIds = new TreeSet<>();
     private final Set<Integer> busyShardIds = new HashSet<>();
+    private final Map<Integer, RemovalChecker> removalCheckersByShardId = new HashMap<>();
     private ClusterState state = ClusterState.EMPTY;
     private SortedSet<Integer> assignedShardIds = new TreeSet<>();
 
     /** Blocks, to read the markers. */
-    ReplicaSupervisor(int nodeId, long incarnation, NodeHost host, NodeFiles files, FileTasks tasks)
+    ReplicaSupervisor(
+            int nodeId,
+            long incarnation,
+            ControlOptions options,
+            ShardEnvironment environment,
+            NodeHost host,
+            NodeFiles files,
+            FileTasks tasks)
             throws IOException {
         this.nodeId = nodeId;
         this.incarnation = incarnation;
+        this.options = options;
+        this.environment = environment;
         this.host = host;
         this.files = files;
         this.tasks = tasks;
@@ -64,7 +82,24 @@ final class ReplicaSupervisor {
         assignedShardIds = state.getShardsOnNode(nodeId).stream()
                 .map(ShardRecord::shardId)
                 .collect(Collectors.toCollection(TreeSet::new));
+        removalCheckersByShardId.keySet().removeAll(assignedShardIds);
         reconcileReplicas();
+    }
+
+    void handleRemovalQuery(int senderNodeId, RemovalQuery query) {
+        host.submitToReplica(query.shardId(), replica -> {
+            if (replica.confirmRemoval(senderNodeId, query.commitPoint())) {
+                byte[] frame = new RemovalConfirmation(query).encodeFrame();
+                host.executeTask(() -> environment.network().sendFrame(senderNodeId, frame));
+            }
+        });
+    }
+
+    void handleRemovalConfirmation(int senderNodeId, RemovalQuery query) {
+        RemovalChecker checker = removalCheckersByShardId.get(query.shardId());
+        if (checker != null) {
+            checker.handleConfirmation(senderNodeId, query);
+        }
     }
 
     /** Also retries the steps that failed. */
@@ -104,15 +139,15 @@ final class ReplicaSupervisor {
                 deleteReplica(marker);
             }
         };
-        host.submitToReplica(shardId, replica -> {
-            if (replica.checkRemoval(nodeIds)) {
-                host.executeTask(deletion);
-            }
-        });
+        removalCheckersByShardId
+                .computeIfAbsent(
+                        shardId,
+                        _ -> new RemovalChecker(
+                                shardId, host, environment, tasks, options.getChildTimeoutMs(), deletion))
+                .checkRemoval(nodeIds);
     }
 
     private void createReplica(ShardRecord shard, @Nullable Marker tombstone) {
-
         Marker marker = new Marker(shard.shardId(), state.getVersion(), false);
         busyShardIds.add(shard.shardId());
         tasks.submitWork(
@@ -141,6 +176,7 @@ final class ReplicaSupervisor {
                 "Deleting the replica of shardId={}, which directory version={} omits", shardId, state.getVersion());
         busyShardIds.add(shardId);
         openShardIds.remove(shardId);
+        removalCheckersByShardId.remove(shardId);
         host.closeReplica(shardId, () -> host.executeTask(() -> storeTombstone(marker, tombstone)));
     }
 

@@ -6,6 +6,7 @@ import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.StateDelta;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
+import io.hotshard.replication.CommitPoint;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,9 @@ public sealed interface ControlMessage {
             UpdateRequest.class,
             CommandRequest.class,
             CommandReply.class,
-            LostRecords.class));
+            LostRecords.class,
+            RemovalQuery.class,
+            RemovalConfirmation.class));
 
     /** Parent to child. The parent has the child's reports through sequence of the child's process incarnation. */
     record Poll(boolean fromRoot, long version, long incarnation, long sequence) implements ControlMessage {}
@@ -50,6 +53,12 @@ public sealed interface ControlMessage {
      * replicas, which the node may not know.
      */
     record LostRecords(boolean toController, StateDelta records) implements ControlMessage {}
+
+    /** To the voters of a shard, from a node whose removed replica of it cannot open. */
+    record RemovalQuery(int shardId, CommitPoint commitPoint) implements ControlMessage {}
+
+    /** From the shard's leader, whose history includes the commit point of query. */
+    record RemovalConfirmation(RemovalQuery query) implements ControlMessage {}
 
     default byte[] encodeFrame() {
         ByteWriter writer = new ByteWriter();

@@ -26,6 +26,8 @@ import io.hotshard.cluster.tree.NodeReport;
 import io.hotshard.cluster.tree.Summary;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.ShardRange;
+import io.hotshard.replication.CommitPoint;
+import io.hotshard.replication.Timeline;
 import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.disk.ManualDisk;
 import io.hotshard.storage.disk.MemoryFileSystem;
@@ -64,6 +66,7 @@ final class ControlFuzzTest {
                 true,
                 shard.ranges(),
                 new LeaderReport.Load(1, 2, "event:42", 3));
+        var query = new ControlMessage.RemovalQuery(1, new CommitPoint(new Timeline(2, 3), 4));
         return List.of(
                 new ControlMessage.Poll(true, 1, 2, 3),
                 new ControlMessage.Report(
@@ -82,6 +85,8 @@ final class ControlFuzzTest {
                                 List.of(new SettingRecord("name", 2, VALUE, false))),
                         0),
                 new ControlMessage.UpdateRequest(0),
+                query,
+                new ControlMessage.RemovalConfirmation(query),
                 new ControlMessage.LostRecords(
                         false, new StateDelta(1, 2, List.of(), List.of(changedShard), List.of())),
                 new ControlMessage.CommandRequest(1, new Command.RemoveNode(1).encodeBytes()),

@@ -72,6 +72,11 @@ public final class CheckpointedShardStore implements ShardStore {
         }
     }
 
+    /** Frees the space of a closed store's unfinished checkpoints and transfers, as {@link #open} would. Blocks. */
+    public static void deleteUnfinishedFiles(Disk disk) throws IOException {
+        Recovery.deleteUnfinishedFiles(disk.getFileSystem());
+    }
+
     @Override
     public RowStore getRows() {
         return rows;

@@ -50,15 +50,25 @@ record Recovery(
         }
     }
 
-    private static Recovery recoverManifest(FileSystem files, List<String> names, Manifest manifest, RowStore rows)
-            throws IOException {
+    /** Deletes the files of unfinished checkpoints and transfers, without loading the checkpoint. Blocking. */
+    static void deleteUnfinishedFiles(FileSystem files) throws IOException {
+        List<String> names = files.listFiles();
         try {
             deleteOtherFiles(
                     files,
                     names,
-                    manifest.listFiles().stream()
-                            .map(Manifest.FileEntry::fileName)
-                            .toList());
+                    names.contains(Manifest.FILE_NAME)
+                            ? listFileNames(Manifest.read(files))
+                            : selectDamagedFileNames(names));
+        } catch (DamagedFileException _) {
+            // Without an intact manifest, any file may be the last copy of some data.
+        }
+    }
+
+    private static Recovery recoverManifest(FileSystem files, List<String> names, Manifest manifest, RowStore rows)
+            throws IOException {
+        try {
+            deleteOtherFiles(files, names, listFileNames(manifest));
         } catch (IOException failure) {
             rows.close();
             throw failure;
@@ -68,13 +78,21 @@ record Recovery(
 
     private static Recovery recoverWithoutManifest(FileSystem files, List<String> names, boolean foundDamage)
             throws IOException {
-        long firstNumberAfterDamage = findNextFileNumber(
-                names.stream().filter(FileKind.DAMAGED_MANIFEST::matchesName).toList());
-        List<String> damagedFileNames = names.stream()
-                .filter(name -> isNumbered(name) && FileKind.parseNumber(name) < firstNumberAfterDamage)
-                .toList();
+        List<String> damagedFileNames = selectDamagedFileNames(names);
         deleteOtherFiles(files, names, damagedFileNames);
         return new Recovery(null, new OffHeapRowStore(), damagedFileNames, foundDamage, findNextFileNumber(names));
+    }
+
+    private static List<String> listFileNames(Manifest manifest) {
+        return manifest.listFiles().stream().map(Manifest.FileEntry::fileName).toList();
+    }
+
+    private static List<String> selectDamagedFileNames(List<String> names) {
+        long firstNumberAfterDamage = findNextFileNumber(
+                names.stream().filter(FileKind.DAMAGED_MANIFEST::matchesName).toList());
+        return names.stream()
+                .filter(name -> isNumbered(name) && FileKind.parseNumber(name) < firstNumberAfterDamage)
+                .toList();
     }
 
     private static void deleteOtherFiles(FileSystem files, List<String> names, List<String> retainedNames)

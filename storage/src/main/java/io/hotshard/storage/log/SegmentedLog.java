@@ -109,6 +109,12 @@ public final class SegmentedLog implements Log, AutoCloseable {
         return new SegmentedLog(disk, segmentBytes, secret, LogRecovery.recoverLog(disk.getFileSystem()));
     }
 
+    /** Returns the hard state of a closed log, or null if it is absent or damaged. Blocks. */
+    public static byte @Nullable [] readHardState(FileSystem files) throws IOException {
+        VoteFile voteFile = VoteFile.read(files);
+        return voteFile == null ? null : voteFile.hardState();
+    }
+
     /**
      * Makes every later opening report damage, until the next {@link #saveHardState}. It is for damage to the replica's
      * other files. Blocks, and must precede all other writes.

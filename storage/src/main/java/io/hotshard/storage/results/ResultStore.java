@@ -49,6 +49,9 @@ public interface ResultStore {
     /** Allows the removal of results whose request ID has a timestamp below the committed expiry floor. */
     void expireBefore(long floorMs);
 
+    /** Returns the highest floor that {@link #expireBefore} has received. */
+    long getExpiryFloorMs();
+
     /** Returns whether a stored result can have a request ID with a timestamp of at least timestampMs. */
     boolean hasResultsFrom(long timestampMs);
 

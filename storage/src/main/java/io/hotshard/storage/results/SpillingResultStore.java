@@ -191,7 +191,7 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
         return Math.max(sealedMaxTimestampMs, evictedResults.getMaxTimestampMs()) >= timestampMs;
     }
 
-    /** Returns the highest floor that {@link #expireBefore} has received. */
+    @Override
     public long getExpiryFloorMs() {
         return expiryFloorMs;
     }

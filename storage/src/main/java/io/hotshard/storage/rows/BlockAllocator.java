@@ -27,6 +27,7 @@ final class BlockAllocator implements AutoCloseable {
     private static final int MAX_RECENT_COUNT = 16;
     /** Blocks of up to this size move between the stacks and the slabs in groups, so that their cache misses overlap. */
     private static final int MAX_GROUPED_BYTES = 256;
+
     private static final long MIN_CHUNK_BYTES = 4L * SLAB_BYTES;
     private static final long MAX_CHUNK_BYTES = 16L * 1024 * 1024;
 
