@@ -133,6 +133,11 @@ public final class ShardLinks {
         });
     }
 
+    /** Reports that calls of other shards are queued behind a message of the open batch. */
+    public void closeBatchEarly() {
+        pipeline.closeBatchEarly();
+    }
+
     /** Flushes if that is due, and returns when it next is. */
     public long flushLinks(long nowNs) {
         if (unflushedLinks.isEmpty() || !canExchangeFrames()) {

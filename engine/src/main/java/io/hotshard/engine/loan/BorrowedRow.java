@@ -18,6 +18,9 @@ public final class BorrowedRow extends TrackedRow {
     /** Whether the open batch lacks a change. */
     boolean isUnlogged;
 
+    /** Whether a call of another shard is known to wait for the row. */
+    boolean isContended;
+
     /** The key of the row's own outbox row, if it was changed and stayed here. */
     long outboxKey = Return.NO_OUTBOX_KEY;
 
@@ -78,6 +81,7 @@ public final class BorrowedRow extends TrackedRow {
         group = newGroup;
         valueArray = smallValue;
         isChanged = false;
+        isContended = false;
 
         setContenderTimestamp(CallTimestamps.NONE);
         setPresent(false);

@@ -259,6 +259,7 @@ final class Borrower {
         for (long mask = contention.rowMask() & group.trackedRowMask; mask != 0; mask &= mask - 1) {
             BorrowedRow row = group.getFirstRow(mask);
 
+            row.isContended = true;
             row.limitRetention(contention.timestamp());
             releaseUnlessRetained(row);
         }

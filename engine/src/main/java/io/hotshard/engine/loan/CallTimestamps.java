@@ -14,7 +14,7 @@ final class CallTimestamps {
     static final long NONE = Long.MAX_VALUE;
 
     private static final int SHARD_ID_BITS = 20;
-    private static final long MAX_SHARING_NS = 40_000_000;
+    private static final long MAX_SHARING_NS = 100_000_000;
 
     private final int shardId;
     private final Clock clock;

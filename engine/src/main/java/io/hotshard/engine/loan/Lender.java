@@ -29,8 +29,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The owner's side of loans. It grants the free rows of an acquire at once, as one loan. Each other row goes to its
- * oldest waiter, local or remote, when it is free. The owner never reclaims a row by itself, because the borrower may
+ * The owner's side of loans. It grants the free rows of an acquire at once, as one loan. If the acquire can
+ * wait, each other row goes to its oldest waiter, local or remote, when it is free. The owner never reclaims a row by itself, because the borrower may
  * have committed a change: a late loan is recalled until it is returned.
  *
  * <p>A parked scan claims the start key of its table. No row of that table and partition is lent to a younger call
@@ -246,6 +246,7 @@ final class Lender {
                 && !isHeldByScan(row.partitionHash, row.tableId, row.getContenderTimestamp())) {
             Waiter waiter = row.takeOldestWaiter();
             if (waiter.borrowerTerm() == waiter.link().getTerm()) {
+                links.closeBatchEarly();
                 lendRow(waiter.link(), waiter.acquire(), waiter.rowIndex());
                 reportContention(row, Math.min(row.getContenderTimestamp(), row.findOldestClaimTimestamp()));
             }

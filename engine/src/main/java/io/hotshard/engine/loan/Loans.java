@@ -17,9 +17,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Brings the lendable rows that a call needs to its home shard, for one term of one leader.
  *
- * <p>A call requests all its rows at once, and claims them, local ones included. While it waits for one, it yields the
- * others to any older call of another shard (wound-wait), so no cycle of waits can form. It keeps its timestamp, and so
- * eventually is the oldest.
+ * <p>A call that needs rows of only one other shard first asks for them without waiting, in an {@link OptimisticGroup}.
+ * Any other call, or one that was declined, requests all its rows at once and claims them, local ones included. While
+ * it waits for one, it yields the others to any older call of another shard (wound-wait), so no cycle of waits can
+ * form. It keeps its timestamp, and so eventually is the oldest.
  */
 public final class Loans implements ShardLinks.LeaderListener {
     private final Ownership ownership;

@@ -33,6 +33,7 @@ final class Outbox {
 
     private final LongHashSet keysOfPresentRows = new LongHashSet();
     private boolean hasChangedRow;
+    private int contendedRowCount;
 
     /** Rows through this key were there at the previous sweep, so their acknowledgement is late. */
     private long lateKey;
@@ -65,6 +66,10 @@ final class Outbox {
             row.outboxKey = Return.NO_OUTBOX_KEY;
         }
         hasChangedRow |= row.isChanged;
+        if (row.isContended) {
+            contendedRowCount++;
+            links.closeBatchEarly();
+        }
 
         returnedRows.writeRow(row);
         if (returnedRows.bytes.getLength() >= FULL_ROW_BYTES) {
@@ -82,9 +87,10 @@ final class Outbox {
             key = allocateKey();
             effects.putSystemRow(SystemTables.OUTBOX, link.getShardId(), key, returnedRows.bytes);
         }
-        links.sendAfterCommit(link, new Return(key, returnedRows.bytes.toByteArray()), 0);
+        links.sendAfterCommit(link, new Return(key, returnedRows.bytes.toByteArray()), contendedRowCount);
         returnedRows.clear();
         hasChangedRow = false;
+        contendedRowCount = 0;
     }
 
     /** Returns as unchanged those of the rows that the outbox lacks. None may be present. Modifies rowMasksByLoanId. */
