@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * in which partitions take turns, so that an overloaded one delays only its own calls.
  *
  * <p>A backlog is served, however large, unless it is still growing when its calls have waited MAX_WAIT_NS. That is
- * overload, and until the backlog is gone, calls then wait only OVERLOAD_WAIT_NS. An outage counts toward neither.
+ * overload, and calls then wait only OVERLOAD_WAIT_NS, until none has been refused for MAX_WAIT_NS. An outage counts toward neither.
  */
 final class CallQueue {
     private static final long MAX_WAIT_NS = MILLISECONDS.toNanos(1_000);
@@ -24,7 +24,7 @@ final class CallQueue {
     private static final long SMALL_BACKLOG_MAX_WAIT_NS = MILLISECONDS.toNanos(5_000);
 
     private static final long OVERLOAD_WAIT_NS = MILLISECONDS.toNanos(100);
-    /** A call that has waited is sent only if four times as long remains for its reply, or else this much. */
+    /** A call in the backlog is sent only if enough time remains for its reply. This much is always enough. */
     private static final long MAX_REPLY_ALLOWANCE_NS = MILLISECONDS.toNanos(500);
 
     /** Empty while there is a backlog. */
@@ -35,7 +35,10 @@ final class CallQueue {
     private int callCount;
     private int peakCallCount;
     private long overloadThresholdNs;
-    private boolean overloaded;
+    private long overloadEndNs = Long.MIN_VALUE;
+    /** A moving average of the time from sending a call to its reply. */
+    private long replyTimeNs;
+
     private long serviceDurationNs;
 
     int getCallCount() {
@@ -66,9 +69,11 @@ final class CallQueue {
         while (!turnOrder.isEmpty()) {
             PendingCall<?> call = turnOrder.element().element();
             long waitNs = Math.min(nowNs - call.queuedNs, serviceDurationNs);
-            overloaded |= waitNs > overloadThresholdNs;
-            boolean tooLate = call.deadlineNs - nowNs < Math.min(4 * waitNs, MAX_REPLY_ALLOWANCE_NS);
-            if (!tooLate && !(overloaded && waitNs > OVERLOAD_WAIT_NS)) {
+            boolean excess = waitNs > (nowNs < overloadEndNs ? OVERLOAD_WAIT_NS : overloadThresholdNs);
+            long allowanceNs = Math.min(Math.max(2 * waitNs, replyTimeNs * 3 / 2), serviceDurationNs);
+            if (excess) {
+                overloadEndNs = nowNs + MAX_WAIT_NS;
+            } else if (call.deadlineNs - nowNs >= Math.min(allowanceNs, MAX_REPLY_ALLOWANCE_NS)) {
                 return call;
             }
             refusedCalls.add(removeFromBacklog());
@@ -96,13 +101,18 @@ final class CallQueue {
         }
         if (callCount == 0) {
             peakCallCount = 0;
-            overloaded = false;
         }
     }
 
     /** Treats a backlog as overload, unless an outage is its cause. */
-    void markOverloaded(StreamStatus status) {
-        overloaded |= !turnOrder.isEmpty() && MILLISECONDS.toNanos(status.serviceDurationMs()) > OVERLOAD_WAIT_NS;
+    void markOverloaded(StreamStatus status, long nowNs) {
+        if (!turnOrder.isEmpty() && MILLISECONDS.toNanos(status.serviceDurationMs()) > OVERLOAD_WAIT_NS) {
+            overloadEndNs = nowNs + MAX_WAIT_NS;
+        }
+    }
+
+    void recordReplyTime(long durationNs) {
+        replyTimeNs += (durationNs - replyTimeNs) / 8;
     }
 
     /** Moves the calls that match filter to removedCalls. */

@@ -132,7 +132,7 @@ public final class ClientCore {
         if (limitReached) {
             // One shard's backlog must not take the capacity that HIGH calls and other shards need.
             limitReached = false;
-            routes.markOverloaded();
+            routes.markOverloaded(nowNs);
         }
         long wakeTimeNs = Math.min(routes.poll(nowNs), pool.getNextCheckTimeNs());
         for (PendingCall<?> call; (call = routes.takeRefusedCall()) != null; ) {
@@ -244,7 +244,7 @@ public final class ClientCore {
         if (call == null) {
             return;
         }
-        routes.getRoute(call).recordReply(node, nowNs);
+        routes.getRoute(call).recordReply(call, node, nowNs);
         if (error == null) {
             releaseCall(call).reportResult(reply.getBody());
         } else {

@@ -89,8 +89,8 @@ final class ShardRoute {
         queuesByPriority.forEach(queue -> queue.removeCalls(filter, removedCalls));
     }
 
-    void markOverloaded() {
-        getQueue(Priority.NORMAL).markOverloaded(stream.getStatus());
+    void markOverloaded(long nowNs) {
+        getQueue(Priority.NORMAL).markOverloaded(stream.getStatus(), nowNs);
     }
 
     void receiveStatus(NodeConnection node, StreamStatus status, long nowNs) {
@@ -113,7 +113,8 @@ final class ShardRoute {
         }
     }
 
-    void recordReply(NodeConnection node, long nowNs) {
+    void recordReply(PendingCall<?> call, NodeConnection node, long nowNs) {
+        getQueue(call.getPriority()).recordReplyTime(nowNs - (call.retryTimeNs - ATTEMPT_TIMEOUT_NS));
         inFlightCount--;
         lastReplyTimeNs = nowNs;
         recordAcknowledgement(node, nowNs);
