@@ -1,5 +1,8 @@
 # Loans
 
+The loan per call and the key order below were later replaced: see [group-loans.md](group-loans.md) and
+[busy-rows.md](busy-rows.md).
+
 ## A missing row does not abort the function
 The obvious way to stop a function at a remote row is an exception. HotSpot unwinds frames that are not inlined through
 the runtime, which by common report costs about a microsecond each; that is the whole budget of a paid order (not

@@ -7,8 +7,8 @@ import io.hotshard.storage.rows.RowStore;
 
 /**
  * The stored version of the encoding of a shard's system rows and request results. It is the newest version that has
- * written to the shard. Values of earlier versions stay as they are, so a new version may only add tables, keys and
- * trailing fields.
+ * written to the shard. Values of earlier versions stay as they are, so a new version may only add tables, keys,
+ * trailing fields, and encodings that it can tell from the earlier ones.
  */
 public final class SystemSchema {
     /** A shard of this version has no version row. */
