@@ -83,6 +83,28 @@ final class RowCacheScenarioTest {
     }
 
     @Test
+    void keepsUnflushedChangeWhenCacheOverflows() {
+        createHotCell();
+        List<Long> keys = LongStream.rangeClosed(1, 5000).boxed().toList();
+        scenario.sendCall(EDIT_CELLS, HOME, keys.stream().map(INCREMENT::onKey).toArray(CounterId[]::new))
+                .awaitResult();
+        Stream<CounterId> reads = keys.stream()
+                .flatMap(key -> Stream.generate(() -> GET.onKey(key)).limit(HOT_READ_COUNT));
+
+        // The stall puts both calls in one batch.
+        scenario.getLeader(HOME).deliverInput(replica -> replica.stallExecutor(20));
+        scenario.sendCall(
+                EDIT_CELLS,
+                HOME,
+                Stream.concat(Stream.of(INCREMENT.onKey(0)), reads).toArray(CounterId[]::new));
+        scenario.cluster.runFor(5);
+
+        assertEquals(
+                HOT_READ_COUNT + 1,
+                scenario.sendCall(EDIT_CELLS, HOME, GET.onKey(0)).awaitCount());
+    }
+
+    @Test
     void discardsChangesOfFunctionThatThrows() {
         createHotCell();
         DirectCall call = scenario.sendCall(EDIT_CELLS, HOME, INCREMENT.onKey(0), Operation.THROW.onKey(0));
