@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
 final class EntrySender {
     /** The least time between two frames to a follower that no commit waits for. */
     static final long DEFERRAL_NS = 6_000_000;
-    /** The same for a follower whose node has over twice the load of the preferred follower's. */
-    static final long BUSY_NODE_DEFERRAL_NS = 20_000_000;
+    /** Slow commits show that frames and fsyncs are costly, so that time is also at least this many commit latencies. */
+    private static final int DEFERRAL_COMMIT_COUNT = 4;
+    /** The limit of that, and the time for a follower whose node has over twice the load of the preferred one's. */
+    private static final long MAX_DEFERRAL_NS = 20_000_000;
 
     /** With this many bytes in a frame, a further delay would save little. */
     private static final int MAX_DEFERRED_BYTES = 256 * 1024;
@@ -80,7 +82,9 @@ final class EntrySender {
             return Long.MAX_VALUE;
         }
         boolean busy = replicator.getCompetingLoad() > 2 * preferredReplicators[0].getCompetingLoad();
-        long deferralNs = busy ? BUSY_NODE_DEFERRAL_NS : DEFERRAL_NS;
+        long deferralNs = busy
+                ? MAX_DEFERRAL_NS
+                : Math.clamp(DEFERRAL_COMMIT_COUNT * commitTimer.getMedianNs(), DEFERRAL_NS, MAX_DEFERRAL_NS);
         return unsentBytes >= MAX_DEFERRED_BYTES
                 ? 0
                 : Math.min(replicator.getLastEntrySendNs() + deferralNs, commitTimer.getOverdueTimeNs());
