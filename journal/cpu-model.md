@@ -43,3 +43,27 @@ The random fault seeds do not use the model, so each keeps its history.
 
 So a cheap executor alone does not prevent it. Once calls wait for 250 ms, resends and probes double the frames, the
 network takes its full share, heartbeats wait behind the clients' sockets, and elections follow.
+
+## What each step gained
+
+Paid orders/s at 3x and at 10x, seed 1. Each row also includes the other changes of its time.
+
+| Request path | 8 clients | 320 | 2,000, unbatched | 320, timeout of 250 ms |
+|---|---|---|---|---|
+| Streams with credits (45330a4) | 17,060; 17,488 | 5,374; 5,206 | 2,994; 2,869 | 5,269; 5,422 |
+| And relays (fbe04d6) | 17,058; 19,351 | 17,453; 20,484 | 16,941; 20,310 | 17,074; 17,506 |
+
+Streams end the collapse, and relays restore the capacity. With both, no step of any crowd has an election.
+
+## What remains
+
+At fbe04d6 the crowds of 8 and 320 clients pass, and three checks of the others fail:
+
+- Unbatched clients need more than 2 s to recover, and their `HIGH` calls reach a p99 of 290 ms. With 320 clients the
+  recovery takes nearly 2 s. Probably each sender's backlog is too short for it to shed, although their sum is long.
+- With short timeouts, a slowed leader pays 6,344 orders/s against a peak of 8,661, at the same CPU use. The median latency
+  equals the timeout, so a call with less time left than the recent reply time should not be sent.
+
+The scaled model is too optimistic about unbatched clients. On real machines 2,000 of them overloaded the relays, at 23,000
+packets/s on a sampled one, and the cluster paid 7,000 to 23,000 orders/s while the p99 grew to 15 s (one run, not audited). Start from
+`scripts/simulate crowd 1 1`, which has not been run.

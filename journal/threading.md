@@ -166,7 +166,36 @@ cluster during it. The third is the one large machine at 50,000 attempts/s, in t
 
 Differences of a tenth are noise. Replicas no longer move between loops, which removed a queue and two classes. The time
 slices gain nothing on rented machines, and stay for the one machine, where two of these three runs and the earlier windows
-favor them. The core reservation went too (scale-runs.md). The nice value of background threads was not compared.
+favor them. The core reservation went too (scale-runs.md).
+
+### Loops and intervals
+
+| Loops | 16 clients, 25,000 attempts/s, two alternating runs: paid p50; p99 | 8 clients, 80,000 attempts/s, one run: paid/s |
+|---|---|---|
+| 1 | 20, 19; 64, 43 | 42,600 (audit void, as above) |
+| **2** | 23, 20; 62, 46 | 48,200 |
+| 3, which takes the peers' sockets off the executor's loop | | 34,800, with four times the steal |
+
+The guess for three loops was that the tunnel preempts the thread that sends. The executor's loop waited no less.
+
+These were switched within one run of 99 s, with relays, 320 clients and 45,000 attempts/s (off / on):
+
+| Change | Paid p99 | Leader's cores; packets/s | Verdict |
+|---|---|---|---|
+| A batch interval of up to 8 ms, not 4 | 125 / 109 | 1.31 / 1.19; 6,100 / 5,000 | At saturation, 47,300 / 51,500 paid/s |
+| Every deferral is 20 ms, and a commit is overdue at three medians | 120 / 110 | 1.25 / 1.20; 5,600 / 5,500 | The deferral is now four commit latencies, from 6 to 20 ms, which leaves a fast cluster as it was. That rule was not timed by itself. |
+| Background threads at nice 10 | 114 / 115 | 1.24 / 1.25 | No gain here. Kept for the one machine (tail-latency.md). |
+
+### What remains
+
+At the full rate with 320 clients, the leader paid 48,700 orders/s and was saturated. It met the packet budget, at 6,200
+a second, but used 1.32 cores: 0.70 in its loop, 0.31 in the tunnel, 0.24 for the disk, 0.03 in the compiler and under 0.01 in
+the collector. The loop takes 6 us per call. Its profile is flat and fully compiled, and led by first accesses to memory. It
+regains its core 2,600 times a second and allocates 1.4 KB per call, so allocating less is the next thing to try.
+
+Load can still cause an election. With 2,000 unbatched clients and four busy loops on the leader's machine, its loop got a
+tenth of a core, and the shard changed its leader once. A follower could lengthen its timeout by the gaps that it has recently
+seen between the leader's frames.
 
 ## The loop
 
