@@ -42,8 +42,8 @@ final class ScratchCluster implements AutoCloseable {
 
     /** The properties of a cluster that select code paths. */
     record Layout(int nodeCount, int shardCount, int replicaCount, boolean usesRelays) {
-        /** Two nodes hold no replica, and relay for the others. */
-        static final Layout RELAYED = new Layout(4, 2, 1, true);
+        /** For each shard, two nodes hold no replica and act as its relays. */
+        static final Layout RELAYED = new Layout(5, 3, 3, true);
 
         static Layout createReplicated(int shardCount) {
             return new Layout(3, shardCount, 3, false);

@@ -28,8 +28,8 @@ import org.slf4j.LoggerFactory;
  * If the application declares none, a {@link CallGenerator} supplies them.
  *
  * <p>Compiled code is discarded at the first branch that its profile lacks. So the first cluster takes the rare
- * branches: those of many shards, backlogs, failovers, late requests, exports and a shutdown. If the real cluster can
- * use relays, a second one does. The last runs cheap, steady traffic until the JIT is idle. See journal/warm-up.md.
+ * branches: those of many shards, backlogs, failovers, late requests, exports and a shutdown. The second runs
+ * cheap, steady traffic until the JIT is idle, through relays if the real cluster has any. See journal/warm-up.md.
  */
 final class WarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);
@@ -50,10 +50,6 @@ final class WarmUp {
     private static final int MIN_SHARD_COUNT = 3;
 
     private static final int FAILOVER_COUNT = 3;
-    private static final int RELAYED_CYCLE_COUNT = 5;
-    /** An application with few calls per round never gives a node enough frames to start its relays. */
-    private static final int MAX_RELAY_STAGE_CYCLE_COUNT = 15;
-
     private static final long STALL_MS = 100;
     private static final long LATE_REQUEST_AGE_MS = 5_000;
     /** After this time, a warm-up that a function has blocked is abandoned. */
@@ -94,10 +90,9 @@ final class WarmUp {
                 _ -> completion.completeOnTimeout(false, STOP_TIMEOUT_MS, TimeUnit.MILLISECONDS));
         int shardCount = Math.clamp(config.cluster().shardCount(), MIN_SHARD_COUNT, MAX_SHARD_COUNT);
         stages.add(new Stage(Layout.createReplicated(shardCount), this::runRareBranches));
-        if (config.cluster().nodes().size() > config.cluster().replicaCount()) {
-            stages.add(new Stage(Layout.RELAYED, this::runThroughRelays));
-        }
-        stages.add(new Stage(Layout.createReplicated(MIN_SHARD_COUNT), (_, clients) -> runUntilCompiled(clients)));
+        boolean hasRelays = config.cluster().nodes().size() > config.cluster().replicaCount();
+        Layout steadyLayout = hasRelays ? Layout.RELAYED : Layout.createReplicated(MIN_SHARD_COUNT);
+        stages.add(new Stage(steadyLayout, (_, clients) -> runUntilCompiled(clients)));
     }
 
     boolean isPending() {
@@ -198,16 +193,6 @@ final class WarmUp {
         application.application().getTables().stream()
                 .takeWhile(_ -> !stopSignal.isDone())
                 .forEach(clients::exportTable);
-    }
-
-    private void runThroughRelays(ScratchCluster cluster, WarmUpClients clients) {
-        int relayedCycleCount = 0;
-        for (int cycle = 0; cycle < MAX_RELAY_STAGE_CYCLE_COUNT && runLightWaves(clients); cycle++) {
-            waitForWave(clients.submitRounds(HEAVY_WAVE_ROUND_COUNT, 0));
-            if (cluster.isRelaying() && ++relayedCycleCount == RELAYED_CYCLE_COUNT) {
-                return;
-            }
-        }
     }
 
     private void runUntilCompiled(WarmUpClients clients) {
