@@ -1,5 +1,6 @@
 package io.hotshard.bench.executor;
 
+import io.netty.util.concurrent.FastThreadLocalThread;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -10,10 +11,13 @@ import org.jspecify.annotations.Nullable;
 final class LockstepThread implements AutoCloseable {
     private static final long MAX_SPIN_NS = 20_000_000;
 
-    private final Thread thread = Thread.ofPlatform().name("leader").daemon().unstarted(this::runActions);
+    /** Of the same class as a node's loops, on which a jar's guard finds its state without a hash lookup. */
+    private final Thread thread = new FastThreadLocalThread(this::runActions, "leader");
+
     private volatile @Nullable Runnable pendingAction;
 
     LockstepThread() {
+        thread.setDaemon(true);
         thread.start();
     }
 
