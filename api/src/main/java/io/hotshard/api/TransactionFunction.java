@@ -28,6 +28,7 @@ public final class TransactionFunction<A extends Record, V extends Record> {
     public record RowHint<A>(Table<?> table, ToLongFunction<A> keySelector) {}
 
     private final String name;
+    private final int id;
     private final Class<A> argumentType;
     private final Class<V> valueType;
     private final List<Enum<?>> rejections;
@@ -55,6 +56,7 @@ public final class TransactionFunction<A extends Record, V extends Record> {
             }
         }
         this.name = builder.name;
+        this.id = name.hashCode();
         this.argumentType = builder.argumentType;
         this.valueType = builder.valueType;
         this.rejections = List.of(builder.rejections);
@@ -82,7 +84,7 @@ public final class TransactionFunction<A extends Record, V extends Record> {
 
     /** Returns the ID that stands for the name on the wire and in scheduled calls. */
     public int getId() {
-        return name.hashCode();
+        return id;
     }
 
     public Class<A> getArgumentType() {

@@ -8,11 +8,11 @@ import io.hotshard.engine.EngineStatistics.HotPartition;
 import io.hotshard.protocol.ReplyFrame;
 import java.util.Arrays;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Counts replies by function and status, and samples calls to find hot partitions. */
@@ -28,10 +28,17 @@ public final class CallStatistics {
     /** counts has an element for each error code, then for OK, then for each rejection. */
     private record ReplyCounts(TransactionFunction<?, ?> function, long[] counts) {}
 
-    private record Partition(PartitionKind kind, long hash) {}
+    private static final class PartitionSamples {
+        final PartitionKind kind;
+        int sampleCount;
+
+        PartitionSamples(PartitionKind kind) {
+            this.kind = kind;
+        }
+    }
 
     private final Int2ObjectHashMap<ReplyCounts> replyCountsByFunctionId = new Int2ObjectHashMap<>();
-    private final Map<Partition, Integer> sampleCounts = new HashMap<>();
+    private final Long2ObjectHashMap<PartitionSamples> samplesByHash = new Long2ObjectHashMap<>();
     private List<HotPartition> hotPartitions = List.of();
     private @Nullable TransactionFunction<?, ?> lastFunction;
     private long[] lastCounts = {};
@@ -69,7 +76,8 @@ public final class CallStatistics {
     public void samplePartition(FunctionCall call) {
         if (--callsUntilSample < 0) {
             callsUntilSample = SAMPLE_INTERVAL - 1;
-            sampleCounts.merge(new Partition(call.function.getHomeKind(), call.partitionHash), 1, Integer::sum);
+            samplesByHash.computeIfAbsent(call.partitionHash, _ -> new PartitionSamples(call.function.getHomeKind()))
+                    .sampleCount++;
         }
     }
 
@@ -83,18 +91,15 @@ public final class CallStatistics {
             return;
         }
         double callsPerSecondPerSample = SAMPLE_INTERVAL * 1e9 / elapsedNs;
-        hotPartitions = sampleCounts.entrySet().stream()
-                .filter(entry -> entry.getValue() * callsPerSecondPerSample >= MIN_HOT_CALLS_PER_SECOND)
+        hotPartitions = samplesByHash.entrySet().stream()
+                .filter(entry -> entry.getValue().sampleCount * callsPerSecondPerSample >= MIN_HOT_CALLS_PER_SECOND)
                 .map(entry -> new HotPartition(
-                        entry.getKey().kind() + ":"
-                                + entry.getKey()
-                                        .kind()
-                                        .getPartitionId(entry.getKey().hash()),
-                        Math.round(entry.getValue() * callsPerSecondPerSample)))
+                        entry.getValue().kind + ":" + entry.getValue().kind.getPartitionId(entry.getKey()),
+                        Math.round(entry.getValue().sampleCount * callsPerSecondPerSample)))
                 .sorted(Comparator.comparingLong(HotPartition::callsPerSecond).reversed())
                 .limit(MAX_HOT_PARTITIONS)
                 .toList();
-        sampleCounts.clear();
+        samplesByHash.clear();
         windowStartNs = nowNs;
     }
 

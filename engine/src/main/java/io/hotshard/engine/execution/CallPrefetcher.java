@@ -4,6 +4,7 @@ import io.hotshard.engine.call.Call;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.call.FunctionCall;
 import io.hotshard.engine.move.Ownership;
+import io.hotshard.engine.request.Requests;
 import io.hotshard.storage.results.ResultStore;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayDeque;
@@ -14,6 +15,7 @@ import java.util.Iterator;
 final class CallPrefetcher {
     private final RowStore rows;
     private final ResultStore results;
+    private final Requests requests;
     private final Ownership ownership;
     /** False while calls end in their home partition, as they do once an event has sold out. */
     private boolean usesPartitionHints;
@@ -24,9 +26,10 @@ final class CallPrefetcher {
     @SuppressWarnings("UnusedVariable")
     private long prefetchSink;
 
-    CallPrefetcher(RowStore rows, ResultStore results, Ownership ownership) {
+    CallPrefetcher(RowStore rows, ResultStore results, Requests requests, Ownership ownership) {
         this.rows = rows;
         this.results = results;
+        this.requests = requests;
         this.ownership = ownership;
     }
 
@@ -75,6 +78,7 @@ final class CallPrefetcher {
     private void queuePrefetches(ClientCall call) {
         if (!call.function.isReadOnly()) {
             results.queuePrefetch(call.partitionHash, call.requestIdHigh, call.requestIdLow);
+            prefetchSink += requests.prefetchWaitingAttempt(call);
         }
         if (call.hintedTableId != FunctionCall.NO_TABLE) {
             rows.queuePrefetch(call.partitionHash, call.hintedTableId, call.hintedFirstKey, call.hintedSecondKey);

@@ -80,13 +80,13 @@ public final class Executor {
         this.catalog = context.catalog();
         this.runner = new FunctionRunner(context.clock());
         this.rows = context.store().getRows();
-        this.prefetcher = new CallPrefetcher(rows, context.store().getResults(), ownership);
         this.loans = loans;
         this.writeLimits = context.writeLimits();
         this.statistics = statistics;
         this.ownership = ownership;
         this.directory = directory;
         this.requests = new Requests(context, pipeline, metadata, statistics);
+        this.prefetcher = new CallPrefetcher(rows, context.store().getResults(), requests, ownership);
         this.decoder = new CallDecoder(runner, requests::failCaller);
         this.scheduler =
                 new Scheduler(context.shardId(), context.clock(), runner, pipeline.getEffects(), metadata, statistics);

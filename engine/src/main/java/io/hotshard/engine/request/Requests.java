@@ -91,6 +91,11 @@ public final class Requests {
         return true;
     }
 
+    /** See {@link WaitingCalls#prefetchBucket}. */
+    public int prefetchWaitingAttempt(ClientCall call) {
+        return waitingCalls.prefetchBucket(call);
+    }
+
     /** Lets retries attach to call until it is answered. */
     public void markWaiting(ClientCall call) {
         if (!call.waiting && !call.function.isReadOnly()) {

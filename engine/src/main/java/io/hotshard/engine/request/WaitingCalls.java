@@ -23,6 +23,11 @@ final class WaitingCalls {
         return attempt;
     }
 
+    /** Loads call's bucket into the processor's cache. The caller must store the meaningless result. */
+    int prefetchBucket(ClientCall call) {
+        return callCount == 0 || buckets[getBucket(call)] == call ? 1 : 0;
+    }
+
     void addCall(ClientCall call) {
         if (++callCount * MIN_BUCKETS_PER_CALL > buckets.length) {
             doubleBuckets();

@@ -7,6 +7,7 @@ import io.hotshard.api.codec.Codec;
 import io.hotshard.api.codec.RowCodec;
 import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.RowKey;
+import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -25,6 +26,10 @@ import org.jspecify.annotations.Nullable;
 public final class RowCache {
     private static final int SLOT_BITS = 13;
     private static final int SLOT_COUNT = 1 << SLOT_BITS;
+    private static final int RUN_BITS = 4;
+    /** Odd, so that probes reach every slot, and longer than a run of keys, so that they leave it at once. */
+    private static final int PROBE_STRIDE = (1 << RUN_BITS) + 1;
+
     /** A cache that reaches this count or MAX_CACHED_BYTES is emptied, and the rows that are still hot return. */
     private static final int MAX_ENTRIES = SLOT_COUNT / 2;
 
@@ -63,7 +68,7 @@ public final class RowCache {
 
     private final EffectWriter effects;
     private final HotKeyDetector hotKeys = new HotKeyDetector();
-    /** Open addressing with linear probing. Only {@link #clear} removes entries. */
+    /** Open addressing. Only {@link #clear} removes entries. */
     private final @Nullable Entry[] slots = new Entry[SLOT_COUNT];
     /** Spares the tables that have no entries a probe. */
     private final boolean[] isCachedByTableId = new boolean[Table.MAX_ID + 1];
@@ -183,6 +188,7 @@ public final class RowCache {
 
     /** Writes the committed changes to the store and the open batch. */
     public void flush() {
+        prefetchDirtyRows();
         for (int index = 0; index < dirtyEntries.size(); index++) {
             Entry entry = dirtyEntries.get(index);
             entry.dirty = false;
@@ -215,6 +221,15 @@ public final class RowCache {
         cachedBytes = 0;
     }
 
+    private void prefetchDirtyRows() {
+        RowStore rows = effects.getRows();
+        for (int index = 0; index < dirtyEntries.size(); index++) {
+            Entry entry = dirtyEntries.get(index);
+            rows.queuePrefetch(entry.partitionHash, entry.table.getId(), entry.firstKey, entry.secondKey);
+        }
+        rows.runPrefetches();
+    }
+
     /** The entry is listed first, because the function's stack can overflow in any method that it calls. */
     private void changeRow(Entry entry, @Nullable Record row) {
         if (!entry.changed) {
@@ -235,7 +250,7 @@ public final class RowCache {
 
     /** Returns the slot of the row's entry, or the empty slot in which it belongs. */
     private int findSlot(Table<?> table, long partitionId, long firstKey, long secondKey) {
-        for (int hash = hashKey(table, partitionId, firstKey, secondKey); ; hash++) {
+        for (int hash = hashKey(table, partitionId, firstKey, secondKey); ; hash += PROBE_STRIDE) {
             int slot = hash & (SLOT_COUNT - 1);
             Entry entry = slots[slot];
             if (entry == null
@@ -248,9 +263,10 @@ public final class RowCache {
         }
     }
 
+    /** A run of consecutive keys gets consecutive slots, which share cache lines. */
     private static int hashKey(Table<?> table, long partitionId, long firstKey, long secondKey) {
-        long sum = partitionId * 1_000_003 + table.getId() * 70_001L + firstKey + secondKey * 613;
-        return (int) ((sum * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - SLOT_BITS));
+        long sum = partitionId * 1_000_003 + table.getId() * 70_001L + (firstKey >> RUN_BITS) + secondKey * 613;
+        return (int) ((sum * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - SLOT_BITS)) + (int) firstKey;
     }
 
     /** Encodes row in value, and returns its length. */

@@ -268,12 +268,10 @@ public final class Transaction extends AbstractTransactionContext {
     private void writeRow(Table<?> table, long partitionHash, long firstKey, long secondKey, int offset, int length) {
         int accessIndex = accessIfLendable(table, partitionHash, firstKey, secondKey);
         Write write = writeSet.addWrite(partitionHash, table.getId(), firstKey, secondKey, offset, length);
-
         write.borrowedIndex = lendableAccesses.isBorrowed(accessIndex) ? accessIndex : LendableAccesses.NO_ACCESS;
     }
 
     private <R extends Record> @Nullable R readWrite(Table<R> table, long partitionId, Write write) {
-
         ByteReader value = readWrittenValue(write);
         return value == null ? null : decodeRow(table, partitionId, write.firstKey, write.secondKey, value);
     }
