@@ -24,9 +24,6 @@ public final class TransactionFunction<A extends Record, V extends Record> {
         Result<V> execute(TransactionContext context, A arguments);
     }
 
-    /** See {@link Builder#alsoReads}. */
-    public record RowHint<A>(Table<?> table, ToLongFunction<A> keySelector) {}
-
     private final String name;
     private final int id;
     private final Class<A> argumentType;
@@ -37,7 +34,6 @@ public final class TransactionFunction<A extends Record, V extends Record> {
     private final PartitionKind homeKind;
     private final ToLongFunction<A> homeSelector;
     private final @Nullable ToLongFunction<A> hintHasher;
-    private final @Nullable RowHint<A> rowHint;
     private final Priority priority;
     private final boolean internal;
     private final boolean bulk;
@@ -65,7 +61,6 @@ public final class TransactionFunction<A extends Record, V extends Record> {
         this.homeKind = builder.homeKind;
         this.homeSelector = builder.homeSelector;
         this.hintHasher = builder.hintHasher;
-        this.rowHint = builder.rowHint;
         this.priority = builder.priority;
         this.internal = builder.internal;
         this.bulk = builder.bulk;
@@ -121,8 +116,8 @@ public final class TransactionFunction<A extends Record, V extends Record> {
         return hintHasher == null ? hashHomePartition(arguments) : hintHasher.applyAsLong(arguments);
     }
 
-    public @Nullable RowHint<A> getRowHint() {
-        return rowHint;
+    public boolean hasPartitionHint() {
+        return hintHasher != null;
     }
 
     public Priority getPriority() {
@@ -159,7 +154,6 @@ public final class TransactionFunction<A extends Record, V extends Record> {
         private @Nullable PartitionKind homeKind;
         private @Nullable ToLongFunction<A> homeSelector;
         private @Nullable ToLongFunction<A> hintHasher;
-        private @Nullable RowHint<A> rowHint;
         private Priority priority = Priority.NORMAL;
         private boolean internal;
         private boolean bulk;
@@ -183,19 +177,6 @@ public final class TransactionFunction<A extends Record, V extends Record> {
          */
         public Builder<A, V> alsoAccesses(PartitionKind kind, ToLongFunction<A> partitionIdSelector) {
             hintHasher = arguments -> kind.hashPartition(partitionIdSelector.applyAsLong(arguments));
-            return this;
-        }
-
-        /**
-         * Names a rarely used row of the home partition that the function reads, in a table with one key. It is only a
-         * hint: the engine loads the row into the processor's cache ahead of the call.
-         */
-        public Builder<A, V> alsoReads(Table<?> table, ToLongFunction<A> keySelector) {
-            if (table.getKeyCount() != 1) {
-                throw new IllegalArgumentException(
-                        "alsoReads requires one @Key component, but table " + table + " has " + table.getKeyCount());
-            }
-            rowHint = new RowHint<>(table, keySelector);
             return this;
         }
 

@@ -64,7 +64,6 @@ public final class Functions {
                     "refundOrder", OrderRequest.class, Refund.class)
             .homeIn(EVENT, OrderRequest::eventId)
             .withPriority(Priority.HIGH)
-            .alsoReads(Tables.ORDERS, OrderRequest::orderId)
             .writes(Orders::refundOrder);
 
     public static final TransactionFunction<TransferOrderRequest, Empty> TRANSFER_ORDER = define(

@@ -5,7 +5,15 @@ public interface Codec<T> extends Decoder<T> {
     /** Exceeds every limit on the size of a value. */
     long UNMEASURABLE = Integer.MAX_VALUE;
 
+    /** The JVM's limit on the parameters of a record's constructor. */
+    int MAX_COMPONENTS = 254;
+
     void encode(T value, ByteWriter writer);
+
+    /** Stores a record's int and long components at the start of output, and returns their number. */
+    default int copyIntegers(T value, long[] output) {
+        return 0;
+    }
 
     /**
      * Returns an upper bound of value's encoded size if it has only immutable lists and decodes to the same contents. Otherwise returns at

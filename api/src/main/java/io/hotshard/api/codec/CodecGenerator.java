@@ -14,8 +14,10 @@ import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
 import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
+import static org.objectweb.asm.Opcodes.IRETURN;
 import static org.objectweb.asm.Opcodes.L2I;
 import static org.objectweb.asm.Opcodes.LADD;
+import static org.objectweb.asm.Opcodes.LASTORE;
 import static org.objectweb.asm.Opcodes.LCONST_0;
 import static org.objectweb.asm.Opcodes.LLOAD;
 import static org.objectweb.asm.Opcodes.LRETURN;
@@ -68,6 +70,7 @@ final class CodecGenerator {
         CodecGenerator generator =
                 new CodecGenerator(schema, List.of(), GeneratedCodec.class, Type.getInternalName(Codec.class));
         generator.generateEncoder("encode");
+        generator.generateIntegerCopier();
         generator.generateDecoder("decode", 1, ByteReader.class);
         return generator.defineClass();
     }
@@ -123,11 +126,7 @@ final class CodecGenerator {
         if (keyIndex >= keyComponents.size()) {
             code.visitInsn(LCONST_0);
         } else {
-            Component component = keyComponents.get(keyIndex);
-            emitFieldRead(code, component);
-            if (component.type().javaType() == int.class) {
-                code.visitInsn(I2L);
-            }
+            emitFieldReadAsLong(code, keyComponents.get(keyIndex));
         }
         endMethod(code, LRETURN);
     }
@@ -168,6 +167,29 @@ final class CodecGenerator {
             code.visitTypeInsn(CHECKCAST, Type.getInternalName(component.type().javaType()));
         } else {
             emitFieldRead(code, component);
+        }
+    }
+
+    private void generateIntegerCopier() {
+        int outputSlot = 2;
+        MethodVisitor code = beginMethod("copyIntegers", int.class, Object.class, long[].class);
+        int integerCount = 0;
+        for (Component component : schema.components()) {
+            if (component.type().javaType() == long.class || component.type().javaType() == int.class) {
+                code.visitVarInsn(ALOAD, outputSlot);
+                code.visitLdcInsn(integerCount++);
+                emitFieldReadAsLong(code, component);
+                code.visitInsn(LASTORE);
+            }
+        }
+        code.visitLdcInsn(integerCount);
+        endMethod(code, IRETURN);
+    }
+
+    private void emitFieldReadAsLong(MethodVisitor code, Component component) {
+        emitFieldRead(code, component);
+        if (component.type().javaType() == int.class) {
+            code.visitInsn(I2L);
         }
     }
 

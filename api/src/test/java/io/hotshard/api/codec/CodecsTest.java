@@ -119,6 +119,15 @@ class CodecsTest {
     }
 
     @Test
+    void copiesOnlyPrimitiveIntegerComponents() {
+        record Request(long id, String name, @Nullable Long limit, int count) {}
+        long[] integers = new long[2];
+
+        assertEquals(2, Codecs.getCodec(Request.class).copyIntegers(new Request(7, "", 8L, -9), integers));
+        assertArrayEquals(new long[] {7, -9}, integers);
+    }
+
+    @Test
     void copiesNestedArraysAndLists() {
         record Samples(Point point, List<ArraySample> samples) {}
         ArraySample arrays = new ArraySample(new byte[1], new int[1], new long[1], new int[1]);

@@ -47,7 +47,8 @@ public final class ClientCall extends FunctionCall {
     public void bindArguments(
             Catalog catalog, TransactionFunction<?, ?> function, Record arguments, int argumentBytes) {
         bindFunction(catalog, function, arguments, argumentBytes);
-        selectHints(function, arguments);
+        hintedPartitionHash = hashHintedPartition(function, arguments);
+        hintedTableId = NO_TABLE;
     }
 
     /** Prepares the slot for reuse. A free slot must retain no connection and no class of an application. */
@@ -87,14 +88,7 @@ public final class ClientCall extends FunctionCall {
                 && partitionHash == other.partitionHash;
     }
 
-    private <A extends Record> void selectHints(TransactionFunction<A, ?> function, Record arguments) {
-        A typedArguments = function.getArgumentType().cast(arguments);
-        hintedPartitionHash = function.hashHintedPartition(typedArguments);
-        TransactionFunction.RowHint<A> rowHint = function.getRowHint();
-        if (rowHint == null) {
-            hintedTableId = NO_TABLE;
-        } else {
-            setHintedRow(rowHint.table().getId(), rowHint.keySelector().applyAsLong(typedArguments), 0);
-        }
+    private static <A extends Record> long hashHintedPartition(TransactionFunction<A, ?> function, Record arguments) {
+        return function.hashHintedPartition(function.getArgumentType().cast(arguments));
     }
 }

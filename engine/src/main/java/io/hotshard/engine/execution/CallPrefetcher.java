@@ -38,8 +38,9 @@ final class CallPrefetcher {
         usesPartitionHints = true;
     }
 
-    void prefetchNewCalls(ArrayDeque<ClientCall> calls) {
+    void prefetchNewCalls(ArrayDeque<ClientCall> calls, AccessPredictor predictor) {
         for (ClientCall call : calls) {
+            predictor.predictAccesses(call);
             queuePrefetches(call);
             if (call.partitionHash != lastHomeHash) {
                 lastHomeHash = call.partitionHash;

@@ -24,6 +24,7 @@ import io.hotshard.engine.loan.Loans;
 import io.hotshard.engine.move.Ownership;
 import io.hotshard.engine.request.Requests;
 import io.hotshard.engine.scheduling.Scheduler;
+import io.hotshard.engine.transaction.ColdAccesses;
 import io.hotshard.engine.transaction.FunctionRunner;
 import io.hotshard.engine.transaction.FunctionRunner.Status;
 import io.hotshard.engine.transaction.RowCache;
@@ -65,6 +66,7 @@ public final class Executor {
     private final WriteApplier writeApplier;
     private final ByteWriter result = new ByteWriter();
     private Catalog catalog;
+    private AccessPredictor predictor;
     private final ArrayDeque<ClientCall> decodedCalls = new ArrayDeque<>();
 
     private int observedEpoch;
@@ -78,6 +80,7 @@ public final class Executor {
             Loans loans,
             CallStatistics statistics) {
         this.catalog = context.catalog();
+        this.predictor = new AccessPredictor(catalog);
         this.runner = new FunctionRunner(context.clock());
         this.rows = context.store().getRows();
         this.loans = loans;
@@ -100,6 +103,7 @@ public final class Executor {
     /** Applies to the calls that start from now on. */
     public void updateCatalog(Catalog newCatalog) {
         catalog = newCatalog;
+        predictor = new AccessPredictor(newCatalog);
         scheduler.retryFailedCalls();
     }
 
@@ -135,7 +139,7 @@ public final class Executor {
     }
 
     public void prefetchDecodedCalls() {
-        prefetcher.prefetchNewCalls(decodedCalls);
+        prefetcher.prefetchNewCalls(decodedCalls, predictor);
     }
 
     public int countDecodedCalls() {
@@ -291,6 +295,7 @@ public final class Executor {
             return;
         }
         Status status = runner.runFunction(call, transaction, result);
+        predictor.sampleExecution(call, transaction.getColdAccesses());
         if (transaction.getLendableAccesses().hasMissingRows()) {
             parkClientCall(call);
             return;
@@ -319,6 +324,8 @@ public final class Executor {
             refuseCall(call, "too many calls are waiting for rows from shard " + fullShardId.getAsInt());
             return;
         }
+        ColdAccesses accesses = transaction.getColdAccesses();
+        call.setHintedRow(accesses.homeTableId, accesses.homeFirstKey, accesses.homeSecondKey);
         requests.markWaiting(call);
         parkedCalls.parkCall(call, transaction.getLendableAccesses());
     }

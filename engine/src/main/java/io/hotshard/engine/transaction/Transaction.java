@@ -30,6 +30,7 @@ public final class Transaction extends AbstractTransactionContext {
     private final RowCache rowCache;
     private final WriteSet writeSet = new WriteSet();
     private final UnknownFields unknownFields = new UnknownFields();
+    private final ColdAccesses coldAccesses = new ColdAccesses();
     private final LendableAccesses lendableAccesses;
     private final ByteWriter storedValue = new ByteWriter();
     private final ByteReader valueReader = new ByteReader();
@@ -62,12 +63,17 @@ public final class Transaction extends AbstractTransactionContext {
         readOnly = newCall.function.isReadOnly();
         writeSet.clear();
         unknownFields.clear();
+        coldAccesses.clear();
         lendableAccesses.reset();
         scannedRowCount = 0;
     }
 
     public LendableAccesses getLendableAccesses() {
         return lendableAccesses;
+    }
+
+    public ColdAccesses getColdAccesses() {
+        return coldAccesses;
     }
 
     public WriteSet getWriteSet() {
@@ -117,8 +123,10 @@ public final class Transaction extends AbstractTransactionContext {
             return readWrite(table, partitionId, write);
         }
         ByteReader value = readValue(accessIndex, partitionHash, table.getId(), firstKey, secondKey);
-        if (!table.isLendable()) {
-            getCall().setHintedRow(table.getId(), firstKey, secondKey);
+        if (partitionHash != homeHash) {
+            coldAccesses.recordForeignPartition(table.getId(), partitionId);
+        } else if (table.getKeyCount() > 0) {
+            coldAccesses.recordHomeRow(table.getId(), firstKey, secondKey);
         }
         if (value == null) {
             return null;
