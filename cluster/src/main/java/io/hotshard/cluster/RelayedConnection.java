@@ -1,6 +1,6 @@
 package io.hotshard.cluster;
 
-import io.hotshard.engine.ClientConnection;
+import io.hotshard.engine.context.ClientConnection;
 import java.util.function.Consumer;
 
 /** A relay as a shard sees it: one client, which never has an administrator's rights. */

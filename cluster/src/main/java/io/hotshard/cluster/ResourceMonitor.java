@@ -1,6 +1,6 @@
 package io.hotshard.cluster;
 
-import io.hotshard.engine.execution.WriteLimits;
+import io.hotshard.engine.context.WriteLimits;
 import io.hotshard.protocol.Frames;
 import io.hotshard.replication.DiskState;
 import io.hotshard.replication.Replica;

@@ -2,10 +2,10 @@ package io.hotshard.cluster;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.api.codec.MalformedDataException;
-import io.hotshard.engine.ClientConnection;
-import io.hotshard.engine.EngineContext;
 import io.hotshard.engine.ShardEngine;
 import io.hotshard.engine.batch.RowKey;
+import io.hotshard.engine.context.ClientConnection;
+import io.hotshard.engine.context.EngineContext;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.Frames;

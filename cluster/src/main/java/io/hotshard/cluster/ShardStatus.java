@@ -1,8 +1,8 @@
 package io.hotshard.cluster;
 
 import io.hotshard.engine.EngineStatistics;
-import io.hotshard.engine.RangeStatus;
 import io.hotshard.engine.history.HistoryStatus;
+import io.hotshard.engine.move.RangeStatus;
 import io.hotshard.replication.ReplicaStatus;
 import org.jspecify.annotations.Nullable;
 

@@ -4,6 +4,7 @@ import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -85,6 +86,14 @@ final class ArchitectureTest {
         for (int index = 1; index < MODULES.size(); index++) {
             forbidDependencies(MODULES.get(index), MODULES.subList(0, index));
         }
+    }
+
+    @Test
+    void enginePackagesHaveNoCycles() {
+        slices().matching("io.hotshard.(**)")
+                .should()
+                .beFreeOfCycles()
+                .check(CLASSES.that(resideInAnyPackage("io.hotshard.engine..")));
     }
 
     @Test

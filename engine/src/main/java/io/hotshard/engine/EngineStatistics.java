@@ -1,5 +1,7 @@
 package io.hotshard.engine;
 
+import io.hotshard.engine.call.HotPartition;
+import io.hotshard.engine.scheduling.FailingCalls;
 import java.util.List;
 import java.util.Map;
 
@@ -23,10 +25,4 @@ public record EngineStatistics(
         FailingCalls failingScheduledCalls,
         Map<String, Map<String, Long>> replyCounts,
         List<Long> latencyBucketCounts,
-        List<HotPartition> hotPartitions) {
-    /** The scheduled calls that have failed and await a retry. lastError is empty if there are none. */
-    public record FailingCalls(long callCount, String lastError) {}
-
-    /** A partition such as event:42. */
-    public record HotPartition(String partition, long callsPerSecond) {}
-}
+        List<HotPartition> hotPartitions) {}

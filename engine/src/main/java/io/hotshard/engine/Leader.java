@@ -8,8 +8,10 @@ import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.PipelineStatistics;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.call.CallStatistics;
+import io.hotshard.engine.context.ClientConnection;
+import io.hotshard.engine.context.EngineContext;
+import io.hotshard.engine.context.WriteLimits;
 import io.hotshard.engine.execution.Executor;
-import io.hotshard.engine.execution.WriteLimits;
 import io.hotshard.engine.history.Histories;
 import io.hotshard.engine.link.LinkMessage;
 import io.hotshard.engine.link.ShardLink;
@@ -21,6 +23,8 @@ import io.hotshard.engine.move.MoveMessage;
 import io.hotshard.engine.move.MoveTable;
 import io.hotshard.engine.move.Moves;
 import io.hotshard.engine.move.Ownership;
+import io.hotshard.engine.move.RangeStatus;
+import io.hotshard.engine.scheduling.FailingCalls;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Clock;
@@ -136,7 +140,7 @@ final class Leader {
         return loans;
     }
 
-    EngineStatistics.FailingCalls getFailingScheduledCalls() {
+    FailingCalls getFailingScheduledCalls() {
         return executor.getFailingScheduledCalls();
     }
 

@@ -12,7 +12,11 @@ import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.StoreWriter;
 import io.hotshard.engine.batch.SystemSchema;
 import io.hotshard.engine.call.CallStatistics;
+import io.hotshard.engine.context.ClientConnection;
+import io.hotshard.engine.context.EngineContext;
 import io.hotshard.engine.history.HistoryStatus;
+import io.hotshard.engine.move.RangeStatus;
+import io.hotshard.engine.scheduling.FailingCalls;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.ExportFrame;
@@ -229,7 +233,7 @@ public final class ShardEngine implements StateMachine {
                 pipelineStatistics.getBatchBytes(),
                 queue.getRefusedCallCount(),
                 callStatistics.getFailedScheduledCallCount(),
-                leader == null ? new EngineStatistics.FailingCalls(0, "") : leader.getFailingScheduledCalls(),
+                leader == null ? new FailingCalls(0, "") : leader.getFailingScheduledCalls(),
                 callStatistics.getReplyCounts(),
                 pipelineStatistics.getLatencyBucketCounts(),
                 callStatistics.getHotPartitions());

@@ -3,7 +3,7 @@ package io.hotshard.testkit;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.directory.DirectoryShard;
-import io.hotshard.engine.RangeStatus;
+import io.hotshard.engine.move.RangeStatus;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.testkit.SimulatedNetwork.FrameFaults;
 import io.hotshard.transport.relay.RelayRouter;

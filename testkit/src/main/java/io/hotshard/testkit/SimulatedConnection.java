@@ -1,7 +1,7 @@
 package io.hotshard.testkit;
 
 import io.hotshard.client.core.Connector;
-import io.hotshard.engine.ClientConnection;
+import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import java.util.ArrayDeque;

@@ -3,7 +3,7 @@ package io.hotshard.testkit;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.engine.EngineStatistics;
-import io.hotshard.engine.RangeStatus;
+import io.hotshard.engine.move.RangeStatus;
 import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.replication.ReplicaStatus.Role;
 import io.hotshard.replication.Survivor;

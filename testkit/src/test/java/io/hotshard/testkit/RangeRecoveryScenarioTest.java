@@ -11,12 +11,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.ErrorCode;
 import io.hotshard.cluster.ShardReplica;
-import io.hotshard.engine.RangeStatus;
 import io.hotshard.engine.loan.LoanMessage.Return;
 import io.hotshard.engine.move.MoveMessage.Abort;
 import io.hotshard.engine.move.MoveMessage.Activate;
 import io.hotshard.engine.move.MoveMessage.Begin;
 import io.hotshard.engine.move.MoveMessage.Chunk;
+import io.hotshard.engine.move.RangeStatus;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.ScriptedNetwork.HeldFrames;

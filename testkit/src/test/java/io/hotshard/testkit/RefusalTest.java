@@ -17,7 +17,7 @@ import io.hotshard.api.Outcome;
 import io.hotshard.api.Priority;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.codec.ByteWriter;
-import io.hotshard.engine.ClientConnection;
+import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.ticketing.Balance;

@@ -1,7 +1,7 @@
 package io.hotshard.bench.executor;
 
 import io.hotshard.cluster.ShardReplica;
-import io.hotshard.engine.ClientConnection;
+import io.hotshard.engine.context.ClientConnection;
 import java.util.ArrayDeque;
 
 /** One production replica with its input queue, and the cost of its steps. */

@@ -25,7 +25,7 @@ import io.hotshard.cluster.tree.ControlMessage.UpdateRequest;
 import io.hotshard.cluster.tree.Subtree;
 import io.hotshard.cluster.tree.Summary;
 import io.hotshard.cluster.tree.Uplink;
-import io.hotshard.engine.ClientConnection;
+import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.protocol.Directory;
 import java.io.IOException;
 import java.util.HashMap;

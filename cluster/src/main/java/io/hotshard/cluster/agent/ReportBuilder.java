@@ -6,7 +6,7 @@ import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.tree.LeaderReport;
 import io.hotshard.cluster.tree.LeaderReport.Load;
 import io.hotshard.cluster.tree.NodeReport;
-import io.hotshard.engine.EngineStatistics.HotPartition;
+import io.hotshard.engine.call.HotPartition;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.replication.ReplicaStatus.FollowerStatus;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.hotshard.engine.admission;
 
-import io.hotshard.engine.ClientConnection;
+import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.protocol.CallFrame;
 import java.util.LinkedHashMap;
 import java.util.Map;

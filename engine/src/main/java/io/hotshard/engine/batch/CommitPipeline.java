@@ -1,6 +1,6 @@
 package io.hotshard.engine.batch;
 
-import io.hotshard.engine.ClientConnection;
+import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Frames;
 import io.hotshard.replication.Replica;

@@ -2,7 +2,7 @@ package io.hotshard.engine.batch;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
-import io.hotshard.engine.ClientConnection;
+import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.transport.StreamReceiver;

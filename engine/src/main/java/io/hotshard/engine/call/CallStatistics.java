@@ -4,7 +4,6 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.PartitionKind;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
-import io.hotshard.engine.EngineStatistics.HotPartition;
 import io.hotshard.protocol.ReplyFrame;
 import java.util.Arrays;
 import java.util.Comparator;

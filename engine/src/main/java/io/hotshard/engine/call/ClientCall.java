@@ -4,7 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.api.TransactionFunction;
-import io.hotshard.engine.ClientConnection;
+import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.protocol.CallFrame;
 import java.util.List;
 import java.util.stream.Stream;

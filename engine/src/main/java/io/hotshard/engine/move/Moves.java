@@ -1,6 +1,5 @@
 package io.hotshard.engine.move;
 
-import io.hotshard.engine.RangeStatus;
 import io.hotshard.engine.link.ShardLink;
 import io.hotshard.protocol.ShardRange;
 import java.util.List;

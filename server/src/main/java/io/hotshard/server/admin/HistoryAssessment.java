@@ -1,7 +1,7 @@
 package io.hotshard.server.admin;
 
 import io.hotshard.cluster.ShardStatus;
-import io.hotshard.engine.RangeStatus;
+import io.hotshard.engine.move.RangeStatus;
 import io.hotshard.server.admin.ClusterStatus.HistoryConflict;
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;
 import java.util.List;

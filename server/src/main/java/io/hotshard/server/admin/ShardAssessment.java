@@ -3,7 +3,7 @@ package io.hotshard.server.admin;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
-import io.hotshard.engine.EngineStatistics.FailingCalls;
+import io.hotshard.engine.scheduling.FailingCalls;
 import io.hotshard.replication.MembershipStatus;
 import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.replication.ReplicaStatus.FollowerStatus;

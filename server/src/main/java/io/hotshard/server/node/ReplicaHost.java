@@ -8,7 +8,7 @@ import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.client.net.SystemClock;
 import io.hotshard.cluster.ShardReplica;
-import io.hotshard.engine.ClientConnection;
+import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.replication.ReplicaSupersededException;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;

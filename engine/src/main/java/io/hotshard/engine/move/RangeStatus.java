@@ -1,4 +1,4 @@
-package io.hotshard.engine;
+package io.hotshard.engine.move;
 
 import io.hotshard.protocol.ShardRange;
 import java.util.List;

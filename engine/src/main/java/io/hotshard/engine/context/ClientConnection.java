@@ -1,4 +1,4 @@
-package io.hotshard.engine;
+package io.hotshard.engine.context;
 
 import io.hotshard.transport.StreamConnection;
 

@@ -1,4 +1,4 @@
-package io.hotshard.engine.execution;
+package io.hotshard.engine.context;
 
 import org.jspecify.annotations.Nullable;
 

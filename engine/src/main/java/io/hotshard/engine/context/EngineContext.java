@@ -1,7 +1,6 @@
-package io.hotshard.engine;
+package io.hotshard.engine.context;
 
 import io.hotshard.api.Catalog;
-import io.hotshard.engine.execution.WriteLimits;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.PeerNetwork;
