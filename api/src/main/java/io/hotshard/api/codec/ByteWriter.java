@@ -14,6 +14,9 @@ public final class ByteWriter {
     static final int VAR_BITS_PER_WORD = 7 * Long.BYTES;
     static final long CONTINUATION_BITS = 0x8080808080808080L;
 
+    /** A shorter range is copied as if it had this length, because System.arraycopy branches unpredictably on the length. */
+    private static final int SHORT_COPY_BYTES = 32;
+
     private byte[] array;
     private int length;
 
@@ -132,7 +135,16 @@ public final class ByteWriter {
 
     public void writeBytes(byte[] source, int sourceOffset, int byteCount) {
         int offset = reserveBytes(byteCount);
-        System.arraycopy(source, sourceOffset, array, offset, byteCount);
+        byte[] target = array;
+        if (byteCount <= SHORT_COPY_BYTES
+                && sourceOffset <= source.length - SHORT_COPY_BYTES
+                && offset <= target.length - SHORT_COPY_BYTES) {
+            for (int index = 0; index < SHORT_COPY_BYTES; index += Long.BYTES) {
+                LONG.set(target, offset + index, (long) LONG.get(source, sourceOffset + index));
+            }
+        } else {
+            System.arraycopy(source, sourceOffset, target, offset, byteCount);
+        }
     }
 
     /** Writes byteCount and then the bytes. */
