@@ -50,6 +50,14 @@ final class LeaderThreadTest {
     }
 
     @Test
+    void movesOtherShardsAwayFromNodeThatTakesOverHotShard() {
+        scenario.cluster.getNodes().getFirst().crashProcess(false);
+        runDeposits(500, 60, 1, 1, 1);
+        List<Integer> leaderNodeIds = getLeaderNodeIds();
+        assertEquals(0, leaderNodeIds.lastIndexOf(leaderNodeIds.getFirst()), "leaderNodeIds=" + leaderNodeIds);
+    }
+
+    @Test
     void movesNothingUnderLightLoad() {
         long startTermSum = sumTerms();
         runDeposits(1_000, 5, 0, 0, 1);
