@@ -44,6 +44,16 @@ At normal speed and before the early batches, a house wallet in 15,000 sales/s w
 from 51 to 21 with eight. A wallet that 12 shards need was never slow in the simulator (30 ms, then 27), since it is one row.
 At 2x slower, early batches lowered it from 64 to 30. Other fans stayed below 4 ms at normal speed.
 
+## Real processes
+`hotshard bench transfers` with 2,000 background calls/s, on four nodes that shared 4 cores with the generator. Each build ran
+four times in a row, for 10 s, and every audit passed. The machine was short of CPU: the background's own p99 was 26 to
+34 ms, and about 100 in the cold run.
+
+| Wallets | 16, cold | 4 | 32 | 16 |
+|---|---|---|---|---|
+| b3c411d, p50/p99 in ms | 5,702/17,564 | 553/3,850 | 1,360/11,141 | 2,671/10,420 |
+| 3942a81 | 67/930 | 16/102 | 21/106 | 23/91 |
+
 ## A wrong turn
 The first results were only ten times better than the key order, and tuning changed nothing. Raising the hold timeout to 1 s
 raised the latencies to multiples of 1 s: the owner named the wrong row in its message, and the timeout had been ending real

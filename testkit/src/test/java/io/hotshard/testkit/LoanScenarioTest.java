@@ -162,6 +162,21 @@ final class LoanScenarioTest {
     }
 
     @Test
+    void answersNoRecallWithoutQuorum() {
+        int isolatedNodeId = scenario.getLeader(HOME).getNode().getNodeId();
+        network.holdMessages(Grant.class);
+        HeldFrames recalls = network.holdMessages(Recall.class);
+        scenario.sendCall(INCREMENT, HOME, counter);
+        recalls.waitForFrames(1);
+        network.holdReplication(HOME);
+        recalls.releaseFrames();
+        scenario.runForRoundTrip();
+
+        assertEquals(isolatedNodeId, recalls.getFrames().getFirst().receiverNodeId());
+        assertEquals(List.of(), network.findSentFrames(Return.class));
+    }
+
+    @Test
     void ignoresGrantThatArrivesAfterItsRecall() {
         HeldFrames grants = network.holdMessages(Grant.class);
         DirectCall increment = scenario.sendCall(INCREMENT, HOME, counter);
