@@ -30,6 +30,8 @@ final class RowCacheScenarioTest {
     /** After this many reads, a row is cached. */
     private static final int HOT_READ_COUNT = 5;
 
+    private static final int ROW_MEMORY_BYTES = 500_000;
+
     @AutoClose
     private final Scenario scenario = Scenario.startCluster();
 
@@ -128,6 +130,30 @@ final class RowCacheScenarioTest {
                 .sendTo(scenario.getLeader(HOME));
 
         assertEquals(ErrorCode.FUNCTION_FAILED, call.awaitError().code());
+    }
+
+    @Test
+    void refusesGrowthOfCachedRowWithoutMemory() {
+        try (Scenario limited = Scenario.startWithRowMemory(ROW_MEMORY_BYTES)) {
+            // This write stores a shorter label than INCREMENT does.
+            limited.sendCall(EDIT_CELLS, HOME, Operation.INCREMENT_UNCACHEABLE.onKey(0))
+                    .awaitResult();
+            limited.sendPaddedCall(
+                            CounterApplication.INCREMENT,
+                            HOME,
+                            limited.getCounterIds(HOME, 1, 20),
+                            ROW_MEMORY_BYTES / 10)
+                    .awaitResult();
+            for (int count = 0; count < HOT_READ_COUNT; count++) {
+                assertEquals(1, limited.sendCall(EDIT_CELLS, HOME, GET.onKey(0)).awaitCount());
+            }
+
+            assertEquals(
+                    ErrorCode.OVERLOADED,
+                    limited.sendCall(EDIT_CELLS, HOME, INCREMENT.onKey(0))
+                            .awaitError()
+                            .code());
+        }
     }
 
     private void createHotCell() {
