@@ -3,6 +3,7 @@ package io.hotshard.server;
 import io.hotshard.api.Call;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.FunctionMonitor;
+import io.hotshard.api.Result;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.server.application.RecordGenerator;
@@ -33,9 +34,11 @@ final class CallGenerator {
         RANDOM
     }
 
-    private static final int SINGLE_CALLS_PER_ROUND = 48;
+    private static final int SINGLE_CALLS_PER_ROUND = 32;
     private static final int MAX_ATTEMPTS_PER_ROUND = 1000;
-    private static final int CALLS_PER_BURST = 128;
+    private static final int INITIAL_CALLS_PER_BURST = 16;
+    /** A burst doubles while its writes succeed, because rejections alone would leave the success path uncompiled. */
+    private static final int MAX_REPETITIONS_PER_BURST = 2048;
     /** A number can be a count of rows or iterations, so most are small. */
     private static final int MAX_SMALL_BIT_COUNT = 12;
 
@@ -44,6 +47,7 @@ final class CallGenerator {
     private final RandomGenerator random = new SplittableRandom(0);
     private final CallCorpus corpus = new CallCorpus(random);
     private final List<TransactionFunction<?, ?>> functions;
+    private final Map<TransactionFunction<?, ?>, Long> successCountsByFunction = new HashMap<>();
     private final FunctionMonitor monitor;
     private final Predicate<String> isFunctionExcluded;
 
@@ -67,15 +71,25 @@ final class CallGenerator {
         TransactionFunction<?, ?> function = corpus.drawElement(functions);
         Map<String, ValueSource> sourcesByName = new HashMap<>();
         Mutation mutation = new Mutation(
-                corpus.drawBindings(function), name -> sourcesByName.computeIfAbsent(name, _ -> drawSource()));
-        for (int index = 0; index < CALLS_PER_BURST && !mutation.bindings.isEmpty(); index++) {
+                corpus.drawBindings(function),
+                name -> sourcesByName.computeIfAbsent(name, _ -> drawSource()),
+                function.isReadOnly() || isOverrepresented(function) ? 0 : MAX_REPETITIONS_PER_BURST);
+        for (int index = 0; index < INITIAL_CALLS_PER_BURST && !mutation.bindings.isEmpty(); index++) {
             addCall(function, mutation, calls);
         }
         return calls;
     }
 
+    /** Returns whether function has succeeded more often than the average function. */
+    private boolean isOverrepresented(TransactionFunction<?, ?> function) {
+        long totalCount = successCountsByFunction.values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+        return successCountsByFunction.getOrDefault(function, 0L) * functions.size() > totalCount;
+    }
+
     private void addSingleCall(Map<String, Object> bindings, List<Call<?, ?>> calls) {
-        addCall(corpus.drawElement(functions), new Mutation(bindings, _ -> drawSource()), calls);
+        addCall(corpus.drawElement(functions), new Mutation(bindings, _ -> drawSource(), 0), calls);
     }
 
     private <A extends Record, V extends Record> void addCall(
@@ -83,19 +97,23 @@ final class CallGenerator {
         A arguments = isFunctionExcluded.test(function.getName()) ? null : generateArguments(function, mutation);
         if (arguments != null) {
             calls.add(new Call<>(
-                    function,
-                    arguments,
-                    result -> result.isOk()
-                            ? generateFollowUps(
-                                    corpus.addCall(function, mutation.bindings, arguments, result.getValue()))
-                            : List.of()));
+                    function, arguments, result -> generateFollowUps(function, mutation, arguments, result)));
         }
     }
 
-    private List<Call<?, ?>> generateFollowUps(Map<String, Object> bindings) {
+    private List<Call<?, ?>> generateFollowUps(
+            TransactionFunction<?, ?> function, Mutation mutation, Record arguments, Result<?> result) {
         List<Call<?, ?>> calls = new ArrayList<>();
-        if (random.nextBoolean()) {
-            addSingleCall(bindings, calls);
+        if (result.isOk()) {
+            successCountsByFunction.merge(function, 1L, Long::sum);
+            Map<String, Object> bindings = corpus.addCall(function, mutation.bindings, arguments, result.getValue());
+            if (random.nextInt(4) == 0) {
+                addSingleCall(bindings, calls);
+            }
+            for (int index = 0; index < 2 && mutation.remainingRepetitionCount > 0; index++) {
+                mutation.remainingRepetitionCount--;
+                addCall(function, mutation, calls);
+            }
         }
         return calls;
     }
@@ -127,10 +145,12 @@ final class CallGenerator {
     private final class Mutation implements RecordGenerator.ScalarSource {
         private final Map<String, Object> bindings;
         private final Function<String, ValueSource> sourceSelector;
+        private int remainingRepetitionCount;
 
-        Mutation(Map<String, Object> bindings, Function<String, ValueSource> sourceSelector) {
+        Mutation(Map<String, Object> bindings, Function<String, ValueSource> sourceSelector, int maxRepetitionCount) {
             this.bindings = bindings;
             this.sourceSelector = sourceSelector;
+            this.remainingRepetitionCount = maxRepetitionCount;
         }
 
         @Override
@@ -158,7 +178,9 @@ final class CallGenerator {
 
         private long generateNumber(boolean isLong) {
             int maxBitCount = isLong && random.nextBoolean() ? MAX_LARGE_BIT_COUNT : MAX_SMALL_BIT_COUNT;
-            return random.nextLong(2L << random.nextInt(maxBitCount));
+            // Both extremes are frequent: many calls succeed only if they take little of a large supply.
+            int bitCount = Math.clamp(random.nextInt(-maxBitCount / 2, maxBitCount * 3 / 2), 2, maxBitCount);
+            return random.nextLong(1L << bitCount);
         }
     }
 }
