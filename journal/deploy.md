@@ -96,8 +96,8 @@ The library check follows class references, not calls, so it also reports a libr
 
 ## Warming up
 
-An idle node warms up a new version in the background after the switch. A node that allocates more than 20 MB/s does
-not: its real calls compile the code, and a scratch cluster would compete with them. Warming up before the switch would
-add about 20 s to every deploy, a rollback included. None of this was measured.
+An idle node warms up a new version in the background after the switch. A node that allocates more than 20 MB/s waits
+until it is idle: its real calls compile the code, and a scratch cluster would compete with them. Warming up before the switch would
+add about 20 s to every deploy, a rollback included. See [warm-up.md](warm-up.md) for the idle case; the busy one was not measured.
 
 **Not done.** Old jars are never deleted from the nodes.

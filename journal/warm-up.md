@@ -127,8 +127,50 @@ time in three seconds fell from 225 to 82 ms; one run each. The warm-up took 63 
 **A lower priority for the compiler threads** (`-XX:CompilerThreadPriority=10`) doubled the warm-up to 43 and 49 s, and left
 the paid p99 at 24 and 25 ms, against 15 and 20. It was dropped.
 
+## Applications without warm-up calls
+
+Such an application used to get no warm-up. The shop (`bench/tasks/shop.sh`) measures what that costs.
+
+**Recorded calls** were rejected by reasoning: they succeed only on a copy of the real rows, put users' arguments in
+another file, and do not exist for a new function. **Independent random arguments** would end at a function's first
+lookup. So `CallGenerator` is feedback-directed: it keeps the named values of successful calls, and mutates them.
+
+| Generator | Paid orders in 100,000 calls of the shop |
+|---|---|
+| Single calls, and bursts of 128 with one mutation (494d2b3) | 3,094 |
+| Bursts for rarely successful functions, which were spent on cancelling absent orders | 5,044 |
+| Bursts that double on success, which were spent on `addCredit` | 4,179 |
+| The same, only for functions with fewer successes than the average (**chosen**) | 9,422 |
+
+Each reached every rejection of the shop. The generator also reaches ticketing's checkouts and refunds.
+
+| Paid p99 in the first second at 80,000 orders/s, ms | No warm-up | First generator |
+|---|---|---|
+| 8 nodes of 2 cores on an idle machine, after a restart, alternately | 812; 759; 951 | no result; 30.3; 25.5 |
+| 1 node with 8 shards, after a restart, one run | 228 | 8.2 |
+| The same after a deploy, whose warm-up took under 4 s | not measured | 8.9 |
+
+In the run without a result, the first `local start`, still with ticketing, or the start of the deploy printed nothing for
+170 s. Its logs were not kept. Twenty starts of 8 nodes with `warmUpMs=1` did not reproduce it.
+
+**Isolation.** A generated argument can make a function run for ever. The watchdog would have quarantined that function
+in the real cluster, and then halted the node, again at every start. Scratch threads now form a `ScratchThreadGroup`, which
+a thread's budget looks up once, so real calls pay nothing. The scratch nodes' rows are limited to 384 MiB.
+
+**The rebuilt request path.** On 5 nodes, a first sale of the shop discarded 14 compiled methods in all, in the answer
+scheduler's rate limit, the leaf index, the result generations, the crowd detector and Netty. No trap was in the loans. Relays
+now run in every cluster with more nodes than replicas, so the steady stage uses them, in place of a short stage of their
+own. That change's own gain was not measured.
+
+**What a jar costs.** In `shop-sales`, the monitor took about 3% of the leader's time, mostly in a thread-local's slow path
+that only the benchmark's thread class took. The inserted guards were not among the costly frames. The real cost of an
+untuned application was the missing `alsoAccesses` hint: 31% of the time went to the cache misses of the account lookup.
+Inferring the hint from an argument's name was built and dropped, because the engine now learns it from executions.
+
 ## Open
 
+- A node that is never idle after a deploy compiles the new version only through real calls.
+- Generated lists have at most three elements, and a cancellation seldom follows its order.
 - Up to 3 methods per node are still discarded in a sale's first second, such as at a lost compare-and-set in a queue.
 - Range moves and results that are read from disk are not rehearsed on purpose.
 - With the JDK's AOT cache, one warm-up took 17 s against 16 s without: it saves class loading, but not C2's work.
