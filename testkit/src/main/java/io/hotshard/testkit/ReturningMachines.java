@@ -78,8 +78,8 @@ final class ReturningMachines {
         runForRandomDuration();
         returningMachines.stream().filter(this::isReplaced).forEach(SimulatedNode::destroyMachine);
         cluster.getNodes().forEach(node -> network.resetRoutes(node.getNodeId()));
-        // Both machines of that node can also have joined a shard that was founded after the replacement.
-        cluster.getShards().forEach(shard -> shard.recordFirstDiskDamage(restoredNodeId));
+        // Both machines of that node can also have joined a shard after the replacement.
+        cluster.getShards().forEach(shard -> shard.recordDuplicatedNode(restoredNodeId));
         scheduleRestarts(cluster.getNodes().get(restoredNodeId));
     }
 

@@ -21,6 +21,7 @@ final class SimulatedShard {
     private final Map<Long, Integer> leaderNodeIdsByTerm = new HashMap<>();
     private List<ReplicaHost> hosts = List.of();
     private @Nullable ReplicaHost damagedHost;
+    private @Nullable ReplicaHost duplicatedHost;
     private int openCountAtDamage;
 
     void setHosts(List<ReplicaHost> newHosts) {
@@ -67,10 +68,8 @@ final class SimulatedShard {
                 || (damagedHost.getOpenCount() > openCountAtDamage && isHealthy());
     }
 
-    void recordFirstDiskDamage(int nodeId) {
-        if (damagedHost == null) {
-            hosts.stream().filter(host -> host.getNode().getNodeId() == nodeId).forEach(this::recordDiskDamage);
-        }
+    void recordDuplicatedNode(int nodeId) {
+        hosts.stream().filter(host -> host.getNode().getNodeId() == nodeId).forEach(host -> duplicatedHost = host);
     }
 
     void recordDiskDamage(ReplicaHost host) {
@@ -95,11 +94,11 @@ final class SimulatedShard {
      * intact, so nothing is lost.
      */
     void recoverIfDamagedReplicaIsExcluded() {
-        if (damagedHost != null
-                && findLeader() == null
-                && !hasVerifiedMajority()
-                && isExcluded(damagedHost.getNode().getNodeId())) {
-            forceReplicas(host -> host != damagedHost);
+        if (findLeader() == null && !hasVerifiedMajority()) {
+            Stream.concat(Stream.ofNullable(damagedHost), Stream.ofNullable(duplicatedHost))
+                    .filter(host -> isExcluded(host.getNode().getNodeId()))
+                    .findFirst()
+                    .ifPresent(excludedHost -> forceReplicas(host -> host != excludedHost));
         }
     }
 
