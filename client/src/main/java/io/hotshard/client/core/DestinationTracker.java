@@ -19,9 +19,14 @@ import org.jspecify.annotations.Nullable;
  * itself, so while one is in use, only the relay is watched and no replica is probed.
  */
 final class DestinationTracker {
-    private static final long RELAY_SILENCE_NS = MILLISECONDS.toNanos(100);
-    /** A relay answers a probe at once, but a small machine can stall for 100 ms. */
-    private static final long RELAY_PROBE_TIMEOUT_NS = MILLISECONDS.toNanos(150);
+    /** A silent relay is probed, and left if that takes half as long again. A small machine can stall for 100 ms. */
+    private static final long MIN_RELAY_SILENCE_NS = MILLISECONDS.toNanos(100);
+
+    private static final long MAX_RELAY_SILENCE_NS = MILLISECONDS.toNanos(1_000);
+    /** A relay with hundreds of clients answers each one rarely. Probing or leaving it would only add load. */
+    private static final int SILENCE_TO_ANSWER_WAIT_RATIO = 4;
+
+    private static final int AVERAGED_ANSWER_COUNT = 8;
 
     private static final long FAILED_RELAY_RETRY_DELAY_NS = MILLISECONDS.toNanos(5_000);
     private static final long SELECTION_INTERVAL_NS = MILLISECONDS.toNanos(50);
@@ -49,6 +54,8 @@ final class DestinationTracker {
     private long relayDeadlineNs;
 
     private boolean relayProbed;
+    private long waitStartNs;
+    private long meanAnswerWaitNs;
     private long handoverEndNs = Long.MIN_VALUE;
 
     DestinationTracker(int shardId, List<NodeConnection> replicas, ConnectionPool pool, long nowNs) {
@@ -106,10 +113,18 @@ final class DestinationTracker {
                         nowNs);
     }
 
-    /** Reports a frame from the destination, or the start of a wait for one. */
+    /** Reports a frame from the destination. */
+    void recordAnswer(long nowNs) {
+        if (nowNs > waitStartNs) {
+            meanAnswerWaitNs += (nowNs - waitStartNs - meanAnswerWaitNs) / AVERAGED_ANSWER_COUNT;
+            restartWait(nowNs);
+        }
+    }
+
     void restartWait(long nowNs) {
         leaderTracker.restartWait(nowNs);
-        relayDeadlineNs = nowNs + RELAY_SILENCE_NS;
+        waitStartNs = nowNs;
+        relayDeadlineNs = nowNs + getRelaySilenceNs();
         relayProbed = false;
     }
 
@@ -173,6 +188,11 @@ final class DestinationTracker {
         return relay != null && relay.isReady();
     }
 
+    private long getRelaySilenceNs() {
+        return Math.max(
+                MIN_RELAY_SILENCE_NS, Math.min(MAX_RELAY_SILENCE_NS, SILENCE_TO_ANSWER_WAIT_RATIO * meanAnswerWaitNs));
+    }
+
     private void handleRelaySilence(NodeConnection silentRelay, long nowNs) {
         if (relayProbed) {
             leaveFailedRelay(silentRelay, nowNs);
@@ -180,7 +200,7 @@ final class DestinationTracker {
         } else {
             sendCalls(CallFrame.encodeProbe(shardId), nowNs);
             relayProbed = true;
-            relayDeadlineNs = nowNs + RELAY_PROBE_TIMEOUT_NS;
+            relayDeadlineNs = nowNs + getRelaySilenceNs() * 3 / 2;
         }
     }
 

@@ -109,7 +109,7 @@ final class ShardRoute {
     /** Reports a frame without replies, which still shows that node serves the shard. */
     void recordAcknowledgement(NodeConnection node, long nowNs) {
         if (node == tracker.getDestination()) {
-            tracker.restartWait(nowNs);
+            tracker.recordAnswer(nowNs);
         }
     }
 

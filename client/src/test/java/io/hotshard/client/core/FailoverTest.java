@@ -5,6 +5,7 @@ import static io.hotshard.client.EchoApplication.URGENT_ECHO;
 import static io.hotshard.client.core.FakeCluster.ONE_WAY_DELAY_NS;
 import static io.hotshard.client.core.FakeCluster.encodeError;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -18,8 +19,10 @@ import io.hotshard.client.core.FakeCluster.NodeState;
 import io.hotshard.client.core.FakeCluster.ReceivedFrame;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.RangeMap;
+import io.hotshard.protocol.RelayFrame;
 import io.hotshard.protocol.ShardRange;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -106,6 +109,27 @@ class FailoverTest {
         cluster.setLeader(2);
         cluster.advanceMs(30);
         assertNotNull(call.result);
+    }
+
+    @Test
+    void keepsRelayWhoseAnswersAreUsuallySlow() {
+        Arrays.setAll(cluster.leaderViews, nodeId -> nodeId);
+        cluster.leaderScript = attempt -> null;
+        cluster.connections.get(0).sendToClient(RelayFrame.encodeNotice(RelayFrame.Kind.REDIRECT, 0, 0));
+        cluster.advanceMs(1);
+        for (int index = 0; index < 20; index++) {
+            cluster.submitCall(index);
+            cluster.advanceMs(1);
+            Attempt attempt = cluster.attempts.get(index);
+            int relayNodeId = attempt.connection().nodeId;
+            assertNotEquals(0, relayNodeId);
+            cluster.nodeStates[relayNodeId] = NodeState.SILENT;
+            cluster.advanceMs(index < 19 ? 90 : 300);
+            cluster.nodeStates[relayNodeId] = NodeState.UP;
+            attempt.sendReply(attempt.encodeEcho());
+            cluster.advanceMs(1);
+        }
+        assertEquals(20, cluster.attempts.size());
     }
 
     @Test

@@ -19,6 +19,7 @@ import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
 import io.hotshard.protocol.RangeMap;
+import io.hotshard.protocol.RelayFrame;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.protocol.StreamStatus;
 import java.util.ArrayList;
@@ -256,6 +257,8 @@ final class FakeCluster implements Connector, Clock {
                 closeFromNode();
             } else if (type == FrameType.CALLS) {
                 callReceiver.accept(this, frame);
+            } else if (type == FrameType.RELAY) {
+                answerCalls(RelayFrame.decodeFrame(frame).payload());
             } else if (type == FrameType.HELLO
                     && !Hello.decodeFrame(frame).token().equals(acceptedToken)) {
                 ByteWriter writer = new ByteWriter();
