@@ -23,6 +23,12 @@ final class CallQueue {
     /** The usual cause of a small backlog is uncompiled code, after which it is cleared at once. */
     private static final long SMALL_BACKLOG_MAX_WAIT_NS = MILLISECONDS.toNanos(5_000);
 
+    /** A large backlog that still grows at this age is overload even if it grows slowly. */
+    private static final long LASTING_BACKLOG_NS = MILLISECONDS.toNanos(3_000);
+
+    /** Replaces MAX_WAIT_NS in a lasting backlog, and for a call that is near its timeout. */
+    private static final long MIN_DETECTION_WAIT_NS = MILLISECONDS.toNanos(200);
+
     private static final long OVERLOAD_WAIT_NS = MILLISECONDS.toNanos(100);
     /** A call in the backlog is sent only if enough time remains for its reply. This much is always enough. */
     private static final long MAX_REPLY_ALLOWANCE_NS = MILLISECONDS.toNanos(500);
@@ -34,7 +40,9 @@ final class CallQueue {
     private final Queue<Queue<PendingCall<?>>> turnOrder = new ArrayDeque<>();
     private int callCount;
     private int peakCallCount;
-    private long overloadThresholdNs;
+    private long backlogStartNs;
+    private boolean growing;
+    private long detectionWaitNs;
     private long overloadEndNs = Long.MIN_VALUE;
     /** A moving average of the time from sending a call to its reply. */
     private long replyTimeNs;
@@ -47,7 +55,9 @@ final class CallQueue {
 
     void addCall(PendingCall<?> call, long nowNs) {
         call.queuedNs = nowNs;
-        callCount++;
+        if (callCount++ == 0) {
+            backlogStartNs = nowNs;
+        }
         if (turnOrder.isEmpty()) {
             newCalls.add(call);
         } else {
@@ -56,10 +66,12 @@ final class CallQueue {
     }
 
     /** Reports that status has credit for a burst. */
-    void beginBurst(StreamStatus status) {
+    void beginBurst(StreamStatus status, long nowNs) {
         serviceDurationNs = MILLISECONDS.toNanos(status.serviceDurationMs());
-        long maxWaitNs = status.largeBacklog() ? MAX_WAIT_NS : SMALL_BACKLOG_MAX_WAIT_NS;
-        overloadThresholdNs = callCount > peakCallCount ? maxWaitNs : Long.MAX_VALUE;
+        boolean lasting = Math.min(nowNs - backlogStartNs, serviceDurationNs) > LASTING_BACKLOG_NS;
+        long largeBacklogMaxWaitNs = lasting ? MIN_DETECTION_WAIT_NS : MAX_WAIT_NS;
+        detectionWaitNs = status.largeBacklog() ? largeBacklogMaxWaitNs : SMALL_BACKLOG_MAX_WAIT_NS;
+        growing = callCount > peakCallCount;
         peakCallCount = Math.max(peakCallCount, callCount);
     }
 
@@ -68,12 +80,7 @@ final class CallQueue {
     PendingCall<?> findNextCall(long nowNs, Queue<PendingCall<?>> refusedCalls) {
         while (!turnOrder.isEmpty()) {
             PendingCall<?> call = turnOrder.element().element();
-            long waitNs = Math.min(nowNs - call.queuedNs, serviceDurationNs);
-            boolean excess = waitNs > (nowNs < overloadEndNs ? OVERLOAD_WAIT_NS : overloadThresholdNs);
-            long allowanceNs = Math.min(Math.max(2 * waitNs, replyTimeNs * 3 / 2), serviceDurationNs);
-            if (excess) {
-                overloadEndNs = nowNs + MAX_WAIT_NS;
-            } else if (call.deadlineNs - nowNs >= Math.min(allowanceNs, MAX_REPLY_ALLOWANCE_NS)) {
+            if (!shouldRefuse(call, nowNs)) {
                 return call;
             }
             refusedCalls.add(removeFromBacklog());
@@ -124,6 +131,20 @@ final class CallQueue {
         turnOrder.removeIf(Queue::isEmpty);
         backlogsByPartition.values().removeIf(Queue::isEmpty);
         callCount -= removedCalls.size() - initialSize;
+    }
+
+    /** Decides about a call in the backlog, and starts or extends an overload if its refusal shows one. */
+    private boolean shouldRefuse(PendingCall<?> call, long nowNs) {
+        long waitNs = Math.min(nowNs - call.queuedNs, serviceDurationNs);
+        long allowanceNs = Math.min(Math.max(2 * waitNs, replyTimeNs * 3 / 2), serviceDurationNs);
+        boolean tooLate = call.deadlineNs - nowNs < Math.min(allowanceNs, MAX_REPLY_ALLOWANCE_NS);
+        boolean excess = nowNs < overloadEndNs
+                ? waitNs > OVERLOAD_WAIT_NS
+                : growing && waitNs > (tooLate ? MIN_DETECTION_WAIT_NS : detectionWaitNs);
+        if (excess) {
+            overloadEndNs = nowNs + MAX_WAIT_NS;
+        }
+        return excess || tooLate;
     }
 
     private void addToBacklog(PendingCall<?> call) {

@@ -198,7 +198,7 @@ final class ShardRoute {
         sendOverdueCalls(leader, nowNs);
         for (Priority priority : PRIORITIES) {
             if (countSendableCalls(priority) > 0) {
-                getQueue(priority).beginBurst(stream.getStatus());
+                getQueue(priority).beginBurst(stream.getStatus(), nowNs);
             }
         }
         PendingCall<?> call = selectNextCall(nowNs);

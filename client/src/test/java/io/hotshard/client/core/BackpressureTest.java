@@ -94,20 +94,25 @@ final class BackpressureTest {
     private final CallGroup urgent = new CallGroup(URGENT_ECHO, 1);
     private final CallGroup other = new CallGroup(ECHO, 500);
     private int callsPerMs = CALLS_PER_MS;
-    private int timeoutMs = 10_000;
+    private int timeoutMs = 2_000;
+    private long maxQueueDelayMs;
     private int remainingCallCount;
     private long nowNs;
 
     @ParameterizedTest(name = "{0} calls per ms")
-    @CsvSource({"120,6500", "200,2500", "1000,1500"})
+    @CsvSource({"120,3400", "200,2500", "1000,1500"})
     void boundsDelayUnderOverloadAndRecovers(int offeredPerMs, int detectionMs) {
         createClients(16);
         IntConsumer overload = ms -> hot.submitCalls(ms, offeredPerMs);
-        runFor(detectionMs, overload);
+        runFor(1_000, overload);
+        assertAtMost(600, maxQueueDelayMs);
+        maxQueueDelayMs = 0;
+        runFor(detectionMs - 1_000, overload);
         assertAtMost(1_100, hot.maxLatencyMs);
         hot.resetCounts();
         runFor(2_000, overload);
         assertAtMost(200, hot.maxLatencyMs);
+        assertAtMost(200, maxQueueDelayMs);
         assertEquals(2_000 * CALLS_PER_MS, hot.resultCount);
 
         IntConsumer normalLoad = ms -> hot.submitCalls(ms, CALLS_PER_MS / 2);
@@ -125,7 +130,9 @@ final class BackpressureTest {
         createClients(1);
         runFor(1_000, ms -> other.submitCalls(0, 3 * CALLS_PER_MS));
         other.resetCounts();
+        maxQueueDelayMs = 0;
         runFor(1_000, ms -> other.submitCalls(0, 3 * CALLS_PER_MS));
+        assertAtMost(100, maxQueueDelayMs);
         assertAtMost(130, other.maxLatencyMs);
         assertEquals(1_000 * CALLS_PER_MS, other.resultCount);
     }
@@ -163,24 +170,39 @@ final class BackpressureTest {
     @Test
     void servesBurstOfSeveralSeconds() {
         createClients(1);
+        timeoutMs = 10_000;
         callsPerMs = 5;
         submitBurst();
         runFor(8_010, ms -> {});
         assertEquals(40_000, hot.resultCount);
     }
 
-    @Test
-    void refusesNothingDuringOrAfterStall() {
+    @ParameterizedTest(name = "stallMs={0}")
+    @CsvSource({"1000,2000", "1500,10000"})
+    void refusesNothingDuringOrAfterStall(int stallMs, int callTimeoutMs) {
+        timeoutMs = callTimeoutMs;
         createClients(8);
         for (int rate : new int[] {CALLS_PER_MS, 0, CALLS_PER_MS}) {
             callsPerMs = rate;
-            runFor(1_500, ms -> hot.submitCalls(ms, 40));
+            runFor(stallMs, ms -> hot.submitCalls(ms, 40));
             if (rate == 0) {
-                assertEquals(60_000.0, receiver.getBacklogCallCount(), 4_000.0);
+                assertEquals(40.0 * stallMs, receiver.getBacklogCallCount(), 4_000.0);
             }
         }
         runFor(1, ms -> {});
         assertEquals(hot.submittedCount, hot.resultCount);
+    }
+
+    @Test
+    void servesSlowlyGrowingBacklogForThreeSeconds() {
+        createClients(1);
+        IntConsumer overload = ms -> hot.submitCalls(0, CALLS_PER_MS * 6 / 5);
+        runFor(2_900, overload);
+        assertEquals(0, hot.refusedCount);
+        runFor(500, overload);
+        hot.resetCounts();
+        runFor(1_000, overload);
+        assertAtMost(200, hot.maxLatencyMs);
     }
 
     @Test
@@ -197,7 +219,7 @@ final class BackpressureTest {
         assertAtMost(300, hot.maxLatencyMs);
 
         callsPerMs = CALLS_PER_MS * 3 / 4;
-        runFor(6_500, load);
+        runFor(3_500, load);
         hot.resetCounts();
         runFor(1_000, load);
         assertAtMost(200, hot.maxLatencyMs);
@@ -226,6 +248,7 @@ final class BackpressureTest {
         createClients(16);
         timeoutMs = 500;
         runFor(3_001, ms -> hot.submitCalls(ms, 3 * CALLS_PER_MS));
+        assertAtMost(timeoutMs / 2, maxQueueDelayMs);
         assertEquals(3_000 * CALLS_PER_MS, hot.resultCount);
     }
 
@@ -276,6 +299,7 @@ final class BackpressureTest {
 
     private boolean executeCall(NodeSide connection, CallFrame calls, long arrivalNs) {
         remainingCallCount--;
+        maxQueueDelayMs = Math.max(maxQueueDelayMs, (nowNs - arrivalNs) / MS);
         receiver.addReply(connection, calls.getCallId(), REPLY, 0, REPLY.length);
         return true;
     }
