@@ -58,6 +58,19 @@ final class RangeRecoveryScenarioTest {
     }
 
     @Test
+    void reportsNoClaimsWithoutQuorum() {
+        HeldFrames requests = network.holdFrames(frame -> frame.isFromShardToShard(HOME, THIRD));
+        recoverShards(copyShard(HOME));
+        HeldFrames replication = network.holdReplication(THIRD);
+        requests.releaseFrames();
+        scenario.runForRoundTrip();
+        assertEquals(List.of(THIRD), getRanges(HOME).awaitedShardIds());
+
+        replication.releaseFrames();
+        assertSingleOwner(HOME, 0);
+    }
+
+    @Test
     void adoptsRangeThatDestinationReceivedInLostEntries() {
         Backup destination = copyShard(THIRD);
         incrementAt(HOME);

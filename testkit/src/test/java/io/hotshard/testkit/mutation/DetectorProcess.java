@@ -32,12 +32,15 @@ final class DetectorProcess {
     static Optional<String> findFailure(String detector, Path classDirectory) throws IOException, InterruptedException {
         Path failureFile = Files.createTempFile(classDirectory, "failure", ".txt");
         Path outputFile = Files.createTempFile(classDirectory, "output", ".txt");
+        Path crashReportFile = classDirectory.resolve("crash.log");
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "--enable-native-access=ALL-UNNAMED",
                         "-XX:+UseSerialGC",
+                        "-XX:ErrorFile=" + crashReportFile,
+                        "-XX:-CreateCoredumpOnCrash",
                         "-cp",
-                        createClassPath(classDirectory),
+                        createClassPath(detector, classDirectory),
                         DetectorProcess.class.getName(),
                         detector,
                         failureFile.toString())
@@ -45,7 +48,12 @@ final class DetectorProcess {
                 .redirectOutput(outputFile.toFile())
                 .start();
         try {
-            if (!process.waitFor(TIMEOUT_MINUTES, TimeUnit.MINUTES) || process.exitValue() != 0) {
+            boolean hasExited = process.waitFor(TIMEOUT_MINUTES, TimeUnit.MINUTES);
+            // A defect in the use of native memory can end the JVM before an assertion fails.
+            if (Files.deleteIfExists(crashReportFile)) {
+                return Optional.of("the JVM crashed");
+            }
+            if (!hasExited || process.exitValue() != 0) {
                 throw new IllegalStateException(
                         "detector=" + detector + " did not run: " + Files.readString(outputFile));
             }
@@ -60,12 +68,13 @@ final class DetectorProcess {
         Files.writeString(Path.of(arguments[1]), failure.orElse(""));
     }
 
-    private static String createClassPath(Path classDirectory) {
+    private static String createClassPath(String detector, Path classDirectory) {
         List<String> entries =
                 new ArrayList<>(List.of(classDirectory.toString(), System.getProperty("java.class.path")));
-        for (String module : List.of("storage", "replication", "transport", "client")) {
-            entries.add(
-                    Mutation.REPOSITORY.resolve(module + "/target/test-classes").toString());
+        if (!detector.equals(SIMULATION)) {
+            entries.add(Mutation.getModuleDirectory(detector)
+                    .resolve("target/test-classes")
+                    .toString());
         }
         return String.join(File.pathSeparator, entries);
     }

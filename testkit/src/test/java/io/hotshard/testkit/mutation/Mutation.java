@@ -21,12 +21,13 @@ import java.util.stream.Collectors;
  * @param detectors each must fail: list-append for the random simulation, or a test as package.Class#method
  */
 record Mutation(String defect, String className, String original, String replacement, List<String> detectors) {
-    static final Path REPOSITORY = Path.of("..");
+    private static final Path REPOSITORY = Path.of("..");
+    private static final Path MUTATIONS_FILE = Path.of("src/test/resources/mutations.txt");
 
     /** Reads blocks of properties that are separated by empty lines. */
-    static List<Mutation> readFile(Path path) throws IOException {
+    static List<Mutation> readMutations() throws IOException {
         List<Mutation> mutations = new ArrayList<>();
-        for (String block : Files.readString(path).split("\n\n", -1)) {
+        for (String block : Files.readString(MUTATIONS_FILE).split("\n\n", -1)) {
             Properties fields = new Properties();
             fields.load(new StringReader(block));
             if (!fields.isEmpty()) {
@@ -43,20 +44,31 @@ record Mutation(String defect, String className, String original, String replace
 
     /** Writes the mutated source into outputDirectory, and returns its path. */
     Path writeSource(Path outputDirectory) throws IOException {
-        Path path = REPOSITORY
-                .resolve(className.substring(0, className.indexOf('.')))
-                .resolve("src/main/java/io/hotshard/" + className.replace('.', '/') + ".java");
+        return Files.writeString(
+                outputDirectory.resolve(getSourcePath("main", className).getFileName()), mutateSource());
+    }
+
+    /** Returns the mutated source. Throws unless original occurs exactly once. */
+    String mutateSource() throws IOException {
         String pattern =
                 Arrays.stream(original.split("\\s+", -1)).map(Pattern::quote).collect(Collectors.joining("\\s*"));
-        Matcher matcher = Pattern.compile(pattern).matcher(Files.readString(path));
+        Matcher matcher = Pattern.compile(pattern).matcher(Files.readString(getSourcePath("main", className)));
         long matchCount = matcher.results().count();
         if (matchCount != 1) {
             throw new IllegalStateException(
                     "update mutations.txt: " + className + " has matchCount=" + matchCount + " for: " + original);
         }
-        return Files.writeString(
-                outputDirectory.resolve(path.getFileName()),
-                matcher.replaceFirst(Matcher.quoteReplacement(replacement)));
+        return matcher.replaceFirst(Matcher.quoteReplacement(replacement));
+    }
+
+    /** sourceSet is main or test. */
+    static Path getSourcePath(String sourceSet, String className) {
+        return getModuleDirectory(className)
+                .resolve("src/" + sourceSet + "/java/io/hotshard/" + className.replace('.', '/') + ".java");
+    }
+
+    static Path getModuleDirectory(String className) {
+        return REPOSITORY.resolve(className.substring(0, className.indexOf('.')));
     }
 
     private static String getField(Properties fields, String name) {

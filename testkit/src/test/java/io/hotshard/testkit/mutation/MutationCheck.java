@@ -25,7 +25,7 @@ final class MutationCheck {
     @TestFactory
     Stream<DynamicTest> detectsEachDefect(@TempDir Path directory) throws IOException {
         String filter = System.getProperty("mutation.filter", "");
-        List<Mutation> mutations = Mutation.readFile(Path.of("src/test/resources/mutations.txt")).stream()
+        List<Mutation> mutations = Mutation.readMutations().stream()
                 .filter(mutation -> mutation.toString().contains(filter))
                 .toList();
         assertFalse(mutations.isEmpty(), "no mutation contains filter=" + filter);
