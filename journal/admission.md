@@ -1,5 +1,7 @@
 # Admission under overload
 
+[streams.md](streams.md) has since replaced the detection of overload, the grace and the pacing of refusals.
+
 All figures are from 8 cores that other builds and tests loaded several times over, so they show behavior and not
 speed. Figures marked "simulated" are from `AdmissionQueueTest`, whose executor serves 100 calls per millisecond.
 
