@@ -21,7 +21,8 @@ Self-clocked streams alone raised that run to 13,600 orders/s, with the leader s
 - **The leader decides when a crowd has ended.** Each relay reports whether it has its share of a crowd; if the total
   is above the threshold, at least one does. With relays deciding alone, a released client could be redirected again for
   as long as any other relay was in use.
-- **A client watches only its relay**: a probe after 100 ms of silence, and another relay 150 ms later.
+- **A client watches only its relay**: a probe after 100 ms of silence, and another relay 150 ms later, or
+  longer if its answers are usually slow.
 - **Link frames** of a node with 24 or more senders go through the same relays, each owner through a fixed one. The
   frames that come back show that a relay works, so there are no pings.
 - **A slow shard is not probed.** It acknowledges frames, so the adaptive silence limit became a fixed 100 ms, after
@@ -58,6 +59,11 @@ All of these shed calls. The leader was back within its packet budget 0.2 to 0.3
 - **TCP's counters misled at first.** They showed 40,000 segments/s on the leader, most of them those of the tunnel that
   carries the machines' network. The table counts the cluster's own interface.
 
+With 2,000 unbatched clients, a relay answers each about every 100 ms, so the fixed timeout made them all probe it.
+The timeout now grows with the mean wait for an answer. In one run of each, on the same machines, that took a relay from
+32,000 to 17,000 packets/s, paid orders from 45,900 to 51,100/s, and the worst second's p99 from 4.7 to 1.4 s. The
+leader had 4,000 packets/s in both. The faster run shed calls, and its generators fell behind.
+
 In `scripts/simulate crowd`, 320 clients at three and ten times the load paid 2,634 and 157 orders/s before streams and
 relays, and 17,386 and 18,039 with both. Eight direct clients paid 16,633 and 16,980.
 
@@ -70,6 +76,7 @@ relays, and 17,386 and 18,039 with both. Eight direct clients paid 16,633 and 16
 | A relay | 15 ms | 261 ms |
 
 ## What remains
+- Failovers through relays have not been timed on real machines.
 - No large cluster has run on real machines. With 17 relays, calls and link frames are separate streams, which could
   reach twice the leader's budget. Next, send a relay's link frames with its bursts of calls, and then add a second level.
 - A relay that no client uses yet connects to the leader and to its owners on its first frame. For an isolated
