@@ -37,10 +37,20 @@ arguments, so the declaration was removed.
 
 **The undo log** takes its keys from the batch, which it decodes only if the leader is deposed.
 
+## Result
+
+`scripts/benchmark-executor` with 2 million fans, one run each. It includes the new row store, loans and streams.
+
+| Leader's ns per call | `churn` | `sales` | `remote` | `sellout` | `shop-churn` | `shop-sales` |
+|---|---|---|---|---|---|---|
+| b3c411d | 5,866 | 3,115 | 5,408 | 540 | 5,335 | 2,908 |
+| ddc7be5 | 5,213 | 2,488 | 4,214 | 505 | 3,543 | 1,707 |
+| Speedup | 1.13 | 1.25 | 1.28 | 1.07 | 1.51 | 1.70 |
+
 ## What failed
 
 - **My guess that per-call objects and lookups were the cost.** Removing them left the profile as flat as before. No method
-  has more than 3% of its own, and most of those are single cache misses.
+  has more than about 3% of its own in `churn`, and most of those are single cache misses.
 - **C2's default inlining limits**: `churn` 5,375 to 4,692 ns and 4,208 to 3,839; `remote` 4,264 to 4,028. But compilation
   took 46 s instead of 25, which a restarted node pays during a sale ([warm-up.md](warm-up.md)). `InlineSmallCode` alone
   gained 5% for 32 s, and `FreqInlineSize` 4% for 38 s.
