@@ -304,12 +304,82 @@ before and after the edit, and was rejected. Its replacement, with simultaneous 
 **Seeds.** 17,000 seeds of seven workloads passed on 3ea3b4d. After the findings were fixed, 4,800 others of five
 workloads passed on 7aa5565.
 
+## After the rewrite of the hot path
+
+Since b3c411d, replica identity, `recover`, loans, the row store, the executor, call streams and relays were rewritten.
+These runs were made by someone who wrote none of that code.
+
+| Promise | Evidence |
+|---|---|
+| Durability, strict serializability, exactly-once results, true `NOT_APPLIED`, scheduled calls run once, access, online changes | `check run` with both workloads, over Java and HTTP; the audit of `bench churn`, which also reads exports |
+| A hot shard waits for no other shard | `check progress` |
+| Recovery without an operator | Every request gets a result, and `status` is healthy |
+| Replaced processes and voters, a loss of data, shard time, retries across deploys, upgrades | The replays below |
+
+Seven 2-core VMs ran seven shards of 3 replicas with TLS. One 4-core VM ran both clients, with 320 hot connections, and
+was nearly saturated, so these runs say nothing about speed.
+
+| Run | Settings | Faults and commands |
+|---|---|---|
+| Faults, 210 s | Small segments, checkpoints and result budget; no warm-up; `relayFramesPerSecond=500`; 4,000 + 1,500 calls/s | A kill and a pause of a relay and of the hot leader; power loss of its preferred node, and twice of all; two-way and one-way partitions; a paused controller; a restored and an emptied disk; packet loss, duplication and reordering; one clock +2 days; `deploy`, `isolate` and its undo in loops |
+| Replacement, 165 s | Defaults; 10,000 + 1,500 calls/s | A paused relay; the hot leader's machine destroyed, and a new one started 46 s later with the `first-start` marker; the same loops |
+| Overload, 30 s | Defaults; 20,000 workers | A power loss and a partition |
+| Progress, control | As above | |
+
+### First round
+
+| Run | Commit | Calls of `check run` | Audited answers | Violations |
+|---|---|---|---|---|
+| Faults, without the relay and clock faults. Relays were rarely active, at a threshold of 2,500 | 45330a4 | 340,466 | 1,650,577 | 0 |
+| Faults, without the relay's pause and the clock fault | a0bac12 | 322,459 | 1,726,345 | 0 |
+| Faults | ddc7be5 | 289,811 | 1,509,084 | 0 |
+| Replacement | 81c2eff | 254,416 | 2,295,583 | 0 |
+| Overload | 81c2eff | 756,739 | | 0. Calls were answered within 3 s of the load's end |
+| Progress | 81c2eff | | | 0. Fans of paused shards waited 9.3 s, and the others at most 280 ms |
+| Control | 81c2eff | 22,871 | | 3,811 |
+
+From a0bac12 on, relays were active in about 70% of the status samples of a run with `bench`. After the control, `status`
+now names the shards that lack history, and the checker's verdict needed `recover` for those three.
+
+The faults known in b3c411d were replayed with the CLI and HTTP on local processes. Each process had its own name
+resolution and TCP proxies, so that two could have one address.
+
+| Replay | Result on ddc7be5 |
+|---|---|
+| A replaced process returns in a partition | Only the current side sells the seat, and the old process exits. On b3c411d both sides sell it |
+| A replaced voter set returns: restored, intact and empty | It sells nothing, and the order survives `recover` |
+| A second process of a node; an address that leads to another node | The shard serves, and the second process exits |
+| `recover` after two disks are lost under transfers | Each of 40 wallets keeps its own balance, and later transfers conserve money |
+| `recover` from a copy that predates `isolate`, or its undo | Each hash has one owner. After the lost undo, the partition is empty |
+| Shards restored from different moments | `status` names them until `recover`. On b3c411d it is healthy |
+| Retries after a stricter constructor; swapped fields in `application.jar`; a missing class; a missing key; a scheduled call that throws | The original result; three refusals; one execution after the next deploy |
+| Purchases 2 ms after `saleStartsAt`; a checkout after a pause | 20 of 20 succeed, against 3 on b3c411d; `HOLD_NOT_FOUND` |
+| The C locale, malformed `node.json`, file modes, two hosts | As documented |
+| An endless loop through a method reference; a backtracking regular expression | The first is interrupted, and the second stops one node |
+| An upgrade from b3c411d, killed under `check run` over HTTP, with a deployed jar, an isolated event and a hold | No violation, the hold expires, and the audit of a run from before the upgrade passes |
+| Disks filled by request results, on VMs and 76dfd7a | Writes are refused and resume, and the result files are deleted |
+
+Findings:
+
+1. **Three removed relay settings stopped every upgraded node** whose `node.json` had one. They are now ignored.
+2. **Results outlive their retention after a late first start.** With a retention of 40 s, full disks still refused writes
+   100 s after the load. The first guess was a fault in the deletion of files. But the expiry floor was 558 s old: it starts
+   at the time of `init`, 11 minutes before the nodes, and advances at most twice as fast as real time. From the code,
+   downtime has the same effect. With a fresh `init`, writes resumed.
+3. `bench --step audit` cannot read a state directory of b3c411d, which lacks `maxRequestIdAgeMs`. The replay added it.
+4. **Four replaced tests were weaker than before.** The admission tests had been deleted, and then ported with longer
+   limits; 18 planted loan defects no longer matched their source; no scenario tested wound-wait; and `LeaderThreadTest`
+   had lost its failover. All four were restored. The old limits on delay apply to the shard's queue. A call can now also
+   wait in its client, so `BackpressureTest` allows a latency of 1.1 s in the first 1.5 to 3.4 s of an overload.
+
 ## Not checked on real machines
 
 - The restored grace under repeated bursts. No run measured when refusals begin.
-- Fairness between connections; thousands of connections.
+- Fairness between connections; thousands of connections; relays in a cluster of more than eight nodes.
 - Expiry after the default retention of 24 hours, and a certificate that has expired.
-- `recover` after the loss of a majority's disks, which may lose data; schema changes other than an appended row field.
+- `recover` after the loss of a majority's disks, returning processes and the upgrade, which ran only on one machine.
+- Schema changes other than an appended row field.
 - A cancellation large enough for 16 MiB of waiting scheduled calls; a fault during an automatic isolation.
-- Relay trees of two levels, and relays that switch on by load.
-- `NOT_APPLIED` from `hotshard call`, which never occurred.
+- `NOT_APPLIED` from `hotshard call` under faults other than full disks.
+- Since b3c411d: five replicas, reserved nodes, `add-node`, `remove-node`, rolling restarts, slow and corrupted disks, a
+  majority of wrong clocks, memory limits, certificate renewal, `cancelEvent` and the TypeScript client.
