@@ -31,14 +31,18 @@ class DataLossScenarioTest {
     @ParameterizedTest(name = "clocksFrozen={0}")
     @ValueSource(booleans = {false, true})
     void appliesReturnOfLostLoanToNoOtherRow(boolean clocksFrozen) {
+        // A recovery also skips the other shards' IDs. A later term gives OWNER the highest ones.
+        scenario.cluster.runFor(100);
+        scenario.restartLeader(OWNER);
         if (clocksFrozen) {
             scenario.cluster.freezeWallTime(EventQueue.START_WALL_TIME_MS);
         }
         scenario.completePayment(HOME, OWNER, 0);
         Backup survivor = Backup.copyReplica(scenario.getLeader(OWNER));
         HeldFrames returns = scenario.network.holdMessages(Return.class);
+        // Concurrent payments would share one loan, so only one loan ID would be lost.
         for (int payerIndex = 0; payerIndex < 8; payerIndex++) {
-            scenario.submitPayment(HOME, OWNER, payerIndex);
+            scenario.submitPayment(HOME, OWNER, payerIndex).get().requireResult();
         }
         scenario.cluster.runFor(100);
 
@@ -46,6 +50,12 @@ class DataLossScenarioTest {
         scenario.submitPayment(HOME, OWNER, 8).get().requireResult();
         redirectToLeader(returns, OWNER);
 
+        List<Long> loanIds = scenario.network.findSentFrames(Grant.class).stream()
+                .flatMap(frame -> frame.messages().stream())
+                .filter(Grant.class::isInstance)
+                .map(message -> ((Grant) message).loanId())
+                .toList();
+        assertEquals(loanIds.stream().sorted().distinct().toList(), loanIds, "loanIds in the order of their grants");
         assertEquals(List.of(), scenario.collectConflicts());
         scenario.checkInvariants();
     }
@@ -149,8 +159,12 @@ class DataLossScenarioTest {
         scenario.checkInvariants();
     }
 
-    @Test
-    void returnsRowThatWasLentToLostTerm() {
+    @ParameterizedTest(name = "clocksFrozen={0}")
+    @ValueSource(booleans = {false, true})
+    void returnsRowThatWasLentToLostTerm(boolean clocksFrozen) {
+        if (clocksFrozen) {
+            scenario.cluster.freezeWallTime(EventQueue.START_WALL_TIME_MS);
+        }
         List<Backup> backups = scenario.copyShard(HOME);
         scenario.recoverFromSurvivor(backups.getFirst());
         HeldFrames returns = scenario.network.holdMessages(Return.class);
