@@ -13,6 +13,7 @@ import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
 import io.hotshard.protocol.NodeIdentity;
+import io.hotshard.protocol.RelayFrame;
 import io.hotshard.protocol.ReplyFrame;
 import java.io.DataInputStream;
 import java.io.IOException;
@@ -70,11 +71,20 @@ final class FrameSocket implements AutoCloseable {
         return input.readNBytes(Integer.reverseBytes(input.readInt()));
     }
 
+    /** Ignores redirects to relays, as a client that does not cooperate would. */
+    ReplyFrame receiveReplies() throws IOException {
+        byte[] frame = receiveFrame();
+        while (Frames.getType(frame) == FrameType.RELAY) {
+            assertEquals(RelayFrame.Kind.REDIRECT, RelayFrame.decodeFrame(frame).kind());
+            frame = receiveFrame();
+        }
+        assertEquals(FrameType.REPLIES, Frames.getType(frame));
+        return new ReplyFrame(frame);
+    }
+
     /** Returns the error that answers the one call of the last frame. */
     CallError receiveCallError() throws IOException {
-        byte[] frame = receiveFrame();
-        assertEquals(FrameType.REPLIES, Frames.getType(frame));
-        ReplyFrame replies = new ReplyFrame(frame);
+        ReplyFrame replies = receiveReplies();
         replies.readNextReply();
         assertNotNull(replies.getError());
         return replies.getError();

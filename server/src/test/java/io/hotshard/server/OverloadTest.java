@@ -192,7 +192,7 @@ final class OverloadTest {
         BitSet answeredCallIds = new BitSet();
         int resultCount = 0;
         for (int replyCount = 0; replyCount < callCount; ) {
-            for (ReplyFrame replies = new ReplyFrame(sender.receiveFrame()); replies.hasNextReply(); replyCount++) {
+            for (ReplyFrame replies = sender.receiveReplies(); replies.hasNextReply(); replyCount++) {
                 replies.readNextReply();
                 answeredCallIds.set(replies.getCallId());
                 assertTrue(
