@@ -66,11 +66,11 @@ At 10x the generators fell behind, by 25 ms at the 99th percentile. Alternating 
 
 ## What remains
 
-- An overload is shed 1 to 3.4 s after it begins, since it cannot be told from a burst sooner. Among 2,000 clients, 2 s at
-  10x end before most have noticed, and their backlog takes over 2 s to drain. The leader sees the sum of all backlogs, and
-  should decide for them.
-- A window is at least 2 calls, so thousands of streams can queue more than 25 ms. With half the leader's CPU, 2,000 clients
-  saw a `HIGH` p99 of 292 ms, and clients with 250 ms timeouts kept 75% of the peak goodput (both simulated). Credit that
+- An overload is shed 1 to 3.4 s after it begins, since it cannot be told from a burst sooner. Each client decides alone,
+  from few calls. The leader sees the sum of all backlogs, and could decide for them.
+- A window is at least 2 calls, so thousands of streams can queue more than 25 ms. With half the leader's CPU, clients with
+  250 ms timeouts keep 74% of the peak goodput, which fails one check of `scripts/simulate crowd`. The floor is the
+  suspected cause. Credit that
   streams get in turns would remove that floor.
 - A client's partitions share its credit, so a call to a quiet partition can wait one round for it: 26 ms in
   `BackpressureTest`, against 5 ms in the leader's queue. Separate credit for hot partitions would remove that.
