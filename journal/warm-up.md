@@ -150,8 +150,13 @@ Each reached every rejection of the shop. The generator also reaches ticketing's
 | 1 node with 8 shards, after a restart, one run | 228 | 8.2 |
 | The same after a deploy, whose warm-up took under 4 s | not measured | 8.9 |
 
+With the chosen generator (a598e98), those 8 nodes had **34.8, 24.6 and 31.6 ms** after a restart, and **17.6, 16.7 and
+16.0 ms** after a deploy, alternately. So tripling the paid orders gained nothing measurable, and a restart misses the
+target of 25 ms. The difference is unexplained. After a deploy, the engine has also run ticketing's warm-up and the real
+load, and its peer connections may be open already. The next experiment is a restart with `connectAllPeers=1`.
+
 In the run without a result, the first `local start`, still with ticketing, or the start of the deploy printed nothing for
-170 s. Its logs were not kept. Twenty starts of 8 nodes with `warmUpMs=1` did not reproduce it.
+170 s. Its logs were not kept. Six more runs, and twenty starts of 8 nodes with `warmUpMs=1`, did not reproduce it.
 
 **Isolation.** A generated argument can make a function run for ever. The watchdog would have quarantined that function
 in the real cluster, and then halted the node, again at every start. Scratch threads now form a `ScratchThreadGroup`, which
