@@ -372,6 +372,27 @@ Findings:
    had lost its failover. All four were restored. The old limits on delay apply to the shard's queue. A call can now also
    wait in its client, so `BackpressureTest` allows a latency of 1.1 s in the first 1.5 to 3.4 s of an overload.
 
+### Second round: d2aa89a
+
+| Run | Calls of `check run` | Audited answers | Violations |
+|---|---|---|---|
+| Faults | 323,386 | 1,490,432 | 0 |
+| Replacement | 273,548 | 1,986,648 | 0 |
+| Overload, 15 s | 148,207 | | 0. Calls were answered within 2 s of the load's end |
+| Progress | | | 0. Fans of paused shards waited 9.2 s, and the others at most 300 ms |
+| Upgrade from b3c411d, on one machine | 84,796 | 33,080 | 0 |
+| Control | 19,464 | | 3,797 |
+
+Each run ran once, and every replay above passed again, the full disks included. After each run but the control, every
+request got a result and `status` was healthy without an operator. 16 deploys and 13 `isolate` commands completed, and
+5 failed with a refused connection while all nodes were down.
+
+- In the faults run, the benchmark started late, so no relay was active when their faults were due, and those were skipped.
+  The replacement run had both: a pause and a kill of an active relay.
+- The replacement run kept its VM. The hot shard's preferred leader lost power, and started about 37 s later with an empty
+  disk and the `first-start` marker.
+- Both audits passed, but both runs are invalid as benchmarks, with a p99 send lag of 2.0 and 3.2 s.
+
 ## Not checked on real machines
 
 - The restored grace under repeated bursts. No run measured when refusals begin.
