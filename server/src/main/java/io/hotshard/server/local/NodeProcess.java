@@ -27,6 +27,7 @@ final class NodeProcess {
     private static final String JVM_OPTIONS_NAME = "server.jvm-options";
     private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
     private static final int LOG_TAIL_LINES = 8;
+    private static final int MAX_COMMAND_LINE_BYTES = 256 << 10;
 
     private final NodeDirectory directory;
 
@@ -80,8 +81,7 @@ final class NodeProcess {
             // Nothing may reap a detached process, and its other threads can outlive the first one.
             boolean exited = status.contains("State:\tZ") && status.contains("Threads:\t1\n");
             // An exiting process has no command line. Any other command line means that the PID was reused.
-            String commandLine =
-                    new String(Files.readAllBytes(procDirectory.resolve("cmdline")), StandardCharsets.UTF_8);
+            String commandLine = readCommandLine(procDirectory);
             boolean reused = !commandLine.isEmpty() && !commandLine.endsWith(directory.path() + "\0");
             return exited || reused ? Optional.empty() : ProcessHandle.of(pid);
         } catch (IOException | NumberFormatException e) {
@@ -110,6 +110,14 @@ final class NodeProcess {
         try (Stream<String> lines = Files.lines(getLogFile())) {
             List<String> allLines = lines.toList();
             return String.join("\n", allLines.subList(Math.max(0, allLines.size() - LOG_TAIL_LINES), allLines.size()));
+        }
+    }
+
+    /** Uses one system call, because a process that exits between two would leave a truncated command line. */
+    private static String readCommandLine(Path procDirectory) throws IOException {
+        try (InputStream input = Files.newInputStream(procDirectory.resolve("cmdline"))) {
+            byte[] buffer = new byte[MAX_COMMAND_LINE_BYTES];
+            return new String(buffer, 0, Math.max(0, input.read(buffer)), StandardCharsets.UTF_8);
         }
     }
 
