@@ -201,7 +201,7 @@
           <artifactId>maven-surefire-plugin</artifactId>
           <version>3.6.1</version>
           <configuration>
-            <argLine>--enable-native-access=ALL-UNNAMED -XX:-OmitStackTraceInFastThrow ${test.jit.options}</argLine>
+            <argLine>--enable-native-access=ALL-UNNAMED --add-exports=java.base/jdk.internal.misc=ALL-UNNAMED -XX:-OmitStackTraceInFastThrow ${test.jit.options}</argLine>
             <environmentVariables>
               <!-- Tests start many short-lived nodes. The tutorial and the TypeScript tests use the default options. -->
               <HOTSHARD_SERVER_OPTS>-XX:TieredStopAtLevel=1 -XX:-AlwaysPreTouch</HOTSHARD_SERVER_OPTS>

@@ -1,10 +1,10 @@
 package io.hotshard.storage.rows;
 
-import static io.hotshard.storage.rows.NativeMemory.NULL;
-import static io.hotshard.storage.rows.NativeMemory.getInt;
-import static io.hotshard.storage.rows.NativeMemory.getLong;
-import static io.hotshard.storage.rows.NativeMemory.setInt;
-import static io.hotshard.storage.rows.NativeMemory.setLong;
+import static io.hotshard.storage.NativeMemory.NULL;
+import static io.hotshard.storage.NativeMemory.getInt;
+import static io.hotshard.storage.NativeMemory.getLong;
+import static io.hotshard.storage.NativeMemory.setInt;
+import static io.hotshard.storage.NativeMemory.setLong;
 
 import io.hotshard.storage.NativeAllocator;
 import io.hotshard.storage.Prefaulter;

@@ -1,12 +1,12 @@
 package io.hotshard.storage.rows;
 
-import static io.hotshard.storage.rows.NativeMemory.copyBytes;
-import static io.hotshard.storage.rows.NativeMemory.getInt;
-import static io.hotshard.storage.rows.NativeMemory.getLong;
-import static io.hotshard.storage.rows.NativeMemory.getUnsignedShort;
-import static io.hotshard.storage.rows.NativeMemory.setInt;
-import static io.hotshard.storage.rows.NativeMemory.setLong;
-import static io.hotshard.storage.rows.NativeMemory.setUnsignedShort;
+import static io.hotshard.storage.NativeMemory.copyBytes;
+import static io.hotshard.storage.NativeMemory.getInt;
+import static io.hotshard.storage.NativeMemory.getLong;
+import static io.hotshard.storage.NativeMemory.getUnsignedShort;
+import static io.hotshard.storage.NativeMemory.setInt;
+import static io.hotshard.storage.NativeMemory.setLong;
+import static io.hotshard.storage.NativeMemory.setUnsignedShort;
 
 /**
  * The layout of a block of rows of one partition.

@@ -1,7 +1,7 @@
 package io.hotshard.storage.rows;
 
-import static io.hotshard.storage.rows.NativeMemory.getLong;
-import static io.hotshard.storage.rows.NativeMemory.setLong;
+import static io.hotshard.storage.NativeMemory.getLong;
+import static io.hotshard.storage.NativeMemory.setLong;
 
 /**
  * Operates on the trees that order the leaves of partitions with two or more leaves. An entry holds a leaf reference

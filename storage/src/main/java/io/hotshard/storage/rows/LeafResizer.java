@@ -1,9 +1,10 @@
 package io.hotshard.storage.rows;
 
-import static io.hotshard.storage.rows.NativeMemory.getLong;
-import static io.hotshard.storage.rows.NativeMemory.setLong;
+import static io.hotshard.storage.NativeMemory.getLong;
+import static io.hotshard.storage.NativeMemory.setLong;
 
 import io.hotshard.api.Table;
+import io.hotshard.storage.NativeMemory;
 import java.util.Arrays;
 import org.agrona.BitUtil;
 

@@ -1,8 +1,10 @@
 package io.hotshard.storage.rows;
 
-import static io.hotshard.storage.rows.NativeMemory.NULL;
+import static io.hotshard.storage.NativeMemory.NULL;
 
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.storage.NativeAllocator;
+import io.hotshard.storage.NativeMemory;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OffHeapRowStore implements RowStore {
     static {
-        NativeMemory.linkCallSites();
+        // Linking the allocator takes far longer than a request can wait.
+        NativeAllocator.free(NativeAllocator.allocate(Long.BYTES, Long.BYTES));
     }
 
     private final BlockAllocator allocator = new BlockAllocator();

@@ -1,6 +1,6 @@
 package io.hotshard.storage.rows;
 
-import static io.hotshard.storage.rows.NativeMemory.NULL;
+import static io.hotshard.storage.NativeMemory.NULL;
 
 /**
  * Operates on a small hash table of {@link PartitionEntry}s whose hashes share a prefix, with linear probing. The bits

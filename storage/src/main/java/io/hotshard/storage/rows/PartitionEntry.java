@@ -1,10 +1,12 @@
 package io.hotshard.storage.rows;
 
-import static io.hotshard.storage.rows.NativeMemory.NULL;
-import static io.hotshard.storage.rows.NativeMemory.getLong;
-import static io.hotshard.storage.rows.NativeMemory.getUnsignedShort;
-import static io.hotshard.storage.rows.NativeMemory.setLong;
-import static io.hotshard.storage.rows.NativeMemory.setUnsignedShort;
+import static io.hotshard.storage.NativeMemory.NULL;
+import static io.hotshard.storage.NativeMemory.getLong;
+import static io.hotshard.storage.NativeMemory.getUnsignedShort;
+import static io.hotshard.storage.NativeMemory.setLong;
+import static io.hotshard.storage.NativeMemory.setUnsignedShort;
+
+import io.hotshard.storage.NativeMemory;
 
 /**
  * The layout of a partition's entry in the {@link PartitionIndex}, which fills half a cache line.

@@ -1,8 +1,8 @@
 package io.hotshard.storage.rows;
 
-import static io.hotshard.storage.rows.NativeMemory.NULL;
-import static io.hotshard.storage.rows.NativeMemory.getLong;
-import static io.hotshard.storage.rows.NativeMemory.setLong;
+import static io.hotshard.storage.NativeMemory.NULL;
+import static io.hotshard.storage.NativeMemory.getLong;
+import static io.hotshard.storage.NativeMemory.setLong;
 
 import java.util.Arrays;
 

@@ -1,7 +1,7 @@
 package io.hotshard.storage.rows;
 
-import static io.hotshard.storage.rows.NativeMemory.NULL;
-import static io.hotshard.storage.rows.NativeMemory.getLong;
+import static io.hotshard.storage.NativeMemory.NULL;
+import static io.hotshard.storage.NativeMemory.getLong;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;

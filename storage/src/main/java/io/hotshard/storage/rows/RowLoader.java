@@ -1,6 +1,6 @@
 package io.hotshard.storage.rows;
 
-import static io.hotshard.storage.rows.NativeMemory.NULL;
+import static io.hotshard.storage.NativeMemory.NULL;
 
 /**
  * Fills an empty store from rows in ascending key order. It collects each leaf in a staging block and copies it once,

@@ -1,7 +1,7 @@
 package io.hotshard.storage.rows;
 
-import static io.hotshard.storage.rows.NativeMemory.NULL;
-import static io.hotshard.storage.rows.NativeMemory.getLong;
+import static io.hotshard.storage.NativeMemory.NULL;
+import static io.hotshard.storage.NativeMemory.getLong;
 
 /**
  * Loads the rows of a group of keys into the processor's cache. Finding a cold row takes one to five dependent cache

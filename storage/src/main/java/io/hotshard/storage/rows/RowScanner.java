@@ -1,8 +1,9 @@
 package io.hotshard.storage.rows;
 
-import static io.hotshard.storage.rows.NativeMemory.NULL;
-import static io.hotshard.storage.rows.NativeMemory.getLong;
+import static io.hotshard.storage.NativeMemory.NULL;
+import static io.hotshard.storage.NativeMemory.getLong;
 
+import io.hotshard.storage.NativeMemory;
 import io.hotshard.storage.rows.RowStore.RowVisitor;
 
 /** Visits rows in key order. The position is in local variables, so a visitor can read the store. */
