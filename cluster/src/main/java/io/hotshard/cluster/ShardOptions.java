@@ -13,6 +13,7 @@ package io.hotshard.cluster;
  * @param minCheckpointIntervalBytes the least growth of the log between two checkpoints
  * @param electionTimeoutMs the least silence from the leader after which a follower stands for election
  * @param batchIntervalUs the least time between two batches of a busy leader; half of it separates its link frames
+ * @param hotBorrowerRowsPerSecond the rate of borrowed rows from which a shard asks for early grants
  */
 public record ShardOptions(
         long clusterCreationTimeMs,
@@ -24,8 +25,55 @@ public record ShardOptions(
         int logSegmentBytes,
         long minCheckpointIntervalBytes,
         int electionTimeoutMs,
-        int batchIntervalUs) {
+        int batchIntervalUs,
+        int hotBorrowerRowsPerSecond) {
     private static final int MIB = 1024 * 1024;
+    /**
+     * About a tenth of an on-sale. An owner's failover depends on each of its hot borrowers, so ordinary traffic should
+     * stay below this. See journal/early-grants.md.
+     */
+    private static final int DEFAULT_HOT_BORROWER_ROWS_PER_SECOND = 20_000;
+
+    /** Takes the default of hotBorrowerRowsPerSecond, which only simulations change. */
+    public ShardOptions(
+            long clusterCreationTimeMs,
+            long resultRetentionMs,
+            long maxRowMemoryBytes,
+            long resultMemoryBytes,
+            long maxQueuedBytes,
+            long minUsableDiskBytes,
+            int logSegmentBytes,
+            long minCheckpointIntervalBytes,
+            int electionTimeoutMs,
+            int batchIntervalUs) {
+        this(
+                clusterCreationTimeMs,
+                resultRetentionMs,
+                maxRowMemoryBytes,
+                resultMemoryBytes,
+                maxQueuedBytes,
+                minUsableDiskBytes,
+                logSegmentBytes,
+                minCheckpointIntervalBytes,
+                electionTimeoutMs,
+                batchIntervalUs,
+                DEFAULT_HOT_BORROWER_ROWS_PER_SECOND);
+    }
+
+    public ShardOptions withHotBorrowerRate(int rowsPerSecond) {
+        return new ShardOptions(
+                clusterCreationTimeMs,
+                resultRetentionMs,
+                maxRowMemoryBytes,
+                resultMemoryBytes,
+                maxQueuedBytes,
+                minUsableDiskBytes,
+                logSegmentBytes,
+                minCheckpointIntervalBytes,
+                electionTimeoutMs,
+                batchIntervalUs,
+                rowsPerSecond);
+    }
 
     public static ShardOptions createDefault(long clusterCreationTimeMs, long maxRowMemoryBytes) {
         return new ShardOptions(

@@ -72,6 +72,7 @@ public final class ShardReplica implements AutoCloseable {
                 options.resultRetentionMs(),
                 options.maxQueuedBytes(),
                 options.batchIntervalUs() * 1_000L,
+                options.hotBorrowerRowsPerSecond(),
                 resources,
                 store,
                 environment.network(),

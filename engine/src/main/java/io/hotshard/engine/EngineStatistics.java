@@ -1,6 +1,7 @@
 package io.hotshard.engine;
 
 import io.hotshard.engine.call.HotPartition;
+import io.hotshard.engine.loan.EarlyGrantStatus;
 import io.hotshard.engine.scheduling.FailingCalls;
 import java.util.List;
 import java.util.Map;
@@ -18,6 +19,7 @@ public record EngineStatistics(
         int lentRowCount,
         int borrowedRowCount,
         int unacknowledgedReturnCount,
+        EarlyGrantStatus earlyGrants,
         long batchCount,
         long batchBytes,
         long refusedCallCount,

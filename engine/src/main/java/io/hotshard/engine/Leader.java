@@ -69,6 +69,8 @@ final class Leader {
     private long catalogVersion;
     private long nextTimerNs;
     private boolean hasCurrentTime;
+    /** Whether the target of a transfer may have started its election, which another batch would make it lose. */
+    private boolean wasTransferring;
 
     Leader(
             EngineContext context,
@@ -96,7 +98,7 @@ final class Leader {
         this.histories = new Histories(shardId, term, context.random().nextInt(), pipeline, metadata);
         this.links = new ShardLinks(shardId, term, directory, context.network(), pipeline, histories);
         this.ownership = new Ownership(shardId, term, moveTable, context.foundingDirectory(), directory.get());
-        this.loans = new Loans(clock, ownership, links, effects, metadata, () -> limits.getGrowthRefusal() == null);
+        this.loans = new Loans(context, ownership, links, pipeline, metadata);
         this.moves = new Moves(new MoveContext(
                 moveTable,
                 ownership,
@@ -219,7 +221,9 @@ final class Leader {
             // A recall or a timeout can return a loan without any call.
             executor.flushWrites();
         }
-        if (!replica.isTransferringLeadership() && pipeline.getCloseDeadlineNs() <= nowNs) {
+        if (replica.isTransferringLeadership()
+                ? !wasTransferring && loans.closeLendingEpochs()
+                : pipeline.getCloseDeadlineNs() <= nowNs) {
             executor.flushWrites();
             histories.logDependencies();
             pipeline.closeBatch(nowNs);
@@ -234,7 +238,8 @@ final class Leader {
         if (canExecute) {
             deadlineNs = Math.min(deadlineNs, hasWork(nowNs) ? nowNs : getNextPacedWorkNs());
         }
-        return replica.isTransferringLeadership() ? deadlineNs : Math.min(deadlineNs, pipeline.getCloseDeadlineNs());
+        wasTransferring = replica.isTransferringLeadership();
+        return wasTransferring ? deadlineNs : Math.min(deadlineNs, pipeline.getCloseDeadlineNs());
     }
 
     void stepDown(long commitIndex, CallError notLeaderError) {

@@ -15,6 +15,7 @@ import io.hotshard.engine.call.CallStatistics;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.context.EngineContext;
 import io.hotshard.engine.history.HistoryStatus;
+import io.hotshard.engine.loan.EarlyGrantStatus;
 import io.hotshard.engine.move.RangeStatus;
 import io.hotshard.engine.scheduling.FailingCalls;
 import io.hotshard.protocol.CallError;
@@ -229,6 +230,7 @@ public final class ShardEngine implements StateMachine {
                 leader == null ? 0 : leader.getLoans().countLentRows(),
                 leader == null ? 0 : leader.getLoans().countBorrowedRows(),
                 leader == null ? 0 : leader.getLoans().countUnacknowledgedReturns(),
+                leader == null ? EarlyGrantStatus.NONE : leader.getLoans().getEarlyGrantStatus(),
                 pipelineStatistics.getBatchCount(),
                 pipelineStatistics.getBatchBytes(),
                 queue.getRefusedCallCount(),

@@ -73,7 +73,10 @@ public record ClusterOptions(
                 random.nextInt(2, 5),
                 0.1 * (1 << random.nextInt(7)),
                 0.25 * (1 << random.nextInt(7)),
-                shardOptions);
+                // At 0 every borrower is hot, and at the higher rates only during bursts.
+                random.nextInt(4) == 0
+                        ? shardOptions
+                        : shardOptions.withHotBorrowerRate(Math.max(0, random.nextInt(-60, 60))));
     }
 
     public ClusterOptions withControlPlane(ControlOptions options, int spareNodeCount, int zoneCount) {

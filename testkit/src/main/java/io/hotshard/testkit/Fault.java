@@ -19,6 +19,11 @@ public enum Fault {
     SLOW_CLOCK,
     /** A node with a slow clock is cut off together with the first client. A leader goes on believing that it leads. */
     STALE_LEADER,
+    /**
+     * From its next early grant on, a leader's replication frames are lost while its other frames arrive. It may crash or
+     * go on believing that it leads, and another shard's leader may crash too.
+     */
+    LOST_LOAN_RECORDS,
     /** Nodes and clients are divided into two sides. */
     PARTITION,
     /** One node can only send, or only receive. */

@@ -109,6 +109,7 @@ final class FaultInjector {
                 scheduleRepair(host.getFiles()::cancelSyncFailure);
             }
             case RANGE_MOVE -> node.execute(() -> host.deliverInput(this::moveRandomRange));
+            case LOST_LOAN_RECORDS -> network.runAtNextEarlyGrant(this::loseLoanRecords);
             case BIT_FLIP -> flipBit(shard, host);
             case EMPTY_DISK -> replaceFiles(shard, host, Map.of());
             case ROLLED_BACK_DISK -> {
@@ -117,6 +118,28 @@ final class FaultInjector {
             }
             default -> injectNodeFault(fault, pickNodeOrItsRelay(node));
         }
+    }
+
+    private void loseLoanRecords(SimulatedNode owner, int shardId) {
+        if (stopped) {
+            return;
+        }
+        scheduleRepair(network.blockReplication(owner.getEndpoint(), shardId));
+        if (random.nextBoolean()) {
+            scheduleFault(20, () -> injectNodeFault(random.nextBoolean() ? Fault.POWER_LOSS : Fault.SLOW_CLOCK, owner));
+        }
+        ReplicaHost otherLeader = pickElement(cluster.getShards()).findLeader();
+        if (otherLeader != null && random.nextInt(3) == 0) {
+            scheduleFault(500, () -> crashNode(otherLeader.getNode(), false));
+        }
+    }
+
+    private void scheduleFault(int maxDelayMs, Runnable fault) {
+        events.schedule(events.drawDurationNs(maxDelayMs / 50.0, maxDelayMs), () -> {
+            if (!stopped) {
+                fault.run();
+            }
+        });
     }
 
     private void injectNodeFault(Fault fault, SimulatedNode node) {

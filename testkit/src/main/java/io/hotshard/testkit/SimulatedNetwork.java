@@ -1,15 +1,21 @@
 package io.hotshard.testkit;
 
 import io.hotshard.client.core.Connector;
+import io.hotshard.engine.LinkFrame;
+import io.hotshard.engine.loan.LoanMessage.Grant;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.ObjIntConsumer;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Carries frames between endpoints, which are the nodes, then the clients, then the replacement machines. */
 final class SimulatedNetwork {
@@ -27,6 +33,7 @@ final class SimulatedNetwork {
     /** The state of one endpoint's outgoing links. */
     private static final class Endpoint {
         final BitSet blockedReceivers = new BitSet();
+        final Set<Integer> unreplicatedShardIds = new HashSet<>();
         final Map<Integer, Long> lastArrivalNsByReceiver = new HashMap<>();
         /** A node ID without an entry resolves to its current machine. */
         final Map<Integer, SimulatedNode> routesByNodeId = new HashMap<>();
@@ -44,6 +51,7 @@ final class SimulatedNetwork {
     private final List<SimulatedConnection> connections = new ArrayList<>();
     private FrameFaults frameFaults = FrameFaults.NONE;
     private FrameFilter frameFilter = (_, _, _) -> true;
+    private @Nullable ObjIntConsumer<SimulatedNode> earlyGrantListener;
     private int lastPartitionId;
 
     SimulatedNetwork(EventQueue events, RandomGenerator random, List<SimulatedNode> nodes, ClusterOptions options) {
@@ -75,6 +83,34 @@ final class SimulatedNetwork {
 
     void blockLink(int sender, int receiver) {
         endpoints.get(sender).blockedReceivers.set(receiver, sender != receiver);
+    }
+
+    /** Loses the replication frames of shardId that sender sends, until the returned action runs. */
+    Runnable blockReplication(int sender, int shardId) {
+        Set<Integer> shardIds = endpoints.get(sender).unreplicatedShardIds;
+        shardIds.add(shardId);
+        return () -> shardIds.remove(shardId);
+    }
+
+    /** Passes listener the node and the shard that send the next early grant. */
+    void runAtNextEarlyGrant(ObjIntConsumer<SimulatedNode> listener) {
+        earlyGrantListener = listener;
+    }
+
+    private void reportEarlyGrant(SimulatedNode sender, byte[] frame) {
+        ObjIntConsumer<SimulatedNode> listener = earlyGrantListener;
+        if (listener != null && Frames.getType(frame) == FrameType.LOANS) {
+            LinkFrame decoded = LinkFrame.decodeFrame(frame);
+            if (decoded.messages().stream().anyMatch(message -> message instanceof Grant grant && grant.isEarly())) {
+                earlyGrantListener = null;
+                listener.accept(sender, decoded.header().senderShardId());
+            }
+        }
+    }
+
+    private boolean isBlockedReplication(int sender, byte[] frame) {
+        return Frames.getType(frame) == FrameType.REPLICATION
+                && endpoints.get(sender).unreplicatedShardIds.contains(Frames.getShardId(frame));
     }
 
     void unblockAllLinks() {
@@ -125,7 +161,9 @@ final class SimulatedNetwork {
         if (frame.length > Frames.MAX_NODE_FRAME_BYTES) {
             throw new AssertionError(sender + " sent frameBytes=" + frame.length + ", which no node accepts");
         }
+        reportEarlyGrant(sender, frame);
         if (frameFilter.admitFrame(sender.getNodeId(), receiver.getNodeId(), frame)
+                && !isBlockedReplication(sender.getEndpoint(), frame)
                 && random.nextDouble() >= frameFaults.lossRate) {
             Runnable delivery = () -> receiver.receivePeerFrame(sender.getNodeId(), frame);
             scheduleDelivery(sender, receiver, delivery);

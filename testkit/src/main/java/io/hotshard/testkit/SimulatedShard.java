@@ -3,6 +3,7 @@ package io.hotshard.testkit;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.engine.EngineStatistics;
+import io.hotshard.engine.loan.EarlyGrantStatus;
 import io.hotshard.engine.move.RangeStatus;
 import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.replication.ReplicaStatus.Role;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedShard {
 
     private final Map<Long, Integer> leaderNodeIdsByTerm = new HashMap<>();
+    private final Map<Long, EarlyGrantStatus> earlyGrantsByTerm = new HashMap<>();
     private List<ReplicaHost> hosts = List.of();
     private @Nullable ReplicaHost damagedHost;
     private @Nullable ReplicaHost duplicatedHost;
@@ -164,6 +167,18 @@ final class SimulatedShard {
         }
     }
 
+    void sampleEarlyGrants() {
+        collectStatuses().stream()
+                .filter(ShardStatus::serving)
+                .forEach(status -> earlyGrantsByTerm.put(
+                        status.replica().term(), status.engine().earlyGrants()));
+    }
+
+    /** Sums counter over the last sample of each term, which gives a lower bound. */
+    long sumEarlyGrants(ToLongFunction<EarlyGrantStatus> counter) {
+        return earlyGrantsByTerm.values().stream().mapToLong(counter).sum();
+    }
+
     void checkSingleLeaderPerTerm() {
         for (ShardStatus status : collectStatuses()) {
             if (status.serving()
@@ -243,12 +258,15 @@ final class SimulatedShard {
                 + engine.parkedCallCount()
                 + engine.lentRowCount()
                 + engine.borrowedRowCount()
-                + engine.unacknowledgedReturnCount();
+                + engine.unacknowledgedReturnCount()
+                + engine.earlyGrants().awaitedShardIds().size()
+                + engine.earlyGrants().epochCount()
+                + engine.earlyGrants().copyRowCount();
     }
 
     private static String describeStatus(ShardStatus status) {
         EngineStatistics engine = status.engine();
-        return "%s serving=%s writeRefusal=%s queued=%d parked=%d lent=%d borrowed=%d unacknowledgedReturns=%d %s"
+        return "%s serving=%s writeRefusal=%s queued=%d parked=%d lent=%d borrowed=%d unacknowledgedReturns=%d %s %s"
                 .formatted(
                         status.replica(),
                         status.serving(),
@@ -258,6 +276,7 @@ final class SimulatedShard {
                         engine.lentRowCount(),
                         engine.borrowedRowCount(),
                         engine.unacknowledgedReturnCount(),
+                        engine.earlyGrants(),
                         status.ranges());
     }
 }

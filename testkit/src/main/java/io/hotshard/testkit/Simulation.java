@@ -1,11 +1,13 @@
 package io.hotshard.testkit;
 
 import io.hotshard.api.Catalog;
+import io.hotshard.engine.loan.EarlyGrantStatus;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +30,7 @@ public final class Simulation {
      *
      * @param digest a hash of all event times and frames, which is equal for all runs of one seed
      * @param directoryVersion grows with each step of the controller
+     * @param restoredLoanCount the early grants whose record was lost, and that a fence recovered
      */
     public record Summary(
             long digest,
@@ -36,7 +39,9 @@ public final class Simulation {
             int faultCount,
             long directoryVersion,
             int relayedCallFrameCount,
-            int relayedLinkFrameCount) {}
+            int relayedLinkFrameCount,
+            long earlyGrantCount,
+            long restoredLoanCount) {}
 
     private final SplittableRandom random;
     private final Workload workload;
@@ -105,7 +110,15 @@ public final class Simulation {
                 faultCount,
                 cluster.getLatestState().getVersion(),
                 cluster.getRelayCounts().callFrameCount,
-                cluster.getRelayCounts().linkFrameCount);
+                cluster.getRelayCounts().linkFrameCount,
+                sumEarlyGrants(EarlyGrantStatus::earlyGrantCount),
+                sumEarlyGrants(EarlyGrantStatus::restoredLoanCount));
+    }
+
+    private long sumEarlyGrants(ToLongFunction<EarlyGrantStatus> counter) {
+        return cluster.getShards().stream()
+                .mapToLong(shard -> shard.sumEarlyGrants(counter))
+                .sum();
     }
 
     private void runWithReturningMachines() {
@@ -150,7 +163,8 @@ public final class Simulation {
         // With few kinds of fault, each is frequent enough to hit the rare states that the others would mask.
         double faultProbability = random.nextDouble(0.08, 0.5);
         List<Fault> faults = Arrays.stream(Fault.values())
-                .filter(fault -> random.nextDouble() < faultProbability && filter.test(fault))
+                .filter(fault -> random.nextDouble() < (fault == Fault.LOST_LOAN_RECORDS ? 0.75 : faultProbability)
+                        && filter.test(fault))
                 .toList();
         events.trace("{} with faults={}", cluster.getOptions(), faults);
         FaultInjector injector = new FaultInjector(cluster, random.split(), faults);
@@ -179,6 +193,7 @@ public final class Simulation {
         for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += CHECK_INTERVAL_MS) {
             events.runFor(CHECK_INTERVAL_MS);
             cluster.getShards().forEach(SimulatedShard::checkSingleLeaderPerTerm);
+            cluster.getShards().forEach(SimulatedShard::sampleEarlyGrants);
             cluster.getShards().forEach(SimulatedShard::checkSingleTimeline);
             cluster.getShards().forEach(SimulatedShard::checkCaughtUpFollowers);
             if (events.isTracing()) {

@@ -41,7 +41,12 @@ final class Scenario implements AutoCloseable {
     private final SplittableRandom random = new SplittableRandom(1);
 
     private Scenario(long resultRetentionMs, long maxRowMemoryBytes, long minCheckpointIntervalBytes) {
-        ShardOptions shardOptions = new ShardOptions(
+        this(createShardOptions(resultRetentionMs, maxRowMemoryBytes, minCheckpointIntervalBytes));
+    }
+
+    private static ShardOptions createShardOptions(
+            long resultRetentionMs, long maxRowMemoryBytes, long minCheckpointIntervalBytes) {
+        return new ShardOptions(
                 EventQueue.START_WALL_TIME_MS,
                 resultRetentionMs,
                 maxRowMemoryBytes,
@@ -52,6 +57,9 @@ final class Scenario implements AutoCloseable {
                 minCheckpointIntervalBytes,
                 100,
                 1_000);
+    }
+
+    private Scenario(ShardOptions shardOptions) {
         cluster = new SimulatedCluster(
                 1, new CounterApplication(), new ClusterOptions(5, 3, 3, 1, 0.2, 0.2, shardOptions));
         network = new ScriptedNetwork(cluster);
@@ -75,6 +83,10 @@ final class Scenario implements AutoCloseable {
 
     static Scenario startWithRowMemory(long maxRowMemoryBytes) {
         return new Scenario(HOUR_MS, maxRowMemoryBytes, KIB * MIB);
+    }
+
+    static Scenario startWithHotBorrowerRate(int rowsPerSecond) {
+        return new Scenario(createShardOptions(HOUR_MS, KIB * MIB, KIB * MIB).withHotBorrowerRate(rowsPerSecond));
     }
 
     static Scenario startWithFrequentCheckpoints() {
@@ -158,11 +170,15 @@ final class Scenario implements AutoCloseable {
         return leader;
     }
 
-    /** Cuts HOME's leader off from its followers. Its clock slows down, so it serves for seconds beside a successor. */
     HeldFrames isolateHomeLeader() {
-        SimulatedNode node = getLeader(HOME).getNode();
+        return isolateLeader(HOME);
+    }
+
+    /** Cuts a leader off from its followers. Its clock slows down, so it serves for seconds beside a successor. */
+    HeldFrames isolateLeader(int shardId) {
+        SimulatedNode node = getLeader(shardId).getNode();
         node.setClockSlowdown(STALE_LEADER_SLOWDOWN);
-        return network.holdFrames(frame -> frame.isReplicationOf(HOME)
+        return network.holdFrames(frame -> frame.isReplicationOf(shardId)
                 && (frame.senderNodeId() == node.getNodeId() || frame.receiverNodeId() == node.getNodeId()));
     }
 

@@ -86,6 +86,13 @@ class SimulationTest {
     }
 
     @Test
+    void losesRecordsOfEarlyGrants() {
+        List<SeedResult> results = SeedRunner.runSeeds(0, 20, THREAD_COUNT, ListAppendWorkload::new);
+
+        assertNotEquals(0, sumSummaries(results, Summary::restoredLoanCount));
+    }
+
+    @Test
     void namesASeedThatNeverEnds() {
         Semaphore blocker = new Semaphore(0);
         AssertionError error = assertThrows(
@@ -121,11 +128,14 @@ class SimulationTest {
                     failures.getFirst().failure());
         }
         System.out.printf(
-                "%s: %d seeds passed, with %d results, %d faults, %d changed directories and %d relayed frames%n",
+                "%s: %d seeds passed, with %d results, %d faults, %d early grants, %d restored loans,"
+                        + " %d changed directories and %d relayed frames%n",
                 workloadName,
                 results.size(),
                 sumSummaries(results, Summary::resultCount),
                 sumSummaries(results, Summary::faultCount),
+                sumSummaries(results, Summary::earlyGrantCount),
+                sumSummaries(results, Summary::restoredLoanCount),
                 sumSummaries(results, summary -> summary.directoryVersion() > ClusterState.FOUNDING_VERSION ? 1 : 0),
                 sumSummaries(results, Summary::relayedCallFrameCount)
                         + sumSummaries(results, Summary::relayedLinkFrameCount));

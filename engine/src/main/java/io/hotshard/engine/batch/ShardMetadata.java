@@ -8,6 +8,9 @@ import io.hotshard.storage.rows.RowStore;
 
 /** A shard's time, expiry floor, ID counter and catalog version. Every logged batch ends with their current values. */
 public final class ShardMetadata {
+    /** Other shards can have seen this many IDs above the committed counter, in early grants. */
+    public static final long RESERVED_ID_COUNT = 4096;
+
     private static final long NANOS_PER_MILLI = 1_000_000;
     /** Limits how many stored results a wall clock that jumps ahead can expire. */
     private static final int MAX_FLOOR_SPEED = 2;

@@ -28,6 +28,12 @@ public final class SystemTables {
     /** This shard's terms, and the positions of other shards' logs on which it depends. */
     public static final int HISTORY = Table.MAX_ID + 7;
 
+    /** The borrowers that may hold loans whose records have not committed, by (borrowerShardId). */
+    public static final int LENDING_EPOCHS = Table.MAX_ID + 8;
+
+    /** Copies of the loan records that other shards had not committed when they sent the grant. */
+    public static final int LOAN_COPIES = Table.MAX_ID + 9;
+
     private SystemTables() {}
 
     public static boolean isSystemTable(int tableId) {

@@ -17,6 +17,7 @@ public record EngineContext(
         long resultRetentionMs,
         long maxQueuedBytes,
         long batchIntervalNs,
+        int hotBorrowerRowsPerSecond,
         WriteLimits writeLimits,
         ShardStore store,
         PeerNetwork network,

@@ -52,8 +52,9 @@ final class LocalHistory {
 
     /** Moves the ID counter past the IDs of lostPosition, whatever the clocks say. Returns whether that has committed. */
     boolean skipLostIds(HistoryPosition lostPosition) {
-        metadata.raiseLastId(lostPosition.lastId());
-        if (lostPosition.lastId() <= pipeline.getCommittedLastId()) {
+        long lastLostId = lostPosition.lastId() + ShardMetadata.RESERVED_ID_COUNT;
+        metadata.raiseLastId(lastLostId);
+        if (lastLostId <= pipeline.getCommittedLastId()) {
             return true;
         }
         // Only a batch with an effect logs the counter.

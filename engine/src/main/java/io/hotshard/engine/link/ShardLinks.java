@@ -138,6 +138,11 @@ public final class ShardLinks {
         pipeline.closeBatchEarly();
     }
 
+    /** Makes the next {@link #flushLinks} due, because calls wait for a message that was just sent. */
+    public void flushPromptly() {
+        nextFlushNs = 0;
+    }
+
     /** Flushes if that is due, and returns when it next is. */
     public long flushLinks(long nowNs) {
         if (unflushedLinks.isEmpty() || !canExchangeFrames()) {

@@ -33,6 +33,7 @@ final class Borrower {
     private final EffectWriter effects;
     private final ShardMetadata metadata;
     private final CallTimestamps timestamps;
+    private final LoanCopies loanCopies;
     private final RowTable<BorrowedRow> rows = new RowTable<>(() -> new BorrowedRow(this));
     private final Int2ObjectHashMap<RemoteOwner> ownersByShardId = new Int2ObjectHashMap<>();
     private final List<RemoteOwner> unflushedOwners = new ArrayList<>();
@@ -52,6 +53,7 @@ final class Borrower {
         this.effects = effects;
         this.metadata = metadata;
         this.timestamps = timestamps;
+        this.loanCopies = new LoanCopies(effects, metadata);
         IntHashSet ownerShardIds = new IntHashSet();
         scanOutbox((_, _, ownerShardId, _, _, _) -> {
             ownerShardIds.add((int) ownerShardId);
@@ -66,6 +68,10 @@ final class Borrower {
 
     int getPresentRowCount() {
         return presentRowCount;
+    }
+
+    int getCopyRowCount() {
+        return loanCopies.getRowCount();
     }
 
     int countOutboxRows() {
@@ -196,6 +202,12 @@ final class Borrower {
         }
         long acceptedRowMask = group.owner.acceptRows(group, grant.rowMask());
         presentRowCount += Long.bitCount(acceptedRowMask);
+        if (grant.isEarly()) {
+            Loan loan = new Loan(
+                    grant.loanId(), links.getLocalShardId(), grant.borrowerTerm(), grant.acquireNumber(), group.keys);
+            loan.rowMask = grant.rowMask();
+            loanCopies.addCopy(group.owner.getShardId(), loan);
+        }
         if (group instanceof OptimisticGroup optimisticGroup) {
             optimisticGroup.setGrant(grant);
             wakeCalls(optimisticGroup);
@@ -293,6 +305,18 @@ final class Borrower {
 
     void handleReturnAck(ShardLink link, long outboxKey) {
         getOwner(link.getShardId()).outbox.deleteRow(outboxKey);
+        loanCopies.handleReturnAck(link.getShardId(), outboxKey);
+    }
+
+    /** The link accepts no more frames of the owner's earlier terms, so the reply stays complete. */
+    void handleFence(ShardLink link, LoanMessage.Fence fence) {
+        loanCopies.logCopies();
+        List<Loan> loans = LoanCopies.findLoans(effects.getRows(), link.getShardId(), fence.lastLoggedId());
+        links.sendAfterCommit(link, new LoanMessage.FenceReply(fence.lastLoggedId(), loans));
+    }
+
+    void requestAcknowledgements() {
+        loanCopies.requestAcknowledgements(shardId -> getOwner(shardId).outbox);
     }
 
     void addUnloggedRow(BorrowedRow row) {
@@ -311,6 +335,7 @@ final class Borrower {
 
     /** Adds all changes of borrowed rows, and the returns of released and recalled rows, to the open batch. */
     void flushReturns() {
+        loanCopies.logCopies();
         logPresentRows();
         for (RemoteOwner owner : unflushedOwners) {
             owner.isFlushQueued = false;

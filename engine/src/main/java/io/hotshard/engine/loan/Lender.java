@@ -45,6 +45,7 @@ final class Lender {
     private final EffectWriter effects;
     private final RowStore rows;
     private final ShardMetadata metadata;
+    private final LendingEpochs epochs;
     private final BooleanSupplier canGrow;
     private final long lastIdOfEarlierTerms;
 
@@ -58,6 +59,9 @@ final class Lender {
     /** Collects rows until {@link #sendGrant}, which ends each operation that can lend one. */
     private @Nullable Loan unsentLoan;
 
+    private long earlyGrantCount;
+    private long restoredLoanCount;
+
     private long nowNs;
 
     /** Loads the loans of earlier terms. Their grants may be lost, so they are due for a recall. */
@@ -66,22 +70,55 @@ final class Lender {
             Ownership ownership,
             EffectWriter effects,
             ShardMetadata metadata,
+            LendingEpochs epochs,
             BooleanSupplier canGrow) {
         this.links = links;
         this.ownership = ownership;
         this.effects = effects;
         this.rows = effects.getRows();
         this.metadata = metadata;
+        this.epochs = epochs;
         this.canGrow = canGrow;
         this.lastIdOfEarlierTerms = metadata.getLastId();
         rows.scanPartition(SystemTables.PARTITION_HASH, SystemTables.LOANS, 0, 0, (_, _, loanId, _, value, length) -> {
-            Loan loan = Loan.decode(loanId, new ByteReader(value, 0, length));
-            loansById.put(loanId, loan);
-            for (long mask = loan.rowMask; mask != 0; mask &= mask - 1) {
-                ownedRows.addLentRow(loan, Long.numberOfTrailingZeros(mask));
-            }
+            addLoan(Loan.decode(loanId, new ByteReader(value, 0, length)));
             return true;
         });
+    }
+
+    private void addLoan(Loan loan) {
+        loansById.put(loan.loanId, loan);
+        for (long mask = loan.rowMask; mask != 0; mask &= mask - 1) {
+            ownedRows.addLentRow(loan, Long.numberOfTrailingZeros(mask));
+        }
+    }
+
+    /**
+     * Logs a loan that an earlier leader granted early and did not commit. Only after a loss of committed entries can its
+     * ID be in use, or one of its rows be lent or foreign.
+     */
+    void restoreLoan(Loan loan) {
+        for (long mask = loan.rowMask; mask != 0; mask &= mask - 1) {
+            RowKey key = loan.keys.getKey(Long.numberOfTrailingZeros(mask));
+            if (!ownership.isOwned(key.partitionHash())
+                    || ownedRows.findLoan(key.partitionHash(), key.tableId(), key.firstKey(), key.secondKey())
+                            != null) {
+                loan.rowMask &= ~Long.lowestOneBit(mask);
+            }
+        }
+        if (!loansById.containsKey(loan.loanId)) {
+            addLoan(loan);
+            logLoan(loan);
+            restoredLoanCount++;
+        }
+    }
+
+    long getEarlyGrantCount() {
+        return earlyGrantCount;
+    }
+
+    long getRestoredLoanCount() {
+        return restoredLoanCount;
     }
 
     void setTime(long newNowNs) {
@@ -216,6 +253,7 @@ final class Lender {
             int index = Long.numberOfTrailingZeros(mask);
             RowKeys keys = loan.keys;
             returned.applyChange(keys, index, effects);
+            epochs.markUncommitted(keys.hashKey(index));
             OwnedRow row = ownedRows.findRow(
                     keys.getPartitionHash(index),
                     keys.getTableId(index),
@@ -321,7 +359,7 @@ final class Lender {
         ownedRows.addLentRow(loan, rowIndex);
     }
 
-    /** Logs the unsent loan, if there is one, and grants it once the open batch has committed. */
+    /** Logs the unsent loan, if there is one, and grants it early or once the open batch has committed. */
     private void sendGrant() {
         Loan loan = unsentLoan;
         if (loan == null) {
@@ -342,14 +380,23 @@ final class Lender {
             LoanMessage.writeValue(grantedValues, scratch.getArray(), 0, length);
         }
         logLoan(loan);
+        boolean isEarly = epochs.canGrantEarly(loan);
         Grant grant = new Grant(
                 loan.loanId,
                 loan.borrowerTerm,
                 loan.acquireNumber,
+                isEarly,
                 canGrow.getAsBoolean(),
                 loan.rowMask,
                 grantedValues.toByteArray());
-        links.sendAfterCommit(links.getLink(loan.borrowerShardId), grant, Long.bitCount(loan.rowMask));
+        ShardLink link = links.getLink(loan.borrowerShardId);
+        if (isEarly) {
+            link.sendMessage(grant);
+            links.flushPromptly();
+            earlyGrantCount++;
+        } else {
+            links.sendAfterCommit(link, grant, Long.bitCount(loan.rowMask));
+        }
     }
 
     /** Logs which of the loan's rows are lent, and ends the loan if none is. */

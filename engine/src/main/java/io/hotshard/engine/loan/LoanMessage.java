@@ -6,11 +6,14 @@ import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.engine.link.LinkMessage;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.rows.RowStore;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /**
- * The messages of loans. Every message but {@link Acquire} and {@link Contention}, which only ask for rows, is sent
- * after the state that it reflects has committed. A rowMask has a bit for each row's index in its acquire.
+ * The messages of loans. Each is sent after the state that it reflects has committed, except for an early {@link Grant},
+ * and for {@link Acquire} and {@link Contention}, which only ask for rows. A rowMask has a bit for each row's index in
+ * its acquire.
  */
 public sealed interface LoanMessage extends LinkMessage {
     int ACQUIRE = 0;
@@ -21,6 +24,9 @@ public sealed interface LoanMessage extends LinkMessage {
     int REDIRECT = 5;
     int CONTENTION = 6;
     int DECLINE = 7;
+    int EPOCH_REQUEST = 8;
+    int FENCE = 9;
+    int FENCE_REPLY = 10;
 
     int MAX_ROW_COUNT = Long.SIZE;
     long ALL_ROWS = -1;
@@ -51,10 +57,18 @@ public sealed interface LoanMessage extends LinkMessage {
     /**
      * Owner to borrower: some of an acquire's rows.
      *
+     * @param isEarly whether the loan's record has yet to commit
      * @param canGrow whether the owner has memory for larger rows; it cannot refuse a return
      * @param values one for each bit of rowMask, from the lowest on; see {@link #writeValue}
      */
-    record Grant(long loanId, long borrowerTerm, long acquireNumber, boolean canGrow, long rowMask, byte[] values)
+    record Grant(
+            long loanId,
+            long borrowerTerm,
+            long acquireNumber,
+            boolean isEarly,
+            boolean canGrow,
+            long rowMask,
+            byte[] values)
             implements LoanMessage {
 
         @Override
@@ -63,6 +77,7 @@ public sealed interface LoanMessage extends LinkMessage {
             writer.writeVarLong(loanId);
             writer.writeVarLong(borrowerTerm);
             writer.writeVarLong(acquireNumber);
+            writer.writeBoolean(isEarly);
             writer.writeBoolean(canGrow);
             writer.writeVarLong(rowMask);
             writer.writeBytes(values);
@@ -71,6 +86,7 @@ public sealed interface LoanMessage extends LinkMessage {
         private static Grant decode(long loanId, ByteReader reader) {
             long borrowerTerm = reader.readVarLong();
             long acquireNumber = reader.readVarLong();
+            boolean isEarly = reader.readBoolean();
             boolean canGrow = reader.readBoolean();
             long rowMask = reader.readVarLong();
             int offset = reader.getPosition();
@@ -78,7 +94,7 @@ public sealed interface LoanMessage extends LinkMessage {
                 skipValue(reader);
             }
             byte[] values = Arrays.copyOfRange(reader.getArray(), offset, reader.getPosition());
-            return new Grant(loanId, borrowerTerm, acquireNumber, canGrow, rowMask, values);
+            return new Grant(loanId, borrowerTerm, acquireNumber, isEarly, canGrow, rowMask, values);
         }
     }
 
@@ -161,7 +177,49 @@ public sealed interface LoanMessage extends LinkMessage {
         }
     }
 
+    /** Borrower to owner: this shard is hot, so open or prolong its lending epoch. */
+    record EpochRequest() implements LoanMessage {
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeByte(EPOCH_REQUEST);
+        }
+    }
+
+    /** An owner's new leader to the borrower of an inherited epoch: report the loans above lastLoggedId. */
+    record Fence(long lastLoggedId) implements LoanMessage {
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeByte(FENCE);
+            writer.writeVarLong(lastLoggedId);
+        }
+    }
+
+    /** Borrower to owner: these are all the loans above lastLoggedId that this shard has accepted, or ever will. */
+    record FenceReply(long lastLoggedId, List<Loan> loans) implements LoanMessage {
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeByte(FENCE_REPLY);
+            writer.writeVarLong(lastLoggedId);
+            writer.writeVarLong(loans.size());
+            for (Loan loan : loans) {
+                writer.writeVarLong(loan.loanId);
+                loan.encode(writer);
+            }
+        }
+
+        private static FenceReply decode(long lastLoggedId, ByteReader reader) {
+            List<Loan> loans = new ArrayList<>();
+            for (int count = reader.readLength(); count > 0; count--) {
+                loans.add(Loan.decode(reader.readVarLong(), reader));
+            }
+            return new FenceReply(lastLoggedId, loans);
+        }
+    }
+
     static LoanMessage decode(int type, ByteReader reader) {
+        if (type == EPOCH_REQUEST) {
+            return new EpochRequest();
+        }
         long id = reader.readVarLong();
         return switch (type) {
             case ACQUIRE -> Acquire.decode(id, reader);
@@ -172,6 +230,8 @@ public sealed interface LoanMessage extends LinkMessage {
             case RETURN_ACK -> new ReturnAck(id);
             case RECALL -> new Recall(id, reader.readVarLong(), reader.readVarLong(), reader.readVarLong());
             case REDIRECT -> new Redirect(id, reader.readVarLong(), reader.readVarLong(), ShardRange.decode(reader));
+            case FENCE -> new Fence(id);
+            case FENCE_REPLY -> FenceReply.decode(id, reader);
             default -> throw new MalformedDataException("unknown loan message type=" + type);
         };
     }

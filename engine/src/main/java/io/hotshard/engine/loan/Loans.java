@@ -1,17 +1,19 @@
 package io.hotshard.engine.loan;
 
+import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.batch.ShardMetadata;
+import io.hotshard.engine.context.EngineContext;
 import io.hotshard.engine.link.ShardLink;
 import io.hotshard.engine.link.ShardLinks;
 import io.hotshard.engine.move.Ownership;
-import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ShardRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,11 +23,16 @@ import org.jspecify.annotations.Nullable;
  * Any other call, or one that was declined, requests all its rows at once and claims them, local ones included. While
  * it waits for one, it yields the others to any older call of another shard (wound-wait), so no cycle of waits can
  * form. It keeps its timestamp, and so eventually is the oldest.
+ *
+ * <p>While one of the {@link Fences} is pending, every row of this shard counts as lent.
  */
 public final class Loans implements ShardLinks.LeaderListener {
     private final Ownership ownership;
     private final CallTimestamps timestamps;
+    private final Fences fences;
+    private final LendingEpochs epochs;
     private final Lender lender;
+    private final EpochRequester epochRequester;
     private final Borrower borrower;
     /** The reservations that have waited for rows since the last timer tick. */
     private final List<Reservation> timedReservations = new ArrayList<>();
@@ -34,17 +41,21 @@ public final class Loans implements ShardLinks.LeaderListener {
 
     private long nowNs;
 
-    /** canGrow returns whether this shard has memory for larger rows. */
+    /** Must precede the term's first change to the ID counter of metadata. */
     public Loans(
-            Clock clock,
+            EngineContext context,
             Ownership ownership,
             ShardLinks links,
-            EffectWriter effects,
-            ShardMetadata metadata,
-            BooleanSupplier canGrow) {
+            CommitPipeline pipeline,
+            ShardMetadata metadata) {
+        EffectWriter effects = pipeline.getEffects();
+        BooleanSupplier canGrow = () -> context.writeLimits().getGrowthRefusal() == null;
         this.ownership = ownership;
-        this.timestamps = new CallTimestamps(links.getLocalShardId(), clock);
-        this.lender = new Lender(links, ownership, effects, metadata, canGrow);
+        this.timestamps = new CallTimestamps(links.getLocalShardId(), context.clock());
+        this.fences = new Fences(links, pipeline, metadata);
+        this.epochs = new LendingEpochs(pipeline, metadata, ownership);
+        this.lender = new Lender(links, ownership, effects, metadata, epochs, canGrow);
+        this.epochRequester = new EpochRequester(links, context.hotBorrowerRowsPerSecond());
         this.borrower = new Borrower(links, effects, metadata, timestamps);
     }
 
@@ -58,8 +69,13 @@ public final class Loans implements ShardLinks.LeaderListener {
         return ownership.isServed(partitionHash);
     }
 
-    public boolean isLent(long partitionHash, int tableId, long firstKey, long secondKey) {
-        return lender.getOwnedRows().findLoan(partitionHash, tableId, firstKey, secondKey) != null;
+    /** Returns false if the row may be on loan. Otherwise the running function can read and write it. */
+    public boolean tryAccessOwnedRow(long partitionHash, int tableId, long firstKey, long secondKey) {
+        if (fences.isPending() || lender.getOwnedRows().findLoan(partitionHash, tableId, firstKey, secondKey) != null) {
+            return false;
+        }
+        epochs.markUncommitted(RowKey.hashKey(partitionHash, tableId, firstKey, secondKey));
+        return true;
     }
 
     /** Returns the row of another shard if it is here. Any call can use it, until the next release or message. */
@@ -76,14 +92,15 @@ public final class Loans implements ShardLinks.LeaderListener {
     }
 
     public boolean hasLentRows(ShardRange range) {
-        return lender.streamLentKeys().anyMatch(key -> range.containsHash(key.partitionHash()));
+        return fences.isPending() || lender.streamLentKeys().anyMatch(key -> range.containsHash(key.partitionHash()));
     }
 
     /** Returns whether a row of key's table and partition, absent ones included, is lent, claimed or waited for. */
     public boolean isTableContended(RowKey key) {
-        return !lender.getOwnedRows()
-                .listRowsOfTable(key.partitionHash(), key.tableId())
-                .isEmpty();
+        return fences.isPending()
+                || !lender.getOwnedRows()
+                        .listRowsOfTable(key.partitionHash(), key.tableId())
+                        .isEmpty();
     }
 
     /** Returns the highest lent key from firstKey through lastKey, which are in one table and partition. */
@@ -98,6 +115,9 @@ public final class Loans implements ShardLinks.LeaderListener {
 
     /** Returns the lowest lent key of startKey's table, in any partition, from startKey on. */
     public @Nullable RowKey findFirstLentKey(RowKey startKey) {
+        if (fences.isPending()) {
+            return startKey;
+        }
         return lender.streamLentKeys()
                 .filter(key -> key.tableId() == startKey.tableId() && key.compareTo(startKey) >= 0)
                 .min(RowKey::compareTo)
@@ -174,6 +194,10 @@ public final class Loans implements ShardLinks.LeaderListener {
 
     /** Returns true if all claimed rows are present, and otherwise starts a wait. */
     private boolean claimRows(Reservation reservation, RowKeys keys) {
+        if (fences.isPending() && hasOwnedKey(keys)) {
+            waitForFences(reservation, keys);
+            return false;
+        }
         for (int index = 0; index < keys.getKeyCount(); index++) {
             long partitionHash = keys.getPartitionHash(index);
             TrackedRow row = isOwned(partitionHash)
@@ -195,6 +219,24 @@ public final class Loans implements ShardLinks.LeaderListener {
             return true;
         }
         return false;
+    }
+
+    private boolean hasOwnedKey(RowKeys keys) {
+        return IntStream.range(0, keys.getKeyCount()).anyMatch(index -> isOwned(keys.getPartitionHash(index)));
+    }
+
+    private void waitForFences(Reservation reservation, RowKeys keys) {
+        reservation.deferClaims(_ -> true);
+        for (int index = 0; index < keys.getKeyCount(); index++) {
+            reservation.deferKey(
+                    keys.getPartitionHash(index),
+                    keys.getTableId(index),
+                    keys.getFirstKey(index),
+                    keys.getSecondKey(index));
+        }
+        reservation.startWait(nowNs);
+        reservation.setAwaitedShardId(Frames.NO_SHARD);
+        fences.deferAction(reservation::endWait);
     }
 
     private void waitForRows(Reservation reservation) {
@@ -221,16 +263,34 @@ public final class Loans implements ShardLinks.LeaderListener {
 
     @Override
     public void resendToNewLeader(ShardLink link) {
+        fences.sendFence(link);
         borrower.resendToNewLeader(link);
     }
 
     public void handleMessage(ShardLink link, LoanMessage message) {
+        if (fences.mustDefer() && (message instanceof LoanMessage.Acquire || message instanceof LoanMessage.Return)) {
+            long senderTerm = link.getTerm();
+            fences.deferAction(() -> {
+                // A later leader of the sender repeats its outbox, and answers a recall of the other rows.
+                if (link.getTerm() == senderTerm) {
+                    dispatchMessage(link, message);
+                }
+            });
+        } else {
+            dispatchMessage(link, message);
+        }
+    }
+
+    private void dispatchMessage(ShardLink link, LoanMessage message) {
         switch (message) {
             case LoanMessage.Acquire acquire -> {
                 timestamps.observeTimestamp(acquire.timestamp());
                 lender.handleAcquire(link, acquire);
             }
-            case LoanMessage.Grant grant -> borrower.handleGrant(link, grant);
+            case LoanMessage.Grant grant -> {
+                epochRequester.recordGrant(link, Long.bitCount(grant.rowMask()), nowNs);
+                borrower.handleGrant(link, grant);
+            }
             case LoanMessage.Decline decline -> borrower.handleDecline(link, decline);
             case LoanMessage.Contention contention -> {
                 timestamps.observeTimestamp(contention.timestamp());
@@ -240,7 +300,27 @@ public final class Loans implements ShardLinks.LeaderListener {
             case LoanMessage.ReturnAck ack -> borrower.handleReturnAck(link, ack.outboxKey());
             case LoanMessage.Recall recall -> borrower.handleRecall(link, recall);
             case LoanMessage.Redirect redirect -> handleRedirect(link, redirect);
+            case LoanMessage.EpochRequest _ when fences.isPending() -> {}
+            case LoanMessage.EpochRequest _ -> epochs.renewEpoch(link, nowNs);
+            case LoanMessage.Fence fence -> borrower.handleFence(link, fence);
+            case LoanMessage.FenceReply reply -> handleFenceReply(link, reply);
         }
+    }
+
+    private void handleFenceReply(ShardLink link, LoanMessage.FenceReply reply) {
+        if (fences.closeEpoch(link.getShardId(), reply)) {
+            // After a loss of data, a row can be in several of the loans. The last one has its newest value.
+            reply.loans().reversed().forEach(lender::restoreLoan);
+            fences.runDeferredActions();
+            lender.recallLoansOfEarlierTerms(link);
+        }
+    }
+
+    /** Closes the lending epochs of this term, so that the next leader needs no fence. Returns whether there were any. */
+    public boolean closeLendingEpochs() {
+        boolean hasEpochs = epochs.getEpochCount() > 0;
+        epochs.closeEpochs(Long.MAX_VALUE);
+        return hasEpochs;
     }
 
     private void handleRedirect(ShardLink link, LoanMessage.Redirect redirect) {
@@ -255,6 +335,10 @@ public final class Loans implements ShardLinks.LeaderListener {
     public void runTimers() {
         unroutedReservations.forEach(Reservation::endWait);
         unroutedReservations.clear();
+        epochs.closeEpochs(nowNs);
+        fences.resendLateFences(nowNs);
+        fences.runDeferredActions();
+        borrower.requestAcknowledgements();
         lender.recallLateLoans();
         borrower.resendLateMessages();
         for (Reservation reservation : timedReservations) {
@@ -265,6 +349,15 @@ public final class Loans implements ShardLinks.LeaderListener {
             }
         }
         timedReservations.removeIf(reservation -> !reservation.isTimed);
+    }
+
+    public EarlyGrantStatus getEarlyGrantStatus() {
+        return new EarlyGrantStatus(
+                fences.listAwaitedShardIds(),
+                epochs.getEpochCount(),
+                lender.getEarlyGrantCount(),
+                lender.getRestoredLoanCount(),
+                borrower.getCopyRowCount());
     }
 
     public int countLentRows() {

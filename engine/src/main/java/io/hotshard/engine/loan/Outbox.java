@@ -34,6 +34,7 @@ final class Outbox {
     private final LongHashSet keysOfPresentRows = new LongHashSet();
     private boolean hasChangedRow;
     private int contendedRowCount;
+    private long lastReturnKey;
 
     /** Rows through this key were there at the previous sweep, so their acknowledgement is late. */
     private long lateKey;
@@ -50,7 +51,7 @@ final class Outbox {
     /** Logs the value of a changed row that stays here. */
     void logPresentRow(BorrowedRow row) {
         if (row.outboxKey == Return.NO_OUTBOX_KEY) {
-            row.outboxKey = allocateKey();
+            row.outboxKey = allocateKey(metadata);
             keysOfPresentRows.add(row.outboxKey);
         }
         ReturnedRows.Writer writer = new ReturnedRows.Writer();
@@ -79,12 +80,23 @@ final class Outbox {
 
     /** Logs the returned rows, unless all are unchanged, and sends them once the open batch has committed. */
     void flushReturnedRows() {
-        if (returnedRows.bytes.getLength() == 0) {
-            return;
+        if (returnedRows.bytes.getLength() > 0) {
+            sendReturnedRows(hasChangedRow);
         }
+    }
+
+    /** Makes the owner acknowledge a key above minKey, if need be that of a return without rows. */
+    void ensureReturnAbove(long minKey) {
+        if (lastReturnKey <= minKey) {
+            sendReturnedRows(true);
+        }
+    }
+
+    private void sendReturnedRows(boolean isLogged) {
         long key = Return.NO_OUTBOX_KEY;
-        if (hasChangedRow) {
-            key = allocateKey();
+        if (isLogged) {
+            key = allocateKey(metadata);
+            lastReturnKey = key;
             effects.putSystemRow(SystemTables.OUTBOX, link.getShardId(), key, returnedRows.bytes);
         }
         links.sendAfterCommit(link, new Return(key, returnedRows.bytes.toByteArray()), contendedRowCount);
@@ -121,7 +133,7 @@ final class Outbox {
         });
     }
 
-    private long allocateKey() {
+    static long allocateKey(ShardMetadata metadata) {
         return FIRST_KEY + metadata.allocateId();
     }
 

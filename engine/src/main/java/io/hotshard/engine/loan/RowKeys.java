@@ -68,6 +68,10 @@ public final class RowKeys {
         return new RowKey(getPartitionHash(index), getTableId(index), getFirstKey(index), getSecondKey(index));
     }
 
+    int hashKey(int index) {
+        return RowKey.hashKey(getPartitionHash(index), getTableId(index), getFirstKey(index), getSecondKey(index));
+    }
+
     long getPartitionHash(int index) {
         return fields[FIELD_COUNT * index];
     }

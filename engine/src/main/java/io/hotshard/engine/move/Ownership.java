@@ -62,9 +62,13 @@ public final class Ownership {
         return resultEpochs;
     }
 
+    /** Includes the partitions that are frozen. */
+    public boolean isOwned(long partitionHash) {
+        return localRanges.findShardId(partitionHash) == shardId;
+    }
+
     public boolean isServed(long partitionHash) {
-        return localRanges.findShardId(partitionHash) == shardId
-                && (frozenRange == null || !frozenRange.containsHash(partitionHash));
+        return isOwned(partitionHash) && (frozenRange == null || !frozenRange.containsHash(partitionHash));
     }
 
     /** Returns the last of the consecutive served hashes that start at servedHash. */

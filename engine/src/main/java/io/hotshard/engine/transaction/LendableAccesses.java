@@ -137,7 +137,8 @@ public final class LendableAccesses {
         boolean isOwned = loans.isOwned(partitionHash);
         BorrowedRow row = isOwned ? null : loans.findBorrowedRow(partitionHash, tableId, firstKey, secondKey);
         borrowedRows[accessIndex] = row;
-        missingFlags[accessIndex] = isOwned ? loans.isLent(partitionHash, tableId, firstKey, secondKey) : row == null;
+        missingFlags[accessIndex] =
+                isOwned ? !loans.tryAccessOwnedRow(partitionHash, tableId, firstKey, secondKey) : row == null;
         hasMissingRows |= missingFlags[accessIndex];
         return accessIndex;
     }

@@ -359,7 +359,8 @@ public final class Transaction extends AbstractTransactionContext {
     private int accessIfLendable(Table<?> table, long partitionHash, long firstKey, long secondKey) {
         // A bulk function waits only for the rows that are lent, so only those count toward MAX_LENDABLE_ROWS.
         boolean isTracked = table.isLendable()
-                && (!getCall().function.isBulk() || loans.isLent(partitionHash, table.getId(), firstKey, secondKey));
+                && (!getCall().function.isBulk()
+                        || !loans.tryAccessOwnedRow(partitionHash, table.getId(), firstKey, secondKey));
         return isTracked
                 ? lendableAccesses.accessRow(partitionHash, table.getId(), firstKey, secondKey)
                 : LendableAccesses.NO_ACCESS;

@@ -1,0 +1,113 @@
+package io.hotshard.engine.loan;
+
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.batch.CommitPipeline;
+import io.hotshard.engine.batch.EffectWriter;
+import io.hotshard.engine.batch.ShardMetadata;
+import io.hotshard.engine.batch.SystemTables;
+import io.hotshard.engine.link.ShardLink;
+import io.hotshard.engine.link.ShardLinks;
+import io.hotshard.engine.loan.LoanMessage.Fence;
+import io.hotshard.engine.loan.LoanMessage.FenceReply;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Closes the lending epochs that a leader inherits. Until each borrower has replied, any lendable row may be on loan, so
+ * all work on those rows is deferred. No timeout ends that wait.
+ *
+ * <p>An epoch's row is empty during its own term. The next leader stores that term's last logged ID in it, which
+ * identifies the epoch, and separates its lost loans from those that are open or have ended.
+ */
+final class Fences {
+    private static final long RESEND_INTERVAL_NS = 250_000_000;
+
+    private final ShardLinks links;
+    private final CommitPipeline pipeline;
+    private final EffectWriter effects;
+    private final SortedMap<Integer, Fence> fencesByShardId = new TreeMap<>();
+    private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
+    private long nextResendNs;
+
+    /** metadata must still have the last logged ID. */
+    Fences(ShardLinks links, CommitPipeline pipeline, ShardMetadata metadata) {
+        this.links = links;
+        this.pipeline = pipeline;
+        this.effects = pipeline.getEffects();
+        effects.getRows()
+                .scanPartition(
+                        SystemTables.PARTITION_HASH,
+                        SystemTables.LENDING_EPOCHS,
+                        0,
+                        0,
+                        (_, _, shardId, _, value, length) -> {
+                            long lastLoggedId =
+                                    length == 0 ? metadata.getLastId() : new ByteReader(value, 0, length).readVarLong();
+                            fencesByShardId.put((int) shardId, new Fence(lastLoggedId));
+                            return true;
+                        });
+        fencesByShardId.forEach((shardId, fence) -> {
+            ByteWriter value = new ByteWriter();
+            value.writeVarLong(fence.lastLoggedId());
+            effects.putSystemRow(SystemTables.LENDING_EPOCHS, shardId, 0, value);
+        });
+        if (isPending()) {
+            metadata.raiseLastId(metadata.getLastId() + ShardMetadata.RESERVED_ID_COUNT);
+        }
+    }
+
+    boolean isPending() {
+        return !fencesByShardId.isEmpty();
+    }
+
+    List<Integer> listAwaitedShardIds() {
+        return List.copyOf(fencesByShardId.keySet());
+    }
+
+    /** Returns whether an action on lendable rows must go to {@link #deferAction}. */
+    boolean mustDefer() {
+        return isPending() || !deferredActions.isEmpty();
+    }
+
+    void deferAction(Runnable action) {
+        deferredActions.add(action);
+    }
+
+    /** Once no fence is pending, runs as many deferred actions as fit in the open batch, in order. */
+    void runDeferredActions() {
+        while (!isPending() && !deferredActions.isEmpty() && !pipeline.isOpenBatchOversized()) {
+            deferredActions.removeFirst().run();
+        }
+    }
+
+    void resendLateFences(long nowNs) {
+        boolean isDue = nowNs >= nextResendNs;
+        nextResendNs = isDue ? nowNs + RESEND_INTERVAL_NS : nextResendNs;
+        for (int shardId : fencesByShardId.keySet()) {
+            links.getLink(shardId).expectReply(nowNs);
+            if (isDue) {
+                sendFence(links.getLink(shardId));
+            }
+        }
+    }
+
+    /** Does nothing unless the link's shard has yet to reply. */
+    void sendFence(ShardLink link) {
+        Fence fence = fencesByShardId.get(link.getShardId());
+        if (fence != null) {
+            link.sendMessage(fence);
+        }
+    }
+
+    /** Returns whether reply answers a pending fence. Its loans must then be restored in the open batch. */
+    boolean closeEpoch(int borrowerShardId, FenceReply reply) {
+        if (!fencesByShardId.remove(borrowerShardId, new Fence(reply.lastLoggedId()))) {
+            return false;
+        }
+        effects.deleteSystemRow(SystemTables.LENDING_EPOCHS, borrowerShardId, 0);
+        return true;
+    }
+}

@@ -1,0 +1,108 @@
+package io.hotshard.engine.loan;
+
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.batch.CommitPipeline;
+import io.hotshard.engine.batch.EffectWriter;
+import io.hotshard.engine.batch.ShardMetadata;
+import io.hotshard.engine.batch.SystemTables;
+import io.hotshard.engine.link.ShardLink;
+import io.hotshard.engine.move.Ownership;
+import java.util.List;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Decides which grants may be sent before their loan records commit. See journal/early-grants.md.
+ *
+ * <p>A lending epoch is a committed row which tells later leaders that one borrower may hold loans whose records they
+ * lack. This class has the epochs of the current term, and {@link Fences} those of earlier terms.
+ */
+final class LendingEpochs {
+    /** A borrower that misses two requests is idle, or cannot commit. */
+    private static final long TIMEOUT_NS = 3 * EpochRequester.REQUEST_INTERVAL_NS;
+
+    private static final class Epoch {
+        final int borrowerShardId;
+        /** A later leader of the borrower may not know of a fence, and so would accept a deposed owner's grant. */
+        final long borrowerTerm;
+        /** The ID counter when the epoch was logged. */
+        final long openingId;
+
+        long deadlineNs;
+
+        Epoch(int borrowerShardId, long borrowerTerm, long openingId) {
+            this.borrowerShardId = borrowerShardId;
+            this.borrowerTerm = borrowerTerm;
+            this.openingId = openingId;
+        }
+    }
+
+    private final CommitPipeline pipeline;
+    private final EffectWriter effects;
+    private final ShardMetadata metadata;
+    private final Ownership ownership;
+    private final UncommittedRows uncommittedRows;
+    private final Int2ObjectHashMap<Epoch> epochsByShardId = new Int2ObjectHashMap<>();
+    private int observedOwnershipEpoch;
+    /** At least the ID counter when the served ranges last changed. */
+    private long rangeChangeId;
+
+    LendingEpochs(CommitPipeline pipeline, ShardMetadata metadata, Ownership ownership) {
+        this.pipeline = pipeline;
+        this.effects = pipeline.getEffects();
+        this.metadata = metadata;
+        this.ownership = ownership;
+        this.uncommittedRows = new UncommittedRows(pipeline, metadata);
+    }
+
+    int getEpochCount() {
+        return epochsByShardId.size();
+    }
+
+    /** Opens or prolongs the epoch of the link's shard. No fence may be pending. */
+    void renewEpoch(ShardLink link, long nowNs) {
+        Epoch epoch = epochsByShardId.get(link.getShardId());
+        if (epoch == null || epoch.borrowerTerm != link.getTerm()) {
+            epoch = new Epoch(link.getShardId(), link.getTerm(), metadata.getLastId());
+            epochsByShardId.put(epoch.borrowerShardId, epoch);
+            effects.putSystemRow(SystemTables.LENDING_EPOCHS, epoch.borrowerShardId, 0, new ByteWriter());
+        }
+        epoch.deadlineNs = nowNs + TIMEOUT_NS;
+    }
+
+    /** Closes the epochs that expire by timeNs. Their loan records precede the close in the log. */
+    void closeEpochs(long timeNs) {
+        List<Epoch> expiredEpochs = epochsByShardId.values().stream()
+                .filter(epoch -> epoch.deadlineNs <= timeNs)
+                .toList();
+        for (Epoch epoch : expiredEpochs) {
+            epochsByShardId.remove(epoch.borrowerShardId);
+            effects.deleteSystemRow(SystemTables.LENDING_EPOCHS, epoch.borrowerShardId, 0);
+        }
+    }
+
+    /** Reports that the open batch may write a row, or ends its loan. An epoch that opens later commits no earlier. */
+    void markUncommitted(int keyHash) {
+        if (!epochsByShardId.isEmpty()) {
+            uncommittedRows.addRow(keyHash);
+        }
+    }
+
+    /** Returns whether every later leader will have the values of the loan's rows, and will learn of the loan. */
+    boolean canGrantEarly(Loan loan) {
+        Epoch epoch = epochsByShardId.get(loan.borrowerShardId);
+        if (epoch == null) {
+            return false;
+        }
+        if (observedOwnershipEpoch != ownership.getEpoch()) {
+            observedOwnershipEpoch = ownership.getEpoch();
+            rangeChangeId = metadata.getLastId();
+        }
+        // Each logged batch ends by taking an ID, so whatever saw a lower counter has committed.
+        long committedId = pipeline.getCommittedLastId();
+        return epoch.borrowerTerm == loan.borrowerTerm
+                && epoch.openingId < committedId
+                && rangeChangeId < committedId
+                && loan.loanId <= committedId + ShardMetadata.RESERVED_ID_COUNT
+                && !uncommittedRows.containsAny(loan.keys, loan.rowMask);
+    }
+}
