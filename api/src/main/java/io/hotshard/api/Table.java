@@ -4,77 +4,92 @@ import io.hotshard.api.codec.Codecs;
 import io.hotshard.api.codec.RowCodec;
 import java.util.Arrays;
 
-/** Declares a table whose rows are records with one {@link PartitionId} and up to two {@link Key} components. */
-public final class Table<R extends Record> {
+/**
+ * Declares a table whose rows are records with one {@link PartitionId} and up to two {@link Key} components. Keep it in
+ * a static final field: the JIT compiler treats the fields of a constant record as constants, and specializes each
+ * access for its table.
+ */
+public record Table<R extends Record>(Definition<R> definition) {
     /** Higher IDs belong to the database. */
     public static final int MAX_ID = 223;
 
-    private final int id;
-    private final String name;
-    private final PartitionKind partitionKind;
-    private final Class<R> rowType;
-    private final RowCodec<R> rowCodec;
-    private final int keyCount;
-    private final boolean lendable;
-
-    private Table(int id, String name, PartitionKind partitionKind, Class<R> rowType, boolean lendable) {
-        if (id < 1 || id > MAX_ID) {
-            throw new IllegalArgumentException("id=" + id + " of table " + name + " is outside 1.." + MAX_ID);
-        }
-        this.id = id;
-        this.name = Names.requireIdentifier("table", name);
-        this.partitionKind = partitionKind;
-        this.rowType = rowType;
-        this.rowCodec = Codecs.getRowCodec(rowType);
-        this.keyCount = (int) Arrays.stream(rowType.getRecordComponents())
-                .filter(component -> component.isAnnotationPresent(Key.class))
-                .count();
-        this.lendable = lendable;
-    }
+    /** Not public, so that only {@link #define} and {@link #defineLendable} create tables. */
+    record Definition<R extends Record>(
+            int id,
+            String name,
+            PartitionKind partitionKind,
+            Class<R> rowType,
+            RowCodec<R> rowCodec,
+            int keyCount,
+            boolean lendable) {}
 
     /** Declares a table that functions access only in their home partition. Stored rows refer to id. */
     public static <R extends Record> Table<R> define(
             int id, String name, PartitionKind partitionKind, Class<R> rowType) {
-        return new Table<>(id, name, partitionKind, rowType, false);
+        return createTable(id, name, partitionKind, rowType, false);
     }
 
     /** Declares a table whose rows any function can access, by borrowing them from their shard. */
     public static <R extends Record> Table<R> defineLendable(
             int id, String name, PartitionKind partitionKind, Class<R> rowType) {
-        return new Table<>(id, name, partitionKind, rowType, true);
+        return createTable(id, name, partitionKind, rowType, true);
+    }
+
+    private static <R extends Record> Table<R> createTable(
+            int id, String name, PartitionKind partitionKind, Class<R> rowType, boolean lendable) {
+        if (id < 1 || id > MAX_ID) {
+            throw new IllegalArgumentException("id=" + id + " of table " + name + " is outside 1.." + MAX_ID);
+        }
+        Names.requireIdentifier("table", name);
+        RowCodec<R> rowCodec = Codecs.getRowCodec(rowType);
+        int keyCount = (int) Arrays.stream(rowType.getRecordComponents())
+                .filter(component -> component.isAnnotationPresent(Key.class))
+                .count();
+        return new Table<>(new Definition<>(id, name, partitionKind, rowType, rowCodec, keyCount, lendable));
     }
 
     public int getId() {
-        return id;
+        return definition.id;
     }
 
     public String getName() {
-        return name;
+        return definition.name;
     }
 
     public PartitionKind getPartitionKind() {
-        return partitionKind;
+        return definition.partitionKind;
     }
 
     public Class<R> getRowType() {
-        return rowType;
+        return definition.rowType;
     }
 
     public RowCodec<R> getRowCodec() {
-        return rowCodec;
+        return definition.rowCodec;
     }
 
     /** Returns the number of {@link Key} components. */
     public int getKeyCount() {
-        return keyCount;
+        return definition.keyCount;
     }
 
     public boolean isLendable() {
-        return lendable;
+        return definition.lendable;
+    }
+
+    /** Each declaration is a distinct table. */
+    @Override
+    public boolean equals(Object other) {
+        return this == other;
+    }
+
+    @Override
+    public int hashCode() {
+        return definition.id;
     }
 
     @Override
     public String toString() {
-        return name;
+        return definition.name;
     }
 }

@@ -23,6 +23,14 @@ public interface Codec<T> extends Decoder<T> {
         return UNMEASURABLE;
     }
 
+    /**
+     * Returns true only if the result of {@link #measureMaxBytes} for measuredValue, which is measurable, also holds for
+     * value. It reads no string and no list, and can throw what {@link #encode} would.
+     */
+    default boolean hasSameMaxBytes(T value, T measuredValue) {
+        return value == measuredValue;
+    }
+
     /** Returns a value with the same contents that shares nothing mutable with value. The default suits immutable types. */
     default T copyValue(T value) {
         return value;

@@ -1,5 +1,7 @@
 package io.hotshard.api.codec;
 
+import static org.objectweb.asm.Opcodes.ICONST_1;
+import static org.objectweb.asm.Opcodes.IAND;
 import static org.objectweb.asm.Opcodes.ACC_FINAL;
 import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
@@ -62,7 +64,8 @@ final class CodecGenerator {
         generateComponentCodecs();
         generateConstructor();
         generateMeasurer();
-        generateCopier();
+        generateMaxBytesComparison();
+        generateCopier("copyValue", schema.isMutable());
     }
 
     /** Returns the (RecordSchema, Mode) constructor of a {@link Codec}. */
@@ -79,6 +82,7 @@ final class CodecGenerator {
     static Constructor<?> generateRowCodec(RecordSchema schema) {
         CodecGenerator generator = new CodecGenerator(schema, RowKeys.findKeyComponents(schema), RowCodec.class);
         generator.generateEncoder("encodeValue");
+        generator.generateCopier("copyRow", schema.hasArrays());
         generator.generateDecoder("decodeRow", getKeySlot(3), long.class, long.class, long.class, ByteReader.class);
         for (int keyIndex = 0; keyIndex < KEY_GETTER_NAMES.size(); keyIndex++) {
             generator.generateKeyGetter(keyIndex);
@@ -144,9 +148,25 @@ final class CodecGenerator {
         endMethod(code, LRETURN);
     }
 
-    private void generateCopier() {
-        MethodVisitor code = beginMethod("copyValue", Object.class, Object.class);
-        if (schema.isMutable()) {
+    private void generateMaxBytesComparison() {
+        int measuredRecordSlot = 2;
+        MethodVisitor code = beginMethod("hasSameMaxBytes", boolean.class, Object.class, Object.class);
+        code.visitInsn(ICONST_1);
+        for (int index = 0; index < schema.components().size(); index++) {
+            Component component = schema.components().get(index);
+            if (!component.type().javaType().isPrimitive()) {
+                emitCodecAndValue(code, index);
+                emitFieldRead(code, measuredRecordSlot, component);
+                emitCall(code, Codec.class, "hasSameMaxBytes", boolean.class, Object.class, Object.class);
+                code.visitInsn(IAND);
+            }
+        }
+        endMethod(code, IRETURN);
+    }
+
+    private void generateCopier(String methodName, boolean needsCopy) {
+        MethodVisitor code = beginMethod(methodName, Object.class, Object.class);
+        if (needsCopy) {
             code.visitTypeInsn(NEW, recordName);
             code.visitInsn(DUP);
             for (int index = 0; index < schema.components().size(); index++) {
@@ -265,9 +285,14 @@ final class CodecGenerator {
         }
     }
 
-    /** Pushes a component of the record in slot 1. An accessor could be overridden, and encoding must not run it. */
+    /** Pushes a component of the method's first parameter. */
     private void emitFieldRead(MethodVisitor code, Component component) {
-        code.visitVarInsn(ALOAD, 1);
+        emitFieldRead(code, 1, component);
+    }
+
+    /** It reads the field, because an accessor could be overridden, and encoding must not run it. */
+    private void emitFieldRead(MethodVisitor code, int recordSlot, Component component) {
+        code.visitVarInsn(ALOAD, recordSlot);
         code.visitTypeInsn(CHECKCAST, recordName);
         code.visitFieldInsn(
                 GETFIELD,

@@ -5,11 +5,9 @@ package io.hotshard.api.codec;
  * because its call sites see every table's codec, and a virtual call is cheaper than an interface call.
  */
 public abstract class RowCodec<R> extends GeneratedCodec {
-    private final boolean hasArrays;
 
     protected RowCodec(RecordSchema schema, Mode mode) {
         super(schema, mode);
-        hasArrays = schema.hasArrays();
     }
 
     public abstract long getPartitionId(R row);
@@ -27,11 +25,12 @@ public abstract class RowCodec<R> extends GeneratedCodec {
     /** Returns what {@link Codec#measureMaxBytes} does. */
     public abstract long measureMaxBytes(R row);
 
+    /** Returns what {@link Codec#hasSameMaxBytes} does. */
+    public abstract boolean hasSameMaxBytes(R row, R measuredRow);
+
     /** Returns what {@link Codec#copyValue} does. */
     public abstract R copyValue(R row);
 
     /** Copies row only if its type holds arrays. That suffices for a row that is measurable, as its lists are immutable. */
-    public final R copyRow(R row) {
-        return hasArrays ? copyValue(row) : row;
-    }
+    public abstract R copyRow(R row);
 }

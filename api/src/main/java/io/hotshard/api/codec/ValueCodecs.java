@@ -60,6 +60,11 @@ final class ValueCodecs {
         public long measureMaxBytes(Object value) {
             return type.isInstance(value) ? ByteWriter.MAX_VAR_LONG_BYTES : UNMEASURABLE;
         }
+
+        @Override
+        public boolean hasSameMaxBytes(Object value, Object measuredValue) {
+            return type.isInstance(value);
+        }
     }
 
     private static final class ByteArrayCodec implements Codec<byte[]> {
@@ -76,6 +81,11 @@ final class ValueCodecs {
         @Override
         public long measureMaxBytes(byte[] values) {
             return ByteWriter.MAX_VAR_LONG_BYTES + (long) values.length;
+        }
+
+        @Override
+        public boolean hasSameMaxBytes(byte[] values, byte[] measuredValues) {
+            return values.length == measuredValues.length;
         }
 
         @Override
@@ -135,6 +145,11 @@ final class ValueCodecs {
         }
 
         @Override
+        public boolean hasSameMaxBytes(int[] values, int[] measuredValues) {
+            return values.length == measuredValues.length;
+        }
+
+        @Override
         public int[] copyValue(int[] values) {
             return values.clone();
         }
@@ -165,6 +180,11 @@ final class ValueCodecs {
         }
 
         @Override
+        public boolean hasSameMaxBytes(long[] values, long[] measuredValues) {
+            return values.length == measuredValues.length;
+        }
+
+        @Override
         public long[] copyValue(long[] values) {
             return values.clone();
         }
@@ -184,6 +204,11 @@ final class ValueCodecs {
         @Override
         public long measureMaxBytes(Enum<?> value) {
             return ByteWriter.MAX_VAR_LONG_BYTES;
+        }
+
+        @Override
+        public boolean hasSameMaxBytes(Enum<?> value, Enum<?> measuredValue) {
+            return true;
         }
     }
 
@@ -279,6 +304,11 @@ final class ValueCodecs {
         @Override
         public long measureMaxBytes(@Nullable Object value) {
             return 1 + (value == null ? 0 : valueCodec.measureMaxBytes(value));
+        }
+
+        @Override
+        public boolean hasSameMaxBytes(@Nullable Object value, @Nullable Object measuredValue) {
+            return value == null || (measuredValue != null && valueCodec.hasSameMaxBytes(value, measuredValue));
         }
 
         @Override

@@ -54,6 +54,9 @@ public final class RowCache {
         /** An upper bound of the encoded length of each value that this entry has held. */
         private int maxBytes;
 
+        /** Links the entries that the running function has changed. */
+        private @Nullable Entry nextChangedEntry;
+
         private boolean changed;
         private boolean dirty;
 
@@ -64,6 +67,12 @@ public final class RowCache {
             this.firstKey = firstKey;
             this.secondKey = secondKey;
         }
+
+        @SuppressWarnings("ReferenceEquality")
+        private boolean hasKey(Table<?> otherTable, long otherPartitionId, long otherFirstKey, long otherSecondKey) {
+            return table == otherTable
+                    && ((partitionId ^ otherPartitionId) | (firstKey ^ otherFirstKey) | (secondKey ^ otherSecondKey)) == 0;
+        }
     }
 
     private final EffectWriter effects;
@@ -73,9 +82,10 @@ public final class RowCache {
     /** Spares the tables that have no entries a probe. */
     private final boolean[] isCachedByTableId = new boolean[Table.MAX_ID + 1];
 
-    private final List<Entry> changedEntries = new ArrayList<>();
     private final List<Entry> dirtyEntries = new ArrayList<>();
     private final ByteWriter value = new ByteWriter();
+    private @Nullable Entry firstChangedEntry;
+    private int changedEntryCount;
     private int entryCount;
     private int cachedBytes;
     private int dirtyBytes;
@@ -87,10 +97,14 @@ public final class RowCache {
     /** Returns the entry that holds the row's current value, or null. */
     @Nullable
     Entry findEntry(Table<?> table, long partitionId, long firstKey, long secondKey) {
-        if (!isCachedByTableId[table.getId()]) {
+        if (table.isLendable() || !isCachedByTableId[table.getId()]) {
             return null;
         }
-        Entry entry = slots[findSlot(table, partitionId, firstKey, secondKey)];
+        // Only the first probe is compiled into the functions.
+        Entry entry = slots[hashKey(table, partitionId, firstKey, secondKey) & (slots.length - 1)];
+        if (entry != null && !entry.hasKey(table, partitionId, firstKey, secondKey)) {
+            entry = slots[findSlot(table, partitionId, firstKey, secondKey)];
+        }
         return entry == null || entry.row == null ? null : entry;
     }
 
@@ -125,17 +139,22 @@ public final class RowCache {
     }
 
     /** Changes entry for the running function. Returns false if row must go to the write set instead. */
+    @SuppressWarnings("unchecked")
     <R extends Record> boolean tryReplaceRow(Entry entry, RowCodec<R> codec, R row) {
-        if (!entry.changed && changedEntries.size() >= MAX_CHANGED_ENTRIES) {
+        if (changedEntryCount >= MAX_CHANGED_ENTRIES && !entry.changed) {
             return false;
         }
-        R copy = codec.copyRow(row);
-        long maxBytes = codec.measureMaxBytes(copy);
-        if (maxBytes >= Codec.UNMEASURABLE) {
-            // The row may hold a mutable list.
-            copy = codec.copyValue(row);
-            maxBytes = codec.measureMaxBytes(copy);
+        if (!codec.hasSameMaxBytes(row, (R) Objects.requireNonNull(entry.row))) {
+            return tryReplaceResizedRow(entry, codec, row);
         }
+        changeRow(entry, codec.copyRow(row));
+        return true;
+    }
+
+    private <R extends Record> boolean tryReplaceResizedRow(Entry entry, RowCodec<R> codec, R row) {
+        // The row may hold a mutable list.
+        R copy = codec.copyValue(row);
+        long maxBytes = codec.measureMaxBytes(copy);
         if (maxBytes > Limits.MAX_ROW_BYTES) {
             return false;
         }
@@ -152,7 +171,7 @@ public final class RowCache {
     /** Returns by how much the running function's replacements lengthen the encoded rows. */
     long measureGrowthBytes() {
         long growthBytes = 0;
-        for (Entry entry : changedEntries) {
+        for (Entry entry = firstChangedEntry; entry != null; entry = entry.nextChangedEntry) {
             if (entry.row != null) {
                 growthBytes += encodeRow(entry.table, entry.row)
                         - encodeRow(entry.table, Objects.requireNonNull(entry.committedRow));
@@ -162,8 +181,7 @@ public final class RowCache {
     }
 
     void commitChanges() {
-        for (int index = 0; index < changedEntries.size(); index++) {
-            Entry entry = changedEntries.get(index);
+        for (Entry entry = firstChangedEntry; entry != null; entry = entry.nextChangedEntry) {
             entry.committedRow = entry.row;
             entry.changed = false;
             if (!entry.dirty) {
@@ -172,18 +190,23 @@ public final class RowCache {
                 dirtyEntries.add(entry);
             }
         }
-        changedEntries.clear();
+        clearChanges();
         if (dirtyBytes > MAX_DIRTY_BYTES) {
             flush();
         }
     }
 
     void rollBackChanges() {
-        while (!changedEntries.isEmpty()) {
-            Entry entry = changedEntries.removeLast();
+        for (Entry entry = firstChangedEntry; entry != null; entry = entry.nextChangedEntry) {
             entry.row = entry.committedRow;
             entry.changed = false;
         }
+        clearChanges();
+    }
+
+    private void clearChanges() {
+        firstChangedEntry = null;
+        changedEntryCount = 0;
     }
 
     /** Writes the committed changes to the store and the open batch. */
@@ -230,10 +253,12 @@ public final class RowCache {
         rows.runPrefetches();
     }
 
-    /** The entry is listed first, because the function's stack can overflow in any method that it calls. */
+    /** It calls no method, because the function's stack could overflow there. */
     private void changeRow(Entry entry, @Nullable Record row) {
         if (!entry.changed) {
-            changedEntries.add(entry);
+            entry.nextChangedEntry = firstChangedEntry;
+            firstChangedEntry = entry;
+            changedEntryCount++;
             entry.changed = true;
         }
         entry.row = row;
@@ -253,11 +278,7 @@ public final class RowCache {
         for (int hash = hashKey(table, partitionId, firstKey, secondKey); ; hash += PROBE_STRIDE) {
             int slot = hash & (SLOT_COUNT - 1);
             Entry entry = slots[slot];
-            if (entry == null
-                    || (entry.table == table
-                            && entry.partitionId == partitionId
-                            && entry.firstKey == firstKey
-                            && entry.secondKey == secondKey)) {
+            if (entry == null || entry.hasKey(table, partitionId, firstKey, secondKey)) {
                 return slot;
             }
         }

@@ -1,5 +1,6 @@
 package io.hotshard.engine.transaction;
 
+import java.util.Arrays;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Limits;
@@ -38,7 +39,7 @@ final class WriteSet {
 
     private final ByteWriter values = new ByteWriter(1024);
     /** The elements from writeCount on are spare. */
-    private final List<Write> writes = new ArrayList<>();
+    private Write[] writes = {new Write()};
 
     private int writeCount;
     /** Bit tableId % 64 is set for each written table, which spares most accesses a search. */
@@ -63,7 +64,7 @@ final class WriteSet {
     }
 
     Write getWrite(int writeIndex) {
-        return writes.get(writeIndex);
+        return writes[writeIndex];
     }
 
     @Nullable
@@ -76,7 +77,7 @@ final class WriteSet {
             return index.get(new RowKey(partitionHash, tableId, firstKey, secondKey));
         }
         for (int writeIndex = 0; writeIndex < writeCount; writeIndex++) {
-            Write write = writes.get(writeIndex);
+            Write write = writes[writeIndex];
             if (write.tableId == tableId
                     && write.firstKey == firstKey
                     && write.secondKey == secondKey
@@ -106,7 +107,7 @@ final class WriteSet {
         if (writeCount == 0) {
             return List.of();
         }
-        return writes.subList(0, writeCount).stream()
+        return Arrays.stream(writes, 0, writeCount)
                 .filter(write -> startKey.isInTable(write.partitionHash, write.tableId)
                         && write.getKey().compareTo(startKey) >= 0)
                 .sorted(Comparator.comparing(Write::getKey))
@@ -121,10 +122,10 @@ final class WriteSet {
         if (writeCount == Limits.MAX_WRITE_SET_ROWS) {
             throw createLimitError("the write set exceeds " + Limits.MAX_WRITE_SET_ROWS + " rows");
         }
-        if (writeCount == writes.size()) {
-            writes.add(new Write());
+        if (writeCount == writes.length) {
+            growWrites();
         }
-        Write write = writes.get(writeCount++);
+        Write write = writes[writeCount++];
         write.partitionHash = partitionHash;
         write.tableId = tableId;
         write.firstKey = firstKey;
@@ -138,12 +139,18 @@ final class WriteSet {
         return write;
     }
 
+    private void growWrites() {
+        Write[] grownWrites = new Write[2 * writes.length];
+        Arrays.setAll(grownWrites, writeIndex -> writeIndex < writes.length ? writes[writeIndex] : new Write());
+        writes = grownWrites;
+    }
+
     private void indexWrites() {
         if (index == null) {
             index = new HashMap<>();
         }
-        for (Write write : writes.subList(index.size(), writeCount)) {
-            index.put(write.getKey(), write);
+        for (int writeIndex = index.size(); writeIndex < writeCount; writeIndex++) {
+            index.put(writes[writeIndex].getKey(), writes[writeIndex]);
         }
     }
 }
