@@ -6,42 +6,71 @@ import java.util.Objects;
 public record Bits256(long word0, long word1, long word2, long word3) {
     public static final Bits256 ZERO = new Bits256(0, 0, 0, 0);
     static final int WORD_COUNT = 4;
+    static final int WORD_SHIFT = 6;
     static final int BIT_COUNT = WORD_COUNT * Long.SIZE;
 
     /** Selects with masks, because a branch on wordIndex is unpredictable. */
     long getWord(int wordIndex) {
         Objects.checkIndex(wordIndex, WORD_COUNT);
-        return (word0 & createMask(wordIndex, 0))
-                | (word1 & createMask(wordIndex, 1))
-                | (word2 & createMask(wordIndex, 2))
-                | (word3 & createMask(wordIndex, 3));
+        long isOdd = -(wordIndex & 1);
+        return selectBits(-(wordIndex >> 1), selectBits(isOdd, word3, word2), selectBits(isOdd, word1, word0));
     }
 
-    /** Returns the first index from fromBit on whose bit is set after an XOR with inversionMask, or else BIT_COUNT. */
-    int findSetBit(int fromBit, long inversionMask) {
-        int index0 = countClearBits(word0 ^ inversionMask, fromBit);
-        int index1 = countClearBits(word1 ^ inversionMask, fromBit - Long.SIZE);
-        int index2 = countClearBits(word2 ^ inversionMask, fromBit - 2 * Long.SIZE);
-        int index3 = countClearBits(word3 ^ inversionMask, fromBit - 3 * Long.SIZE);
-        return joinCounts(index0, joinCounts(index1, joinCounts(index2, index3)));
+    boolean isZero() {
+        return (word0 | word1 | word2 | word3) == 0;
     }
 
-    /** Returns the bitCount bits from firstBit on, which lie in one word. */
-    int getBits(int firstBit, int bitCount) {
-        return (int) (getWord(firstBit / Long.SIZE) >>> firstBit) & ((1 << bitCount) - 1);
+    /** Returns the index of the first set bit from fromBit on, or endBit if that is lower. */
+    int findSetBit(int fromBit, int endBit) {
+        for (int bit = fromBit; bit < Math.min(endBit, BIT_COUNT); bit = (bit + Long.SIZE) & -Long.SIZE) {
+            long laterBits = getWord(bit >> WORD_SHIFT) >>> bit;
+            if (laterBits != 0) {
+                return Math.min(bit + Long.numberOfTrailingZeros(laterBits), endBit);
+            }
+        }
+        return endBit;
     }
 
-    /** Returns a copy in which {@link #getBits} returns value. */
-    Bits256 withBits(int firstBit, int bitCount, int value) {
-        long difference = (long) (getBits(firstBit, bitCount) ^ value) << firstBit;
-        int wordIndex = firstBit / Long.SIZE;
-        return difference == 0
-                ? this
-                : new Bits256(
-                        word0 ^ (difference & createMask(wordIndex, 0)),
-                        word1 ^ (difference & createMask(wordIndex, 1)),
-                        word2 ^ (difference & createMask(wordIndex, 2)),
-                        word3 ^ (difference & createMask(wordIndex, 3)));
+    /** Returns the index of the last set bit before endBit, or -1. */
+    int findLastSetBit(int endBit) {
+        for (int bit = endBit - 1; bit >= 0; bit = (bit & -Long.SIZE) - 1) {
+            long earlierBits = getWord(bit >> WORD_SHIFT) << ~bit;
+            if (earlierBits != 0) {
+                return bit - Long.numberOfLeadingZeros(earlierBits);
+            }
+        }
+        return -1;
+    }
+
+    /**
+     * Returns the index of the first clear bit from fromBit on, or BIT_COUNT. If minLength exceeds 1, it skips each clear
+     * bit that a set bit follows.
+     */
+    int findClearBit(int fromBit, int minLength) {
+        long needsPair = (1 - minLength) >> (Integer.SIZE - 1);
+        int count0 = countSetBits(word0 | (shiftRight(word0, word1) & needsPair), fromBit);
+        int count1 = countSetBits(word1 | (shiftRight(word1, word2) & needsPair), fromBit - Long.SIZE);
+        int count2 = countSetBits(word2 | (shiftRight(word2, word3) & needsPair), fromBit - 2 * Long.SIZE);
+        int count3 = countSetBits(word3 | (shiftRight(word3, 0) & needsPair), fromBit - 3 * Long.SIZE);
+        return joinCounts(count0, joinCounts(count1, joinCounts(count2, count3)));
+    }
+
+    /** Returns a copy in which the bits of mask are inverted in one word. */
+    Bits256 invertBits(int wordIndex, long mask) {
+        return new Bits256(
+                word0 ^ (mask & createMask(wordIndex, 0)),
+                word1 ^ (mask & createMask(wordIndex, 1)),
+                word2 ^ (mask & createMask(wordIndex, 2)),
+                word3 ^ (mask & createMask(wordIndex, 3)));
+    }
+
+    private static long selectBits(long mask, long bitsIfSet, long bitsIfClear) {
+        return bitsIfClear ^ ((bitsIfClear ^ bitsIfSet) & mask);
+    }
+
+    /** Shifts word by one bit, and fills it from nextWord. */
+    private static long shiftRight(long word, long nextWord) {
+        return (word >>> 1) | (nextWord << (Long.SIZE - 1));
     }
 
     /** Returns all ones if the indexes, which are not negative, are equal, and otherwise 0. */
@@ -49,13 +78,13 @@ public record Bits256(long word0, long word1, long word2, long word3) {
         return ((wordIndex ^ selectedIndex) - 1L) >> (Long.SIZE - 1);
     }
 
-    /** Counts the trailing zeros of word, in which the bits below fromBit count as zeros. */
-    private static int countClearBits(long word, int fromBit) {
+    /** Counts the trailing ones of word, in which the bits below fromBit count as ones. */
+    private static int countSetBits(long word, int fromBit) {
         long isWithinWord = ((long) fromBit - Long.SIZE) >> (Long.SIZE - 1);
-        return Long.numberOfTrailingZeros(word & (isWithinWord << Math.max(fromBit, 0)));
+        return Long.numberOfTrailingZeros(~word & (isWithinWord << Math.max(fromBit, 0)));
     }
 
-    /** Adds laterCount only if a whole word was clear. */
+    /** Adds laterCount only if a whole word was set. */
     private static int joinCounts(int count, int laterCount) {
         return count + (laterCount & -(count / Long.SIZE));
     }

@@ -14,13 +14,21 @@ public record FreeRunNode(
     /** Multiplying by this moves the top bits of the four slots to the word's top four bits. */
     private static final long TOP_BIT_GATHERER = 0x0000200040008001L;
 
-    int getMaxRun(int slot) {
-        return maxRuns.getBits(slot * RUN_LENGTH_BITS, RUN_LENGTH_BITS);
+    /** childIndex counts the children of all nodes of this level. */
+    int getMaxRun(int childIndex) {
+        int firstBit = getSlot(childIndex) * RUN_LENGTH_BITS;
+        return (char) (maxRuns.getWord(firstBit >> Bits256.WORD_SHIFT) >>> firstBit);
     }
 
-    FreeRunNode withMaxRun(int slot, int runLength) {
+    FreeRunNode withMaxRun(int childIndex, int runLength) {
+        int firstBit = getSlot(childIndex) * RUN_LENGTH_BITS;
+        long changedBits = (long) (getMaxRun(childIndex) ^ runLength) << firstBit;
         return new FreeRunNode(
-                eventId, level, nodeIndex, maxRuns.withBits(slot * RUN_LENGTH_BITS, RUN_LENGTH_BITS, runLength));
+                eventId, level, nodeIndex, maxRuns.invertBits(firstBit >> Bits256.WORD_SHIFT, changedBits));
+    }
+
+    static int getSlot(int childIndex) {
+        return childIndex & (CHILD_COUNT - 1);
     }
 
     /** Returns the longest free run under any child. */

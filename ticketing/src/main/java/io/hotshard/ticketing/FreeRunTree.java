@@ -11,80 +11,79 @@ import io.hotshard.api.TransactionContext;
 final class FreeRunTree {
     static final int NO_BLOCK = Integer.MAX_VALUE;
 
-    private static final int FANOUT = FreeRunNode.CHILD_COUNT;
-    private static final int FANOUT_BITS = Integer.numberOfTrailingZeros(FANOUT);
+    private static final int FANOUT_BITS = Integer.numberOfTrailingZeros(FreeRunNode.CHILD_COUNT);
 
-    private final TransactionContext context;
-    private final long eventId;
-    private int rootLevel;
-
-    FreeRunTree(TransactionContext context, Event event) {
-        this.context = context;
-        this.eventId = event.eventId();
-        this.rootLevel = computeRootLevel(event.seatCount());
-    }
+    private FreeRunTree() {}
 
     /** Returns the first block from fromBlockIndex on with a free run of at least runLength, or NO_BLOCK. */
-    int findBlock(int fromBlockIndex, int runLength) {
-        return searchNode(rootLevel, 0, fromBlockIndex, runLength);
-    }
-
-    /** Records a block's longest free run, and rewrites only the nodes that this changes. */
-    void setMaxRun(int blockIndex, int runLength) {
-        updateNodes(0, blockIndex, runLength);
-    }
-
-    /** Adds the levels that seatCount seats need. */
-    void growTo(int seatCount) {
-        while (rootLevel < computeRootLevel(seatCount)) {
-            int maxRun = readNode(rootLevel, 0).findMaxRun();
-            rootLevel++;
-            updateNodes(rootLevel, 0, maxRun);
-        }
-    }
-
-    private int searchNode(int level, int nodeIndex, int fromBlockIndex, int runLength) {
-        FreeRunNode node = readNode(level, nodeIndex);
-        int firstChildIndex = nodeIndex * FANOUT;
-        int fromChildIndex = fromBlockIndex >> (level * FANOUT_BITS);
-        int firstSlot = Math.min(Math.max(0, fromChildIndex - firstChildIndex), FANOUT);
-        for (int slots = node.matchSlots(runLength) & (-1 << firstSlot); slots != 0; slots &= slots - 1) {
-            // The descent fails only in the child that contains fromBlockIndex, so at most once per level.
-            int childIndex = firstChildIndex + Integer.numberOfTrailingZeros(slots);
-            int blockIndex = level == 0 ? childIndex : searchNode(level - 1, childIndex, fromBlockIndex, runLength);
-            if (blockIndex != NO_BLOCK) {
-                return blockIndex;
+    static int findBlock(TransactionContext context, Event event, int fromBlockIndex, int runLength) {
+        int level = computeRootLevel(event.seatCount());
+        int blockIndex = fromBlockIndex > SeatBlock.getBlockIndex(event.seatCount() - 1) ? NO_BLOCK : fromBlockIndex;
+        // The descent can fail only in a subtree that starts before blockIndex. It then resumes in the next match.
+        int nextMatchBlockIndex = NO_BLOCK;
+        int nextMatchLevel = 0;
+        while (blockIndex != NO_BLOCK && level >= 0) {
+            int shift = level * FANOUT_BITS;
+            int childIndex = blockIndex >> shift;
+            int slots = readParent(context, event, level, childIndex).matchSlots(runLength)
+                    >>> FreeRunNode.getSlot(childIndex);
+            if (slots == 0) {
+                blockIndex = nextMatchBlockIndex;
+                level = nextMatchLevel;
+                nextMatchBlockIndex = NO_BLOCK;
+                continue;
+            }
+            level--;
+            blockIndex = Math.max(blockIndex, (childIndex + Integer.numberOfTrailingZeros(slots)) << shift);
+            int laterSlots = slots & (slots - 1);
+            if (laterSlots != 0) {
+                nextMatchBlockIndex = (childIndex + Integer.numberOfTrailingZeros(laterSlots)) << shift;
+                nextMatchLevel = level;
             }
         }
-        return NO_BLOCK;
+        return blockIndex;
     }
 
-    private void updateNodes(int level, int childIndex, int maxRun) {
-        int nodeIndex = childIndex / FANOUT;
-        FreeRunNode oldNode = readNode(level, nodeIndex);
-        if (oldNode.getMaxRun(childIndex % FANOUT) == maxRun) {
+    static FreeRunNode readLeaf(TransactionContext context, Event event, int blockIndex) {
+        return readParent(context, event, 0, blockIndex);
+    }
+
+    /** Records the longest free run under a child of node, and rewrites only the nodes that this changes. */
+    static void setMaxRun(TransactionContext context, Event event, FreeRunNode node, int childIndex, int maxRun) {
+        int oldMaxRun = node.getMaxRun(childIndex);
+        if (maxRun == oldMaxRun) {
             return;
         }
-        FreeRunNode newNode = oldNode.withMaxRun(childIndex % FANOUT, maxRun);
+        FreeRunNode newNode = node.withMaxRun(childIndex, maxRun);
         context.put(FREE_RUN_NODES, newNode);
-        if (level < rootLevel) {
-            int nodeMaxRun = newNode.findMaxRun();
-            if (nodeMaxRun != oldNode.findMaxRun()) {
-                updateNodes(level + 1, nodeIndex, nodeMaxRun);
-            }
+        int longerSiblingSlots = node.matchSlots(Math.max(oldMaxRun, maxRun)) & ~(1 << FreeRunNode.getSlot(childIndex));
+        if (longerSiblingSlots == 0 && node.level() < computeRootLevel(event.seatCount())) {
+            updateParent(context, event, newNode);
         }
     }
 
-    private FreeRunNode readNode(int level, int nodeIndex) {
-        FreeRunNode node = context.get(FREE_RUN_NODES, eventId, level, nodeIndex);
-        return node == null ? new FreeRunNode(eventId, level, nodeIndex, Bits256.ZERO) : node;
+    /** Adds the levels that event needs after it has grown from oldSeatCount seats. */
+    static void addLevels(TransactionContext context, Event event, int oldSeatCount) {
+        int oldRootLevel = computeRootLevel(oldSeatCount);
+        if (oldRootLevel < computeRootLevel(event.seatCount())) {
+            updateParent(context, event, readParent(context, event, oldRootLevel, 0));
+        }
+    }
+
+    private static void updateParent(TransactionContext context, Event event, FreeRunNode node) {
+        FreeRunNode parent = readParent(context, event, node.level() + 1, node.nodeIndex());
+        setMaxRun(context, event, parent, node.nodeIndex(), node.findMaxRun());
+    }
+
+    /** Returns the node of level that has childIndex. */
+    private static FreeRunNode readParent(TransactionContext context, Event event, int level, int childIndex) {
+        int nodeIndex = childIndex >> FANOUT_BITS;
+        FreeRunNode node = context.get(FREE_RUN_NODES, event.eventId(), level, nodeIndex);
+        return node == null ? new FreeRunNode(event.eventId(), level, nodeIndex, Bits256.ZERO) : node;
     }
 
     private static int computeRootLevel(int seatCount) {
-        int level = 0;
-        for (int nodeIndex = SeatBlock.getBlockIndex(seatCount - 1) / FANOUT; nodeIndex > 0; nodeIndex /= FANOUT) {
-            level++;
-        }
-        return level;
+        int lastBlockIndex = Math.max(1, SeatBlock.getBlockIndex(seatCount - 1));
+        return (Integer.SIZE - 1 - Integer.numberOfLeadingZeros(lastBlockIndex)) / FANOUT_BITS;
     }
 }

@@ -25,7 +25,12 @@ public record SeatBlock(
     static final int NO_SEAT = Integer.MAX_VALUE;
 
     /** Run lengths saturate here, which bounds the number of blocks that the change of one seat can affect. */
-    private static final int MAX_RUN_LENGTH = TicketingLimits.MAX_SEATS_PER_ORDER;
+    static final int MAX_RUN_LENGTH = TicketingLimits.MAX_SEATS_PER_ORDER;
+
+    /** Most blocks have no holds, and share a bitmap that stays in the processor's cache. */
+    public SeatBlock {
+        heldBitmap = heldBitmap.isZero() ? Bits256.ZERO : heldBitmap;
+    }
 
     static SeatBlock createEmpty(long eventId, int blockIndex) {
         return new SeatBlock(eventId, blockIndex, Bits256.ZERO, Bits256.ZERO, 0, List.of());
@@ -46,11 +51,10 @@ public record SeatBlock(
     }
 
     public SeatState getState(int seat) {
-        int bitIndex = seat - getFirstSeat();
-        if (takenBitmap.getBits(bitIndex, 1) == 0) {
+        if ((takenBitmap.getWord(getWordIndex(seat)) & (1L << seat)) == 0) {
             return SeatState.FREE;
         }
-        return heldBitmap.getBits(bitIndex, 1) == 0 ? SeatState.SOLD : SeatState.HELD;
+        return (heldBitmap.getWord(getWordIndex(seat)) & (1L << seat)) == 0 ? SeatState.SOLD : SeatState.HELD;
     }
 
     public SeatLayout getLayout(int seat) {
@@ -62,30 +66,45 @@ public record SeatBlock(
     }
 
     boolean isFull() {
-        return findFreeSeat(getFirstSeat()) == NO_SEAT;
+        return findCandidateSeat(getFirstSeat(), 1) == NO_SEAT;
     }
 
     /** Returns the first seat of this block, from fromSeat on, that starts quantity adjacent free seats, or NO_SEAT. */
     int findFreeRun(int fromSeat, int quantity) {
-        int seat = findFreeSeat(Math.max(fromSeat, getFirstSeat()));
-        while (seat != NO_SEAT) {
+        int seat = fromSeat;
+        while ((seat = findCandidateSeat(seat, quantity)) != NO_SEAT && quantity > 1) {
             int runLength = measureFreeRun(seat);
             if (runLength >= quantity) {
                 break;
             }
-            seat = findFreeSeat(seat + runLength);
+            seat += runLength;
         }
         return seat;
     }
 
-    /** Returns the length of the longest free run that starts in this block. */
-    int measureMaxFreeRun() {
+    /** Returns the length of the longest free run that starts in this block, which is at most upperBound. */
+    int measureMaxFreeRun(int upperBound) {
         int maxRunLength = 0;
-        int seat = findFreeSeat(getFirstSeat());
-        while (seat != NO_SEAT) {
+        int seat = getFirstSeat();
+        while (maxRunLength < upperBound && (seat = findCandidateSeat(seat, maxRunLength + 1)) != NO_SEAT) {
             int runLength = measureFreeRun(seat);
             maxRunLength = Math.max(maxRunLength, runLength);
-            seat = findFreeSeat(seat + runLength);
+            seat += runLength;
+        }
+        return maxRunLength;
+    }
+
+    /**
+     * Returns the length of the longest free run that starts in this block before endSeat, and after the last taken seat
+     * before fromSeat. The seats from fromSeat to endSeat - 1 are free, and can be in other blocks.
+     */
+    int measureMaxFreeRunAround(int fromSeat, int endSeat) {
+        int maxRunLength = 0;
+        int seat = getFirstSeat() + takenBitmap.findLastSetBit(Math.min(fromSeat - getFirstSeat(), SEAT_COUNT)) + 1;
+        while (seat < Math.min(endSeat, getFirstSeat() + SEAT_COUNT)) {
+            int runLength = measureFreeRun(seat);
+            maxRunLength = Math.max(maxRunLength, runLength);
+            seat += runLength;
         }
         return maxRunLength;
     }
@@ -96,19 +115,19 @@ public record SeatBlock(
         return isFirstSeatTaken || layouts.get(0).isRowStart(getFirstSeat()) ? 0 : measureFreeRun(getFirstSeat());
     }
 
-    /** Returns a copy in which seats[fromIndex] to seats[toIndex - 1] have changed from oldState to newState. */
-    SeatBlock changeStates(int[] seats, int fromIndex, int toIndex, SeatState oldState, SeatState newState) {
-        Bits256 newTakenBitmap = takenBitmap;
-        Bits256 newHeldBitmap = heldBitmap;
-        for (int i = fromIndex; i < toIndex; i++) {
-            int seat = seats[i];
-            if (getState(seat) != oldState) {
-                throw new IllegalStateException(
-                        "seat=" + seat + " of eventId=" + eventId + " is " + getState(seat) + ", not " + oldState);
-            }
-            newTakenBitmap = newTakenBitmap.withBits(seat - getFirstSeat(), 1, newState != SeatState.FREE ? 1 : 0);
-            newHeldBitmap = newHeldBitmap.withBits(seat - getFirstSeat(), 1, newState == SeatState.HELD ? 1 : 0);
+    /** Returns a copy in which the seats from fromSeat to endSeat - 1, which share a word, have changed their state. */
+    SeatBlock changeStates(int fromSeat, int endSeat, SeatState oldState, SeatState newState) {
+        int wordIndex = getWordIndex(fromSeat);
+        long mask = (-1L >>> (fromSeat - endSeat)) << fromSeat;
+        long unexpectedBits = (takenBitmap.getWord(wordIndex) ^ (oldState == SeatState.FREE ? 0 : mask))
+                | (heldBitmap.getWord(wordIndex) ^ (oldState == SeatState.HELD ? mask : 0));
+        if ((unexpectedBits & mask) != 0) {
+            throw createStateError(fromSeat + Long.numberOfTrailingZeros(unexpectedBits >>> fromSeat), oldState);
         }
+        boolean changesTaken = (oldState == SeatState.FREE) != (newState == SeatState.FREE);
+        boolean changesHeld = (oldState == SeatState.HELD) != (newState == SeatState.HELD);
+        Bits256 newTakenBitmap = changesTaken ? takenBitmap.invertBits(wordIndex, mask) : takenBitmap;
+        Bits256 newHeldBitmap = changesHeld ? heldBitmap.invertBits(wordIndex, mask) : heldBitmap;
         return new SeatBlock(eventId, blockIndex, newTakenBitmap, newHeldBitmap, followingFreeCount, layouts);
     }
 
@@ -133,21 +152,23 @@ public record SeatBlock(
 
     /** Returns the number of adjacent free seats from seat on, which is 0 if seat is taken. */
     private int measureFreeRun(int seat) {
-        int takenSeat = findSeat(seat, 0);
-        if (takenSeat == NO_SEAT) {
-            takenSeat = getFirstSeat() + SEAT_COUNT + followingFreeCount;
-        }
-        return Math.min(Math.min(takenSeat, getLayout(seat).getRowEnd(seat)) - seat, MAX_RUN_LENGTH);
+        int endSeat = Math.min(getLayout(seat).getRowEnd(seat), getFirstSeat() + SEAT_COUNT + followingFreeCount);
+        int fromBit = seat - getFirstSeat();
+        return Math.min(takenBitmap.findSetBit(fromBit, endSeat - getFirstSeat()) - fromBit, MAX_RUN_LENGTH);
     }
 
-    private int findFreeSeat(int fromSeat) {
-        int seat = findSeat(fromSeat, -1L);
+    /** Returns a free seat from fromSeat on before which no run of runLength seats starts, or NO_SEAT. */
+    private int findCandidateSeat(int fromSeat, int runLength) {
+        int seat = getFirstSeat() + takenBitmap.findClearBit(fromSeat - getFirstSeat(), runLength);
         return seat < getEndSeat() ? seat : NO_SEAT;
     }
 
-    /** Returns the first seat from fromSeat on whose bit is set in {@code takenBitmap ^ inversionMask}, or NO_SEAT. */
-    private int findSeat(int fromSeat, long inversionMask) {
-        int bitIndex = takenBitmap.findSetBit(fromSeat - getFirstSeat(), inversionMask);
-        return bitIndex == Bits256.BIT_COUNT ? NO_SEAT : getFirstSeat() + bitIndex;
+    private int getWordIndex(int seat) {
+        return (seat - getFirstSeat()) >> Bits256.WORD_SHIFT;
+    }
+
+    private IllegalStateException createStateError(int seat, SeatState expectedState) {
+        return new IllegalStateException(
+                "seat=" + seat + " of eventId=" + eventId + " is " + getState(seat) + ", not " + expectedState);
     }
 }

@@ -16,14 +16,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class SeatInventory {
     private final TransactionContext context;
-    private final FreeRunTree tree;
     private Event event;
     private int firstFreeBlockIndex;
     private @Nullable SeatBlock cachedBlock;
 
     SeatInventory(TransactionContext context, Event event) {
         this.context = context;
-        this.tree = new FreeRunTree(context, event);
         this.event = event;
         this.firstFreeBlockIndex = event.firstFreeBlockIndex();
     }
@@ -54,22 +52,21 @@ final class SeatInventory {
             if (seat != SeatBlock.NO_SEAT) {
                 return seat;
             }
-            blockIndex = tree.findBlock(blockIndex + 1, quantity);
+            blockIndex = FreeRunTree.findBlock(context, event, blockIndex + 1, quantity);
         }
         return SeatBlock.NO_SEAT;
     }
 
     /** Changes seats, which cost totalCents together, from oldState to newState. */
     void changeSeats(int[] seats, long totalCents, SeatState oldState, SeatState newState) {
-        int toIndex;
-        for (int fromIndex = 0; fromIndex < seats.length; fromIndex = toIndex) {
-            int blockIndex = SeatBlock.getBlockIndex(seats[fromIndex]);
-            toIndex = fromIndex + 1;
-            while (toIndex < seats.length && SeatBlock.getBlockIndex(seats[toIndex]) == blockIndex) {
-                toIndex++;
+        int index = 0;
+        while (index < seats.length) {
+            int fromSeat = seats[index];
+            int endSeat = fromSeat + 1;
+            while (++index < seats.length && seats[index] == endSeat && endSeat % Long.SIZE != 0) {
+                endSeat++;
             }
-            SeatBlock block = readBlock(blockIndex);
-            replaceBlock(block, block.changeStates(seats, fromIndex, toIndex, oldState, newState));
+            changeAdjacentSeats(fromSeat, endSeat, oldState, newState);
         }
         int heldSign = compareStates(SeatState.HELD, oldState, newState);
         int soldSign = compareStates(SeatState.SOLD, oldState, newState);
@@ -78,21 +75,29 @@ final class SeatInventory {
 
     /** Adds the seats of sections, which continue the event's seat numbers. */
     void appendSections(List<Section> sections) {
-        tree.growTo(sections.get(sections.size() - 1).layout().endSeat());
-        SeatBlock block = readOrCreateBlock(SeatBlock.getBlockIndex(event.seatCount()));
+        int oldSeatCount = event.seatCount();
+        for (Section section : sections) {
+            event = event.addSection(section.layout().endSeat() - section.firstSeat());
+        }
+        FreeRunTree.addLevels(context, event, oldSeatCount);
+        SeatBlock block = readOrCreateBlock(SeatBlock.getBlockIndex(oldSeatCount));
         for (Section section : sections) {
             int lastBlockIndex = SeatBlock.getBlockIndex(section.layout().endSeat() - 1);
             for (int index = SeatBlock.getBlockIndex(section.firstSeat()); index <= lastBlockIndex; index++) {
                 if (index != block.blockIndex()) {
-                    writeBlock(block);
+                    writeAppendedBlock(block, oldSeatCount);
                     block = SeatBlock.createEmpty(event.eventId(), index);
                 }
                 block = block.appendLayout(section.layout());
             }
-            event = event.addSection(section.layout().endSeat() - section.firstSeat());
         }
-        writeBlock(block);
+        writeAppendedBlock(block, oldSeatCount);
         writeEvent(0, 0, 0);
+    }
+
+    private void writeAppendedBlock(SeatBlock block, int firstNewSeat) {
+        writeBlock(block);
+        indexFreedSeats(block, firstNewSeat, event.seatCount());
     }
 
     /** Returns 1 if seats enter state, -1 if they leave it, and 0 otherwise. */
@@ -105,32 +110,62 @@ final class SeatInventory {
         context.put(EVENTS, event);
     }
 
-    /** Writes newBlock, and the earlier blocks whose last row it lengthens or shortens a free run of. */
-    private void replaceBlock(SeatBlock oldBlock, SeatBlock newBlock) {
-        writeBlock(newBlock);
-        int continuedRunLength = newBlock.measureContinuedRun();
-        if (continuedRunLength != oldBlock.measureContinuedRun()) {
-            SeatBlock previousBlock = readBlock(newBlock.blockIndex() - 1);
-            replaceBlock(previousBlock, previousBlock.withFollowingFreeCount(continuedRunLength));
+    /** Writes the seats' block, and the earlier blocks in whose last row they lengthen or shorten a free run. */
+    private void changeAdjacentSeats(int fromSeat, int endSeat, SeatState oldState, SeatState newState) {
+        SeatBlock oldBlock = readBlock(SeatBlock.getBlockIndex(fromSeat));
+        SeatBlock newBlock = oldBlock.changeStates(fromSeat, endSeat, oldState, newState);
+        while (true) {
+            writeBlock(newBlock);
+            if (newState == SeatState.FREE) {
+                indexFreedSeats(newBlock, fromSeat, endSeat);
+            } else if (oldState == SeatState.FREE) {
+                indexTakenSeats(newBlock);
+            }
+            int continuedRunLength = newBlock.measureContinuedRun();
+            if (continuedRunLength == oldBlock.measureContinuedRun()) {
+                return;
+            }
+            oldBlock = readBlock(newBlock.blockIndex() - 1);
+            newBlock = oldBlock.withFollowingFreeCount(continuedRunLength);
         }
+    }
+
+    private void indexFreedSeats(SeatBlock block, int fromSeat, int endSeat) {
+        int blockIndex = block.blockIndex();
+        if (blockIndex > firstFreeBlockIndex) {
+            FreeRunNode leaf = FreeRunTree.readLeaf(context, event, blockIndex);
+            int runLength = block.measureMaxFreeRunAround(fromSeat, endSeat);
+            if (runLength > leaf.getMaxRun(blockIndex)) {
+                FreeRunTree.setMaxRun(context, event, leaf, blockIndex, runLength);
+            }
+        } else if (blockIndex < firstFreeBlockIndex && !block.isFull()) {
+            if (firstFreeBlockIndex != FreeRunTree.NO_BLOCK) {
+                indexFirstFreeBlock(readBlock(firstFreeBlockIndex).measureMaxFreeRun(SeatBlock.MAX_RUN_LENGTH));
+            }
+            firstFreeBlockIndex = blockIndex;
+        }
+    }
+
+    private void indexTakenSeats(SeatBlock block) {
+        int blockIndex = block.blockIndex();
+        if (blockIndex > firstFreeBlockIndex) {
+            FreeRunNode leaf = FreeRunTree.readLeaf(context, event, blockIndex);
+            int maxRun = block.measureMaxFreeRun(leaf.getMaxRun(blockIndex));
+            FreeRunTree.setMaxRun(context, event, leaf, blockIndex, maxRun);
+        } else if (blockIndex == firstFreeBlockIndex && block.isFull()) {
+            indexFirstFreeBlock(0);
+            firstFreeBlockIndex = FreeRunTree.findBlock(context, event, blockIndex + 1, 1);
+        }
+    }
+
+    private void indexFirstFreeBlock(int maxRun) {
+        FreeRunNode leaf = FreeRunTree.readLeaf(context, event, firstFreeBlockIndex);
+        FreeRunTree.setMaxRun(context, event, leaf, firstFreeBlockIndex, maxRun);
     }
 
     private void writeBlock(SeatBlock block) {
         context.put(SEAT_BLOCKS, block);
         cachedBlock = block;
-        int blockIndex = block.blockIndex();
-        if (blockIndex > firstFreeBlockIndex) {
-            tree.setMaxRun(blockIndex, block.measureMaxFreeRun());
-        } else if (blockIndex == firstFreeBlockIndex && block.isFull()) {
-            tree.setMaxRun(blockIndex, 0);
-            firstFreeBlockIndex = tree.findBlock(blockIndex + 1, 1);
-        } else if (blockIndex < firstFreeBlockIndex && !block.isFull()) {
-            if (firstFreeBlockIndex != FreeRunTree.NO_BLOCK) {
-                tree.setMaxRun(
-                        firstFreeBlockIndex, readBlock(firstFreeBlockIndex).measureMaxFreeRun());
-            }
-            firstFreeBlockIndex = blockIndex;
-        }
     }
 
     private SeatBlock readOrCreateBlock(int blockIndex) {
