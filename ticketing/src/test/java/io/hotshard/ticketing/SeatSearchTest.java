@@ -10,7 +10,9 @@ import io.hotshard.api.Result;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -51,6 +53,9 @@ class SeatSearchTest extends TicketingFixture {
                 Arrays.stream(purchase.seats()).forEach(takenSeats::clear);
             } else if (!checkPurchase(createRequest(random))) {
                 rejectionCount++;
+            }
+            if (step % 100 == 0) {
+                checkFreeRunTree();
             }
         }
         assertTrue(rejectionCount > 100 && rejectionCount < 2_700, "rejectionCount=" + rejectionCount);
@@ -94,6 +99,60 @@ class SeatSearchTest extends TicketingFixture {
                 new int[] {59_990, 59_991},
                 purchaseQuantity(FAN_ID, 2).getValue().seats());
         assertTrue(database.getLastCost().getCount <= 9, "getCount=" + database.getLastCost().getCount);
+    }
+
+    @Test
+    void searchesAcrossSubtreesOfThreeLevels() {
+        createEvent(1, 1_000);
+        depositFunds(FAN_ID, Long.MAX_VALUE);
+        SectionSpec section = new SectionSpec("upper", 199, 1_000, PRICE_CENTS);
+        assertTrue(database.call(ADD_SECTION, new AddSectionRequest(EVENT_ID, section))
+                .isOk());
+        int[] pairSeats = {300, 600, 5_000, 65_535, 131_100, 199_998};
+        List<Long> orderIds = Arrays.stream(pairSeats)
+                .mapToObj(
+                        seat -> purchaseSeats(FAN_ID, seat, seat + 1).getValue().orderId())
+                .toList();
+        for (int quantity = 1_000; quantity > 0; ) {
+            quantity -= purchaseQuantity(FAN_ID, quantity).isOk() ? 0 : 1;
+        }
+        assertEquals(0, getAvailability().freeCount());
+        orderIds.forEach(orderId -> assertTrue(refundOrder(orderId).isOk()));
+
+        // The pairs before the section attract each descent into a subtree in which it fails.
+        SeatRequest request = new SeatRequest(EVENT_ID, FAN_ID, null, 2, "upper", null);
+        for (int seat : Arrays.copyOfRange(pairSeats, 2, pairSeats.length)) {
+            assertArrayEquals(
+                    new int[] {seat, seat + 1},
+                    database.call(PURCHASE_SEATS, request).getValue().seats());
+        }
+        assertRejected(Rejection.SOLD_OUT, database.call(PURCHASE_SEATS, request));
+    }
+
+    /** An entry that is too high changes no result, but makes searches read needless blocks. */
+    private void checkFreeRunTree() {
+        Map<Integer, Integer> expectedRunsByBlock = new HashMap<>();
+        int runLength = 0;
+        for (int seat = modelSeats.size() - 1; seat >= 0; seat--) {
+            boolean continuesRun = runLength > 0 && modelSeats.get(seat).equals(modelSeats.get(seat + 1));
+            runLength = takenSeats.get(seat) ? 0 : continuesRun ? runLength + 1 : 1;
+            expectedRunsByBlock.merge(
+                    SeatBlock.getBlockIndex(seat), Math.min(runLength, SeatBlock.MAX_RUN_LENGTH), Math::max);
+        }
+        int firstFreeBlockIndex = database.exportTable(Tables.EVENTS).get(0).firstFreeBlockIndex();
+        Map<List<Integer>, Integer> maxRunsByNode = new HashMap<>();
+        for (FreeRunNode node : database.exportTable(Tables.FREE_RUN_NODES)) {
+            maxRunsByNode.put(List.of(node.level(), node.nodeIndex()), node.findMaxRun());
+            for (int slot = 0; slot < FreeRunNode.CHILD_COUNT; slot++) {
+                int childIndex = node.nodeIndex() * FreeRunNode.CHILD_COUNT + slot;
+                int expectedRun = node.level() == 0
+                        ? expectedRunsByBlock.getOrDefault(childIndex, 0)
+                        : maxRunsByNode.getOrDefault(List.of(node.level() - 1, childIndex), 0);
+                if (node.level() > 0 || childIndex != firstFreeBlockIndex) {
+                    assertEquals(expectedRun, node.getMaxRun(childIndex), "slot=" + slot + " of " + node);
+                }
+            }
+        }
     }
 
     private SectionSpec addModelSection(SplittableRandom random) {

@@ -2,6 +2,7 @@ package io.hotshard.api.codec;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotSame;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertSame;
@@ -74,6 +75,8 @@ class CodecsTest {
             1.5,
             null);
 
+    record Shape(
+
     @Test
     void roundTripsEveryComponentType() {
         assertEquals(SAMPLE, decode(Codecs.getCodec(Sample.class), encode(SAMPLE)));
@@ -91,7 +94,6 @@ class CodecsTest {
 
     @Test
     void measuresOnlyValuesThatSurviveEncoding() {
-        record Shape(
                 Color color, List<Point> points, @Nullable String name) {}
         Codec<Shape> codec = Codecs.getCodec(Shape.class);
         List<Point> points = List.of(new Point(Integer.MIN_VALUE, Long.MIN_VALUE), new Point(0, null));
@@ -116,6 +118,30 @@ class CodecsTest {
                 (double) Codecs.getCodec(ArraySample.class).measureMaxBytes(arrays),
                 50);
         assertThrows(IllegalArgumentException.class, () -> codec.measureMaxBytes(new Shape(null, points, null)));
+    }
+
+    @Test
+    void reusesSizeBoundOnlyIfNoComponentCanHaveGrown() {
+        Codec<Shape> codec = Codecs.getCodec(Shape.class);
+        List<Point> points = List.of(new Point(1, null));
+        Shape shape = new Shape(Color.GREEN, points, "name");
+        assertTrue(codec.hasSameMaxBytes(new Shape(Color.RED, points, "name"), shape));
+        assertTrue(codec.hasSameMaxBytes(new Shape(Color.GREEN, points, null), shape));
+        assertFalse(codec.hasSameMaxBytes(shape, new Shape(Color.GREEN, points, null)));
+        assertFalse(codec.hasSameMaxBytes(new Shape(Color.GREEN, points, "nam€"), shape));
+        assertFalse(codec.hasSameMaxBytes(new Shape(Color.GREEN, new ArrayList<>(points), "name"), shape));
+        assertThrows(IllegalArgumentException.class, () -> codec.hasSameMaxBytes(new Shape(null, points, null), shape));
+
+        Codec<ArraySample> arrayCodec = Codecs.getCodec(ArraySample.class);
+        ArraySample arrays = new ArraySample(new byte[1], new int[1], new long[1], new int[1]);
+        assertTrue(arrayCodec.hasSameMaxBytes(arrayCodec.copyValue(arrays), arrays));
+        for (ArraySample longerArrays : List.of(
+                new ArraySample(new byte[2], new int[1], new long[1], new int[1]),
+                new ArraySample(new byte[1], new int[2], new long[1], new int[1]),
+                new ArraySample(new byte[1], new int[1], new long[2], new int[1]),
+                new ArraySample(new byte[1], new int[1], new long[1], new int[2]))) {
+            assertFalse(arrayCodec.hasSameMaxBytes(longerArrays, arrays));
+        }
     }
 
     @Test

@@ -3,7 +3,6 @@ package io.hotshard.engine.transaction;
 import io.hotshard.api.Limits;
 import io.hotshard.api.Table;
 import io.hotshard.api.codec.ByteWriter;
-import io.hotshard.api.codec.Codec;
 import io.hotshard.api.codec.RowCodec;
 import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.RowKey;
@@ -71,7 +70,8 @@ public final class RowCache {
         @SuppressWarnings("ReferenceEquality")
         private boolean hasKey(Table<?> otherTable, long otherPartitionId, long otherFirstKey, long otherSecondKey) {
             return table == otherTable
-                    && ((partitionId ^ otherPartitionId) | (firstKey ^ otherFirstKey) | (secondKey ^ otherSecondKey)) == 0;
+                    && ((partitionId ^ otherPartitionId) | (firstKey ^ otherFirstKey) | (secondKey ^ otherSecondKey))
+                            == 0;
         }
     }
 
