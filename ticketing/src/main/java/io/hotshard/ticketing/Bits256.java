@@ -47,7 +47,7 @@ public record Bits256(long word0, long word1, long word2, long word3) {
      * bit that a set bit follows.
      */
     int findClearBit(int fromBit, int minLength) {
-        long needsPair = (1 - minLength) >> (Integer.SIZE - 1);
+        long needsPair = (1L - minLength) >> (Long.SIZE - 1);
         int count0 = countSetBits(word0 | (shiftRight(word0, word1) & needsPair), fromBit);
         int count1 = countSetBits(word1 | (shiftRight(word1, word2) & needsPair), fromBit - Long.SIZE);
         int count2 = countSetBits(word2 | (shiftRight(word2, word3) & needsPair), fromBit - 2 * Long.SIZE);

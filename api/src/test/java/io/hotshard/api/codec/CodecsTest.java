@@ -75,7 +75,7 @@ class CodecsTest {
             1.5,
             null);
 
-    record Shape(
+    record Shape(Color color, List<Point> points, @Nullable String name) {}
 
     @Test
     void roundTripsEveryComponentType() {
@@ -94,7 +94,6 @@ class CodecsTest {
 
     @Test
     void measuresOnlyValuesThatSurviveEncoding() {
-                Color color, List<Point> points, @Nullable String name) {}
         Codec<Shape> codec = Codecs.getCodec(Shape.class);
         List<Point> points = List.of(new Point(Integer.MIN_VALUE, Long.MIN_VALUE), new Point(0, null));
         for (String name : new String[] {
