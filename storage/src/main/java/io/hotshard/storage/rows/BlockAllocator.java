@@ -1,6 +1,7 @@
 package io.hotshard.storage.rows;
 
 import static io.hotshard.storage.NativeMemory.NULL;
+import static io.hotshard.storage.NativeMemory.copyBytes;
 import static io.hotshard.storage.NativeMemory.getInt;
 import static io.hotshard.storage.NativeMemory.getLong;
 import static io.hotshard.storage.NativeMemory.setInt;
@@ -18,7 +19,10 @@ import org.agrona.collections.LongArrayList;
  * which are kept until {@link #close}. A large block comes directly from the C allocator.
  */
 final class BlockAllocator implements AutoCloseable {
-    static final int MAX_SMALL_BYTES = 4096;
+    static final int MAX_SMALL_BYTES = 8192;
+
+    /** This many bytes after a small block are mapped, so a load may pass its end. */
+    static final int MAX_OVERREAD_BYTES = 32;
     /** Every address fits in this many bits. */
     static final int ADDRESS_BITS = 48;
 
@@ -90,6 +94,23 @@ final class BlockAllocator implements AutoCloseable {
         } else {
             freeLarge(block - LARGE_HEADER_BYTES);
         }
+    }
+
+    /**
+     * Moves the bytes from tailOffset to endOffset by distance, and changes the block's size from oldBytes to newBytes.
+     * Returns its new address. A block of 0 bytes is NULL.
+     */
+    long moveTail(long block, int oldBytes, int newBytes, int tailOffset, int endOffset, int distance) {
+        long target =
+                roundUpSize(oldBytes) == roundUpSize(newBytes) ? block : newBytes == 0 ? NULL : allocate(newBytes);
+        if (tailOffset < endOffset) {
+            copyBytes(block + tailOffset, target + tailOffset + distance, endOffset - tailOffset);
+        }
+        if (target != block && block != NULL) {
+            copyBytes(block, target, tailOffset + Math.min(0, distance));
+            free(block, oldBytes);
+        }
+        return target;
     }
 
     @Override
@@ -176,7 +197,7 @@ final class BlockAllocator implements AutoCloseable {
     }
 
     private static boolean isSlabFull(int liveBytes, int blockBytes) {
-        return SLAB_HEADER_BYTES + liveBytes + blockBytes > SLAB_BYTES;
+        return SLAB_HEADER_BYTES + liveBytes + blockBytes > SLAB_BYTES - MAX_OVERREAD_BYTES;
     }
 
     private long allocateSlab() {

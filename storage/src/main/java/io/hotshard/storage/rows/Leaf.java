@@ -1,293 +1,186 @@
 package io.hotshard.storage.rows;
 
+import static io.hotshard.storage.NativeMemory.CACHE_LINE_BYTES;
 import static io.hotshard.storage.NativeMemory.copyBytes;
-import static io.hotshard.storage.NativeMemory.getInt;
 import static io.hotshard.storage.NativeMemory.getLong;
-import static io.hotshard.storage.NativeMemory.getUnsignedShort;
-import static io.hotshard.storage.NativeMemory.setInt;
+import static io.hotshard.storage.NativeMemory.getUnsignedByte;
 import static io.hotshard.storage.NativeMemory.setLong;
+import static io.hotshard.storage.NativeMemory.setUnsignedByte;
 import static io.hotshard.storage.NativeMemory.setUnsignedShort;
 
+import org.agrona.BitUtil;
+
 /**
- * The layout of a block of rows of one partition.
+ * Operates on a block of up to eight cache lines with rows in key order. It has no header, since its {@link Subtree}
+ * word holds both sizes. A search goes backward from the last row, so an append reads only that row.
  *
  * <pre>
- * leaf:       | header | slots, in key order | free | heap of payloads, which grows downward |
- * header:     | capacity u16 | rowCount u16 | heapBytes u16 | garbageBytes u16 |
- * slot:       | descriptor u32 | firstKey i64 | secondKey i64 |
- * descriptor: | tableId: 8 bits | payload length: 8 bits | distance from the payload to the leaf's end: 16 bits |
+ * row: | tableId u8 | bytes of secondKey and of firstKey: 4 bits each | firstKey | secondKey | {@link Cell} | rowBytes u8 |
  * </pre>
  *
- * A payload is the value itself, or the address and length of an external block that holds a long value.
+ * A key is stored as its 1 to 8 low bytes, and sign-extended when it is read.
  */
 final class Leaf {
-    static final int MAX_BYTES = 1024;
-    static final int HEADER_BYTES = 8;
-    static final int SLOT_BYTES = 20;
+    static final int MAX_BYTES = 8 * CACHE_LINE_BYTES;
 
-    static final int CACHE_LINE_BYTES = 64;
-    private static final long LINE_COUNT_MASK = MAX_BYTES / CACHE_LINE_BYTES - 1;
-
-    private static final int CAPACITY_OFFSET = 0;
-    private static final int ROW_COUNT_OFFSET = 2;
-    private static final int HEAP_BYTES_OFFSET = 4;
-    private static final int GARBAGE_BYTES_OFFSET = 6;
-    private static final int FIRST_KEY_OFFSET = 4;
-    private static final int SECOND_KEY_OFFSET = 12;
-    private static final int LENGTH_SHIFT = 8;
-    private static final int DISTANCE_SHIFT = 16;
-
-    /** The descriptor's length code for an external value. Shorter values are stored in the leaf. */
-    private static final int EXTERNAL = 255;
-
-    private static final int EXTERNAL_PAYLOAD_BYTES = Long.BYTES + Integer.BYTES;
+    private static final int USED_SHIFT = BlockAllocator.ADDRESS_BITS;
+    private static final int USED_BITS = 10;
+    private static final int LINE_COUNT_SHIFT = USED_SHIFT + USED_BITS;
+    private static final int KEY_LENGTHS_OFFSET = 1;
+    private static final int KEYS_OFFSET = 2;
+    private static final int KEY_LENGTH_BITS = 4;
+    private static final int TRAILER_BYTES = 1;
 
     private Leaf() {}
 
-    static boolean isExternal(int valueLength) {
-        return valueLength >= EXTERNAL;
-    }
-
-    /** Accepts a value's length or a descriptor's length code. */
-    static int getPayloadBytes(int valueLength) {
-        return isExternal(valueLength) ? EXTERNAL_PAYLOAD_BYTES : valueLength;
-    }
-
-    static int getRowBytes(int valueLength) {
-        return SLOT_BYTES + getPayloadBytes(valueLength);
-    }
-
-    static void initialize(long leaf, int capacity) {
-        setLong(leaf, capacity);
-    }
-
-    /** Returns a word that refers to leaf. The low bits, which alignment leaves free, hold its size in cache lines. */
-    static long packReference(long leaf) {
-        return leaf | ((getCapacity(leaf) - 1) / CACHE_LINE_BYTES);
-    }
-
-    static long getAddress(long reference) {
-        return reference & ~LINE_COUNT_MASK;
-    }
-
-    /** Loads each cache line of a leaf, so that the misses overlap. The caller must store the meaningless result. */
-    static int prefetchLines(long reference) {
-        long leaf = getAddress(reference);
-        // Up to three lines need no branch, whose misprediction would end the overlap with other leaves.
-        long lastLine = reference & LINE_COUNT_MASK;
-        int sum = getInt(leaf)
-                + getInt(leaf + Math.min(1, lastLine) * CACHE_LINE_BYTES)
-                + getInt(leaf + lastLine * CACHE_LINE_BYTES);
-        for (long line = 2; line < lastLine; line++) {
-            sum += getInt(leaf + line * CACHE_LINE_BYTES);
-        }
-        return sum;
-    }
-
-    /**
-     * Loads the header and the lines around one row of a full leaf that was filled in key order, given estimates of the
-     * row's index and of rowCount. The caller must store the meaningless result.
-     */
-    static int prefetchRow(long reference, int index, int rowCount) {
-        long leaf = getAddress(reference);
-        int lastLineOffset = (int) (reference & LINE_COUNT_MASK) * CACHE_LINE_BYTES;
-        int capacity = lastLineOffset + CACHE_LINE_BYTES;
-        int slotOffset = HEADER_BYTES + index * SLOT_BYTES;
-        int payloadOffset = capacity - (index + 1) * (capacity / rowCount - SLOT_BYTES);
-        int radius = CACHE_LINE_BYTES / 2;
-        return getInt(leaf)
-                + getInt(leaf + Math.clamp(slotOffset - radius, 0, lastLineOffset))
-                + getInt(leaf + Math.clamp(slotOffset + radius, 0, lastLineOffset))
-                + getInt(leaf + Math.clamp(payloadOffset - radius, 0, lastLineOffset))
-                + getInt(leaf + Math.clamp(payloadOffset + radius, 0, lastLineOffset));
+    static int getUsedBytes(long leaf) {
+        return (int) (leaf >>> USED_SHIFT) & ((1 << USED_BITS) - 1);
     }
 
     static int getCapacity(long leaf) {
-        return getUnsignedShort(leaf + CAPACITY_OFFSET);
+        return ((int) (leaf >>> LINE_COUNT_SHIFT) & 0xF) * CACHE_LINE_BYTES;
     }
 
-    static int getRowCount(long leaf) {
-        return getUnsignedShort(leaf + ROW_COUNT_OFFSET);
+    /** Returns the address that follows the last row. */
+    static long getEnd(long leaf) {
+        return Subtree.getAddress(leaf) + getUsedBytes(leaf);
     }
 
-    static int getGarbageBytes(long leaf) {
-        return getUnsignedShort(leaf + GARBAGE_BYTES_OFFSET);
-    }
-
-    static int getFreeBytes(long leaf) {
-        return getCapacity(leaf) - HEADER_BYTES - getRowCount(leaf) * SLOT_BYTES - getHeapBytes(leaf);
-    }
-
-    /** Returns the capacity that a compacted copy requires. */
-    static int getLiveBytes(long leaf) {
-        return HEADER_BYTES + getRowCount(leaf) * SLOT_BYTES + getHeapBytes(leaf) - getGarbageBytes(leaf);
-    }
-
-    /** Returns the bytes of the slots and payloads of the rows from fromIndex to toIndex, exclusive. */
-    static int countRowBytes(long leaf, int fromIndex, int toIndex) {
-        int byteCount = 0;
-        for (int index = fromIndex; index < toIndex; index++) {
-            byteCount += SLOT_BYTES + getPayloadBytes(getLengthCode(getSlot(leaf, index)));
+    /** Returns the row's offset in the leaf, or the bitwise complement of the offset at which it belongs. */
+    static int findRow(long leaf, TrieKey key) {
+        long start = Subtree.getAddress(leaf);
+        for (long end = getEnd(leaf); end > start; ) {
+            long row = getPreviousRow(end);
+            int comparison = compareKey(row, key);
+            if (comparison <= 0) {
+                return comparison == 0 ? (int) (row - start) : ~(int) (end - start);
+            }
+            end = row;
         }
-        return byteCount;
-    }
-
-    static long getSlot(long leaf, int index) {
-        return leaf + HEADER_BYTES + (long) index * SLOT_BYTES;
-    }
-
-    static int getTableId(long slot) {
-        return getInt(slot) & 0xFF;
-    }
-
-    static long getFirstKey(long slot) {
-        return getLong(slot + FIRST_KEY_OFFSET);
-    }
-
-    static long getSecondKey(long slot) {
-        return getLong(slot + SECOND_KEY_OFFSET);
-    }
-
-    static int getValueLength(long leaf, long slot) {
-        int lengthCode = getLengthCode(slot);
-        return lengthCode == EXTERNAL ? getInt(getPayload(leaf, slot) + Long.BYTES) : lengthCode;
-    }
-
-    static long getValueAddress(long leaf, long slot) {
-        long payload = getPayload(leaf, slot);
-        return getLengthCode(slot) == EXTERNAL ? getLong(payload) : payload;
-    }
-
-    static void setExternalValue(long leaf, long slot, long block, int valueLength) {
-        long payload = getPayload(leaf, slot);
-        setLong(payload, block);
-        setInt(payload + Long.BYTES, valueLength);
+        return ~0;
     }
 
     /**
-     * Returns the row's index, or the bitwise complement of its insertion index. The first two probes are at hintIndex,
-     * which is not negative, and next to it. They suffice for repeated, ascending and queue-like access.
+     * Moves the rows from offset on by distance, which opens a gap or overwrites the bytes before them. Returns the
+     * leaf's new word. Its block has capacity bytes, a multiple of the cache line.
      */
-    static int findRow(long leaf, int hintIndex, int tableId, long firstKey, long secondKey) {
-        int low = 0;
-        int high = getRowCount(leaf) - 1;
-        int index = Math.min(hintIndex, high);
-        for (boolean isFirstProbe = true; low <= high; isFirstProbe = false) {
-            int comparison = compareKey(getSlot(leaf, index), tableId, firstKey, secondKey);
-            if (comparison == 0) {
-                return index;
-            } else if (comparison < 0) {
-                low = index + 1;
-                index = isFirstProbe ? low : (low + high) >>> 1;
-            } else {
-                high = index - 1;
-                index = isFirstProbe ? high : (low + high) >>> 1;
+    static long moveRows(BlockAllocator allocator, long leaf, int offset, int distance, int capacity) {
+        int usedBytes = getUsedBytes(leaf);
+        if (offset == usedBytes && capacity == getCapacity(leaf)) {
+            return leaf + ((long) distance << USED_SHIFT);
+        }
+        long address =
+                allocator.moveTail(Subtree.getAddress(leaf), getCapacity(leaf), capacity, offset, usedBytes, distance);
+        return packLeaf(address, capacity, usedBytes + distance);
+    }
+
+    /** Returns the smallest leaf with the rows before endOffset, which replaces leaf. */
+    static long truncateRows(BlockAllocator allocator, long leaf, int endOffset) {
+        int usedBytes = getUsedBytes(leaf);
+        return moveRows(allocator, leaf, usedBytes, endOffset - usedBytes, roundUpCapacity(endOffset));
+    }
+
+    /** Returns a new leaf with a copy of the rows from offset on, of which there is at least one. */
+    static long copyRows(BlockAllocator allocator, long leaf, int offset) {
+        int usedBytes = getUsedBytes(leaf) - offset;
+        int capacity = roundUpCapacity(usedBytes);
+        long address = allocator.allocate(capacity);
+        copyBytes(Subtree.getAddress(leaf) + offset, address, usedBytes);
+        return packLeaf(address, capacity, usedBytes);
+    }
+
+    static int roundUpCapacity(int byteCount) {
+        return BitUtil.align(byteCount, CACHE_LINE_BYTES);
+    }
+
+    static int measureRowBytes(TrieKey key, int cellBytes) {
+        return KEYS_OFFSET + measureKeyBytes(key.firstKey) + measureKeyBytes(key.secondKey) + cellBytes + TRAILER_BYTES;
+    }
+
+    /** Writes all of a row except its cell, and returns the cell's address. */
+    static long writeRow(long row, int rowBytes, TrieKey key) {
+        int firstKeyBytes = measureKeyBytes(key.firstKey);
+        int secondKeyBytes = measureKeyBytes(key.secondKey);
+        long end = row + rowBytes;
+        long secondKeyAddress = row + KEYS_OFFSET + firstKeyBytes;
+        setUnsignedShort(row, (secondKeyBytes << KEY_LENGTH_BITS | firstKeyBytes) << Byte.SIZE | key.tableId);
+        writeKey(row + KEYS_OFFSET, end, key.firstKey);
+        writeKey(secondKeyAddress, end, key.secondKey);
+        setUnsignedByte(end - TRAILER_BYTES, rowBytes);
+        return secondKeyAddress + secondKeyBytes;
+    }
+
+    /** Returns the row that ends at address. */
+    static long getPreviousRow(long address) {
+        return address - getUnsignedByte(address - TRAILER_BYTES);
+    }
+
+    static long getNextRow(long row) {
+        long cell = getCell(row);
+        return cell + Cell.getBytes(cell) + TRAILER_BYTES;
+    }
+
+    static long getCell(long row) {
+        return row + KEYS_OFFSET + getFirstKeyBytes(row) + getSecondKeyBytes(row);
+    }
+
+    /** Stores the row's key in key, and returns that. */
+    static TrieKey loadKey(long row, TrieKey key) {
+        return key.setKey(getUnsignedByte(row), getFirstKey(row), getSecondKey(row));
+    }
+
+    static int compareKey(long row, TrieKey key) {
+        int tableId = getUnsignedByte(row);
+        if (tableId != key.tableId) {
+            return tableId - key.tableId;
+        }
+        long firstKey = getFirstKey(row);
+        return firstKey != key.firstKey
+                ? Long.compare(firstKey, key.firstKey)
+                : Long.compare(getSecondKey(row), key.secondKey);
+    }
+
+    static long getSecondKey(long row) {
+        return readKey(row + KEYS_OFFSET + getFirstKeyBytes(row), getSecondKeyBytes(row));
+    }
+
+    private static long getFirstKey(long row) {
+        return readKey(row + KEYS_OFFSET, getFirstKeyBytes(row));
+    }
+
+    private static int getFirstKeyBytes(long row) {
+        return getUnsignedByte(row + KEY_LENGTHS_OFFSET) & ((1 << KEY_LENGTH_BITS) - 1);
+    }
+
+    private static int getSecondKeyBytes(long row) {
+        return getUnsignedByte(row + KEY_LENGTHS_OFFSET) >>> KEY_LENGTH_BITS;
+    }
+
+    private static int measureKeyBytes(long key) {
+        return (Long.SIZE + Byte.SIZE - Long.numberOfLeadingZeros(key ^ (key >> (Long.SIZE - 1)))) >>> 3;
+    }
+
+    /** The load can pass the end of the block, which {@link BlockAllocator} allows. */
+    private static long readKey(long address, int byteCount) {
+        int unusedBits = Long.SIZE - byteCount * Byte.SIZE;
+        return getLong(address) << unusedBits >> unusedBits;
+    }
+
+    /** Also overwrites later bytes of the row, which ends at rowEnd. */
+    private static void writeKey(long address, long rowEnd, long key) {
+        if (rowEnd - address >= Long.BYTES) {
+            setLong(address, key);
+        } else {
+            for (int index = 0; index < rowEnd - address; index++) {
+                setUnsignedByte(address + index, (int) (key >> (index * Byte.SIZE)));
             }
         }
-        return ~low;
     }
 
-    /** Adds a row with an uninitialized payload and returns its slot. The leaf must have enough free bytes. */
-    static long insertRow(long leaf, int index, int tableId, long firstKey, long secondKey, int valueLength) {
-        int rowCount = getRowCount(leaf);
-        long slot = getSlot(leaf, index);
-        if (index < rowCount) {
-            copyBytes(slot, slot + SLOT_BYTES, (long) (rowCount - index) * SLOT_BYTES);
-        }
-        setUnsignedShort(leaf + ROW_COUNT_OFFSET, rowCount + 1);
-        setDescriptor(slot, tableId, valueLength, growHeap(leaf, getPayloadBytes(valueLength)));
-        setLong(slot + FIRST_KEY_OFFSET, firstKey);
-        setLong(slot + SECOND_KEY_OFFSET, secondKey);
-        return slot;
-    }
-
-    /**
-     * Gives a row an uninitialized payload for valueLength, or changes nothing and returns false if it does not fit.
-     */
-    static boolean tryResizeRow(long leaf, long slot, int valueLength) {
-        int oldBytes = getPayloadBytes(getLengthCode(slot));
-        int newBytes = getPayloadBytes(valueLength);
-        int distance = getDistance(slot);
-        if (newBytes <= oldBytes) {
-            addGarbage(leaf, oldBytes - newBytes);
-        } else if (newBytes <= getFreeBytes(leaf)) {
-            addGarbage(leaf, oldBytes);
-            distance = growHeap(leaf, newBytes);
-        } else {
-            return false;
-        }
-        setDescriptor(slot, getTableId(slot), valueLength, distance);
-        return true;
-    }
-
-    static void removeRow(long leaf, int index) {
-        int rowCount = getRowCount(leaf) - 1;
-        long slot = getSlot(leaf, index);
-        addGarbage(leaf, getPayloadBytes(getLengthCode(slot)));
-        copyBytes(slot + SLOT_BYTES, slot, (long) (rowCount - index) * SLOT_BYTES);
-        setUnsignedShort(leaf + ROW_COUNT_OFFSET, rowCount);
-    }
-
-    /** Copies the rows from fromIndex to toIndex, exclusive, into an empty leaf, without garbage. */
-    static void copyRows(long source, int fromIndex, int toIndex, long target) {
-        int rowCount = toIndex - fromIndex;
-        setUnsignedShort(target + ROW_COUNT_OFFSET, rowCount);
-        copyBytes(getSlot(source, fromIndex), getSlot(target, 0), (long) rowCount * SLOT_BYTES);
-        long sourceEnd = source + getCapacity(source);
-        long targetEnd = target + getCapacity(target);
-        if (rowCount == getRowCount(source) && getGarbageBytes(source) == 0) {
-            int heapBytes = growHeap(target, getHeapBytes(source));
-            copyBytes(sourceEnd - heapBytes, targetEnd - heapBytes, heapBytes);
-            return;
-        }
-        for (int index = 0; index < rowCount; index++) {
-            long slot = getSlot(target, index);
-            int lengthCode = getLengthCode(slot);
-            int distance = growHeap(target, getPayloadBytes(lengthCode));
-            copyBytes(sourceEnd - getDistance(slot), targetEnd - distance, getPayloadBytes(lengthCode));
-            setDescriptor(slot, getTableId(slot), lengthCode, distance);
-        }
-    }
-
-    static int compareKey(long slot, int tableId, long firstKey, long secondKey) {
-        int slotTableId = getTableId(slot);
-        if (slotTableId != tableId) {
-            return slotTableId - tableId;
-        }
-        long slotFirstKey = getFirstKey(slot);
-        return slotFirstKey != firstKey
-                ? Long.compare(slotFirstKey, firstKey)
-                : Long.compare(getSecondKey(slot), secondKey);
-    }
-
-    private static int getHeapBytes(long leaf) {
-        return getUnsignedShort(leaf + HEAP_BYTES_OFFSET);
-    }
-
-    /** Returns the distance from the added bytes to the leaf's end. */
-    private static int growHeap(long leaf, int byteCount) {
-        int heapBytes = getHeapBytes(leaf) + byteCount;
-        setUnsignedShort(leaf + HEAP_BYTES_OFFSET, heapBytes);
-        return heapBytes;
-    }
-
-    private static void addGarbage(long leaf, int byteCount) {
-        setUnsignedShort(leaf + GARBAGE_BYTES_OFFSET, getGarbageBytes(leaf) + byteCount);
-    }
-
-    private static int getLengthCode(long slot) {
-        return getInt(slot) >>> LENGTH_SHIFT & 0xFF;
-    }
-
-    private static int getDistance(long slot) {
-        return getInt(slot) >>> DISTANCE_SHIFT;
-    }
-
-    private static long getPayload(long leaf, long slot) {
-        return leaf + getCapacity(leaf) - getDistance(slot);
-    }
-
-    private static void setDescriptor(long slot, int tableId, int valueLength, int distance) {
-        setInt(slot, tableId | Math.min(valueLength, EXTERNAL) << LENGTH_SHIFT | distance << DISTANCE_SHIFT);
+    private static long packLeaf(long address, int capacity, int usedBytes) {
+        return Subtree.LEAF_TAG
+                | (long) (capacity / CACHE_LINE_BYTES) << LINE_COUNT_SHIFT
+                | (long) usedBytes << USED_SHIFT
+                | address;
     }
 }

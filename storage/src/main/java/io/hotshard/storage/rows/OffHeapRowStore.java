@@ -5,13 +5,15 @@ import static io.hotshard.storage.NativeMemory.NULL;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.storage.NativeAllocator;
 import io.hotshard.storage.NativeMemory;
+import io.hotshard.storage.rows.RowStore.RowVisitor;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link RowStore} in native memory. The {@link PartitionIndex} has one {@link PartitionEntry} per partition, which holds
- * one short row itself. As a partition grows, its other rows are in one {@link Leaf}, and then under a {@link LeafIndex}.
- * No operation moves more than a few small blocks per tree level, so growth causes no pause.
+ * one short row itself. The partition's other rows are in a radix trie of {@link TrieNode}s, with sparse keys in
+ * {@link Leaf} blocks and consecutive keys in {@link DensePage}s. No operation moves more than a few small blocks, so
+ * growth causes no pause.
  *
  * <p>An empty store holds no native memory. After an OutOfMemoryError, only {@link #close} is safe.
  */
@@ -22,12 +24,12 @@ public final class OffHeapRowStore implements RowStore {
     }
 
     private final BlockAllocator allocator = new BlockAllocator();
-    private final PartitionIndex partitionIndex = new PartitionIndex(allocator);
-    private final LeafIndex leafIndex = new LeafIndex(allocator);
-    private final RowCursor cursor = new RowCursor(partitionIndex, leafIndex);
-    private final LeafResizer resizer = new LeafResizer(allocator, leafIndex, cursor);
-    private final RowScanner scanner = new RowScanner(partitionIndex, leafIndex);
-    private final RowPrefetcher prefetcher = new RowPrefetcher(partitionIndex);
+    private final PartitionIndex partitions = new PartitionIndex(allocator);
+    private final DensityTracker densities = new DensityTracker();
+    private final RowCursor cursor = new RowCursor();
+    private final TrieEditor editor = new TrieEditor(allocator, densities, cursor);
+    private final RowPrefetcher prefetcher = new RowPrefetcher(partitions);
+    private long rowCount;
     private boolean isClosed;
 
     public OffHeapRowStore() {}
@@ -35,24 +37,22 @@ public final class OffHeapRowStore implements RowStore {
     /** Returns a loader for this store, which must be empty, and unused until the loader has finished. */
     public RowLoader startLoading() {
         checkAccess(0);
-        if (getRowCount() != 0) {
-            throw new IllegalStateException("cannot load into a store with rowCount=" + getRowCount());
+        if (rowCount != 0) {
+            throw new IllegalStateException("cannot load into a store with rowCount=" + rowCount);
         }
-        return new RowLoader(allocator, partitionIndex, leafIndex, resizer);
+        return new RowLoader(this, allocator, partitions);
+    }
+
+    void setRowCount(long loadedRowCount) {
+        rowCount = loadedRowCount;
     }
 
     @Override
     public int get(long partitionHash, int tableId, long firstKey, long secondKey, ByteWriter output) {
         checkAccess(tableId);
-        long entry = cursor.seekPartition(partitionHash);
-        if (entry == NULL) {
-            return ABSENT;
-        }
-        if (PartitionEntry.hasInlineKey(entry, tableId, firstKey, secondKey)) {
-            return readInlineRow(entry, output);
-        }
-        int index = cursor.seekRow(tableId, firstKey, secondKey);
-        return index < 0 ? ABSENT : readRow(cursor.getLeaf(), index, output);
+        long entry = partitions.findEntry(partitionHash);
+        long cell = entry == NULL ? NULL : findCell(entry, tableId, firstKey, secondKey);
+        return cell == NULL ? ABSENT : Cell.readValue(cell, output);
     }
 
     @Override
@@ -67,59 +67,57 @@ public final class OffHeapRowStore implements RowStore {
             @Nullable ByteWriter previousValue) {
         checkAccess(tableId);
         checkValue(value, offset, length);
-        long entry = cursor.seekOrInsertPartition(partitionHash);
-        if (PartitionEntry.hasInlineKey(entry, tableId, firstKey, secondKey)) {
-            int previousLength = readInlineRow(entry, previousValue);
-            replaceInlineValue(entry, tableId, value, offset, length);
-            return previousLength;
+        long entry = partitions.findEntry(partitionHash);
+        if (entry == NULL) {
+            entry = partitions.insertPartition(partitionHash);
         }
-        int index = cursor.seekRow(tableId, firstKey, secondKey);
-        if (index >= 0) {
-            int previousLength = readRow(cursor.getLeaf(), index, previousValue);
-            replaceValue(index, previousLength, value, offset, length);
-            return previousLength;
-        }
-        if (PartitionEntry.canInline(firstKey, secondKey, length) && !PartitionEntry.hasInlineRow(entry)) {
-            PartitionEntry.setInlineRow(entry, tableId, value, offset, length);
+        long cell = findCell(entry, tableId, firstKey, secondKey);
+        int previousLength = ABSENT;
+        if (cell == NULL) {
+            rowCount++;
+            cell = PartitionEntry.canInline(entry, firstKey, secondKey, length)
+                    ? PartitionEntry.insertInlineCell(entry, tableId)
+                    : editor.insertCell(Cell.measureBytes(length));
         } else {
-            insertRow(~index, tableId, firstKey, secondKey, value, offset, length);
+            previousLength = Cell.readValue(cell, previousValue);
+            if (length == previousLength) {
+                NativeMemory.writeBytes(Cell.getValueAddress(cell, length), value, offset, length);
+                return length;
+            }
+            Cell.freeValue(allocator, cell, previousLength);
+            cell = resizeCell(entry, cell, length);
         }
-        resizer.addToRowCount(tableId, 1);
-        return ABSENT;
+        Cell.writeValue(allocator, cell, value, offset, length);
+        return previousLength;
     }
 
     @Override
     public int delete(
             long partitionHash, int tableId, long firstKey, long secondKey, @Nullable ByteWriter previousValue) {
         checkAccess(tableId);
-        long entry = cursor.seekPartition(partitionHash);
-        if (entry == NULL) {
+        long entry = partitions.findEntry(partitionHash);
+        long cell = entry == NULL ? NULL : findCell(entry, tableId, firstKey, secondKey);
+        if (cell == NULL) {
             return ABSENT;
         }
-        int previousLength;
-        if (PartitionEntry.hasInlineKey(entry, tableId, firstKey, secondKey)) {
-            previousLength = readInlineRow(entry, previousValue);
+        int previousLength = Cell.readValue(cell, previousValue);
+        Cell.freeValue(allocator, cell, previousLength);
+        if (cell == PartitionEntry.getInlineCell(entry)) {
             PartitionEntry.removeInlineRow(entry);
         } else {
-            int index = cursor.seekRow(tableId, firstKey, secondKey);
-            if (index < 0) {
-                return ABSENT;
-            }
-            long leaf = cursor.getLeaf();
-            previousLength = readRow(leaf, index, previousValue);
-            freeExternalValue(leaf, Leaf.getSlot(leaf, index), previousLength);
-            Leaf.removeRow(leaf, index);
-            resizer.releaseSpace(tableId, firstKey, secondKey);
+            editor.removeCell(cell);
         }
-        resizer.addToRowCount(tableId, -1);
-        cursor.removePartitionIfEmpty();
+        rowCount--;
+        if (!PartitionEntry.hasRows(entry)) {
+            partitions.removePartition(entry);
+        }
         return previousLength;
     }
 
     @Override
     public void queuePrefetch(long partitionHash, int tableId, long firstKey, long secondKey) {
         checkAccess(tableId);
-        if (!cursor.isLeafCached(partitionHash, tableId, firstKey, secondKey)) {
+        if (!densities.continuesSequence(partitionHash, tableId, firstKey)) {
             prefetcher.addKey(partitionHash, tableId, firstKey, secondKey);
         }
     }
@@ -133,21 +131,22 @@ public final class OffHeapRowStore implements RowStore {
     @Override
     public void scanPartition(long partitionHash, int tableId, long firstKey, long secondKey, RowVisitor visitor) {
         checkAccess(tableId);
-        long entry = cursor.seekPartition(partitionHash);
+        long entry = partitions.findEntry(partitionHash);
         if (entry != NULL) {
-            scanner.scanTables(entry, tableId, firstKey, secondKey, tableId, visitor);
+            new RowScan(tableId, firstKey, secondKey, tableId, visitor).scanPartition(entry, true);
         }
     }
 
     @Override
     public void scanAll(long partitionHash, int tableId, long firstKey, long secondKey, RowVisitor visitor) {
         checkAccess(tableId);
-        scanner.scanAll(partitionHash, tableId, firstKey, secondKey, visitor);
+        new RowScan(tableId, firstKey, secondKey, TrieKey.MAX_TABLE_ID, visitor)
+                .scanPartitions(partitions, partitionHash);
     }
 
     @Override
     public long getRowCount() {
-        return isClosed ? 0 : resizer.getRowCount();
+        return rowCount;
     }
 
     @Override
@@ -158,66 +157,30 @@ public final class OffHeapRowStore implements RowStore {
     @Override
     public void close() {
         isClosed = true;
+        rowCount = 0;
         allocator.close();
     }
 
-    private void replaceInlineValue(long entry, int tableId, byte[] value, int offset, int length) {
-        if (PartitionEntry.canInline(0, 0, length)) {
-            PartitionEntry.setInlineRow(entry, tableId, value, offset, length);
-        } else {
-            PartitionEntry.removeInlineRow(entry);
-            insertRow(~cursor.seekRow(tableId, 0, 0), tableId, 0, 0, value, offset, length);
+    /** Returns the row's cell or NULL. Unless the row is inline, this also moves the cursor to it. */
+    private long findCell(long entry, int tableId, long firstKey, long secondKey) {
+        if (PartitionEntry.hasInlineKey(entry, tableId, firstKey, secondKey)) {
+            return PartitionEntry.getInlineCell(entry);
         }
+        cursor.key.setKey(tableId, firstKey, secondKey);
+        return cursor.seekRow(entry);
     }
 
-    private void insertRow(
-            int index, int tableId, long firstKey, long secondKey, byte[] value, int offset, int length) {
-        int reservedIndex = resizer.reserveSpace(index, Leaf.getRowBytes(length), tableId, firstKey, secondKey);
-        long leaf = cursor.getLeaf();
-        long slot = Leaf.insertRow(leaf, reservedIndex, tableId, firstKey, secondKey, length);
-        resizer.writeValue(leaf, slot, value, offset, length);
-    }
-
-    private void replaceValue(int index, int previousLength, byte[] value, int offset, int length) {
-        long leaf = cursor.getLeaf();
-        long slot = Leaf.getSlot(leaf, index);
-        if (length == previousLength) {
-            NativeMemory.writeBytes(Leaf.getValueAddress(leaf, slot), value, offset, length);
-            return;
+    /** Returns an uninitialized cell for length bytes, in place of the one that {@link #findCell} returned. */
+    private long resizeCell(long entry, long cell, int length) {
+        if (cell != PartitionEntry.getInlineCell(entry)) {
+            return editor.resizeCell(cell, Cell.measureBytes(length));
         }
-        freeExternalValue(leaf, slot, previousLength);
-        if (Leaf.tryResizeRow(leaf, slot, length)) {
-            resizer.writeValue(leaf, slot, value, offset, length);
-            return;
+        if (PartitionEntry.fitsInline(length)) {
+            return cell;
         }
-        int tableId = Leaf.getTableId(slot);
-        long firstKey = Leaf.getFirstKey(slot);
-        long secondKey = Leaf.getSecondKey(slot);
-        Leaf.removeRow(leaf, index);
-        insertRow(index, tableId, firstKey, secondKey, value, offset, length);
-    }
-
-    private void freeExternalValue(long leaf, long slot, int length) {
-        if (Leaf.isExternal(length)) {
-            allocator.free(Leaf.getValueAddress(leaf, slot), length);
-        }
-    }
-
-    private static int readInlineRow(long entry, @Nullable ByteWriter output) {
-        return readValue(PartitionEntry.getInlineValueAddress(entry), PartitionEntry.getInlineLength(entry), output);
-    }
-
-    private static int readRow(long leaf, int index, @Nullable ByteWriter output) {
-        long slot = Leaf.getSlot(leaf, index);
-        return readValue(Leaf.getValueAddress(leaf, slot), Leaf.getValueLength(leaf, slot), output);
-    }
-
-    private static int readValue(long address, int length, @Nullable ByteWriter output) {
-        if (output != null) {
-            int offset = output.reserveBytes(length);
-            NativeMemory.readBytes(address, output.getArray(), offset, length);
-        }
-        return length;
+        PartitionEntry.removeInlineRow(entry);
+        findCell(entry, PartitionEntry.getInlineTableId(entry), 0, 0);
+        return editor.insertCell(Cell.measureBytes(length));
     }
 
     private void checkAccess(int tableId) {
@@ -228,8 +191,8 @@ public final class OffHeapRowStore implements RowStore {
     }
 
     static void checkTableId(int tableId) {
-        if (tableId < 0 || tableId > RowScanner.MAX_TABLE_ID) {
-            throw new IllegalArgumentException("tableId=" + tableId + " is outside 0.." + RowScanner.MAX_TABLE_ID);
+        if (tableId < 0 || tableId > TrieKey.MAX_TABLE_ID) {
+            throw new IllegalArgumentException("tableId=" + tableId + " is outside 0.." + TrieKey.MAX_TABLE_ID);
         }
     }
 

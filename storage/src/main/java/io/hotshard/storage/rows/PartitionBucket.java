@@ -1,6 +1,6 @@
 package io.hotshard.storage.rows;
 
-import static io.hotshard.storage.NativeMemory.NULL;
+import static io.hotshard.storage.NativeMemory.CACHE_LINE_BYTES;
 
 /**
  * Operates on a small hash table of {@link PartitionEntry}s whose hashes share a prefix, with linear probing. The bits
@@ -11,7 +11,7 @@ import static io.hotshard.storage.NativeMemory.NULL;
  * </pre>
  */
 final class PartitionBucket {
-    static final int MAX_CAPACITY = BlockAllocator.MAX_SMALL_BYTES / PartitionEntry.BYTES;
+    static final int MAX_CAPACITY = 128;
     static final int MAX_ENTRY_COUNT = getEntryLimit(MAX_CAPACITY);
 
     private static final int CAPACITY_SHIFT = BlockAllocator.ADDRESS_BITS;
@@ -24,7 +24,7 @@ final class PartitionBucket {
         int byteCount = BlockAllocator.roundUpSize(Math.min(2 * entryCount, MAX_CAPACITY) * PartitionEntry.BYTES);
         long bucket = (long) (byteCount / PartitionEntry.BYTES) << CAPACITY_SHIFT | allocator.allocate(byteCount);
         for (long entry = getStart(bucket); entry < getEnd(bucket); entry += PartitionEntry.BYTES) {
-            PartitionEntry.setRootWord(entry, NULL);
+            PartitionEntry.markVacant(entry);
         }
         return bucket;
     }
@@ -72,7 +72,7 @@ final class PartitionBucket {
     static long prefetchProbe(long bucket, long homeEntry) {
         long lastEntry = getEnd(bucket) - PartitionEntry.BYTES;
         return PartitionEntry.getHash(homeEntry)
-                + PartitionEntry.getHash(Math.min(homeEntry + Leaf.CACHE_LINE_BYTES, lastEntry));
+                + PartitionEntry.getHash(Math.min(homeEntry + CACHE_LINE_BYTES, lastEntry));
     }
 
     private static long getNextEntry(long bucket, long entry) {
@@ -97,7 +97,7 @@ final class PartitionBucket {
                 gap = entry;
             }
         }
-        PartitionEntry.setRootWord(gap, NULL);
+        PartitionEntry.markVacant(gap);
     }
 
     /** Stores the entries whose hash is at least minHash in ascending order, and returns their number. */

@@ -2,36 +2,33 @@ package io.hotshard.storage.rows;
 
 import static io.hotshard.storage.NativeMemory.NULL;
 import static io.hotshard.storage.NativeMemory.getLong;
-import static io.hotshard.storage.NativeMemory.getUnsignedShort;
+import static io.hotshard.storage.NativeMemory.getUnsignedByte;
 import static io.hotshard.storage.NativeMemory.setLong;
-import static io.hotshard.storage.NativeMemory.setUnsignedShort;
-
-import io.hotshard.storage.NativeMemory;
+import static io.hotshard.storage.NativeMemory.setUnsignedByte;
 
 /**
  * The layout of a partition's entry in the {@link PartitionIndex}, which fills half a cache line.
  *
  * <pre>
- * entry: | rootWord i64 | partitionHash i64 | inline value: 14 bytes | tableId u8 | inline length + 1, or 0: u8 |
+ * entry: | root: a {@link Subtree} word | partitionHash i64 | tableId u8 | {@link Cell} or NO_CELL: 15 bytes |
  * </pre>
  *
  * The entry can hold one short row with the key (0, 0), such as a wallet, so that this row costs a single cache miss. The
- * root word leads to all other rows: it is NO_LEAF, a reference to one {@link Leaf}, or the root of a {@link LeafIndex}.
- * It is NULL only in a vacant entry.
+ * root leads to all other rows. It is NULL only in a vacant entry.
  */
 final class PartitionEntry {
     static final int BYTES = 32;
-    static final long NO_LEAF = -1;
 
     private static final int HASH_OFFSET = 8;
-    private static final int VALUE_OFFSET = 16;
-    private static final int DESCRIPTOR_OFFSET = 30;
-    private static final int MAX_VALUE_BYTES = DESCRIPTOR_OFFSET - VALUE_OFFSET;
+    private static final int TABLE_ID_OFFSET = 16;
+    private static final int CELL_OFFSET = 17;
+    private static final int MAX_VALUE_BYTES = BYTES - CELL_OFFSET - Cell.measureBytes(0);
+    private static final int NO_CELL = 254;
 
     private PartitionEntry() {}
 
     static void initialize(long entry, long partitionHash) {
-        setLong(entry, NO_LEAF);
+        setLong(entry, Subtree.EMPTY);
         setLong(entry + HASH_OFFSET, partitionHash);
         removeInlineRow(entry);
     }
@@ -46,24 +43,32 @@ final class PartitionEntry {
         return getLong(entry) == NULL;
     }
 
-    static long getRootWord(long entry) {
-        return getLong(entry);
+    static void markVacant(long entry) {
+        setLong(entry, NULL);
     }
 
-    static void setRootWord(long entry, long rootWord) {
-        setLong(entry, rootWord);
+    static boolean hasRows(long entry) {
+        return hasInlineRow(entry) || getRoot(entry) != Subtree.EMPTY;
+    }
+
+    static long getRoot(long entry) {
+        return getLong(entry);
     }
 
     static long getHash(long entry) {
         return getLong(entry + HASH_OFFSET);
     }
 
-    static boolean canInline(long firstKey, long secondKey, int length) {
-        return (firstKey | secondKey) == 0 && length <= MAX_VALUE_BYTES;
+    static boolean canInline(long entry, long firstKey, long secondKey, int length) {
+        return (firstKey | secondKey) == 0 && fitsInline(length) && !hasInlineRow(entry);
+    }
+
+    static boolean fitsInline(int length) {
+        return length <= MAX_VALUE_BYTES;
     }
 
     static boolean hasInlineRow(long entry) {
-        return getInlineLength(entry) >= 0;
+        return getUnsignedByte(entry + CELL_OFFSET) != NO_CELL;
     }
 
     static boolean hasInlineKey(long entry, int tableId, long firstKey, long secondKey) {
@@ -71,23 +76,20 @@ final class PartitionEntry {
     }
 
     static int getInlineTableId(long entry) {
-        return getUnsignedShort(entry + DESCRIPTOR_OFFSET) & 0xFF;
+        return getUnsignedByte(entry + TABLE_ID_OFFSET);
     }
 
-    static int getInlineLength(long entry) {
-        return (getUnsignedShort(entry + DESCRIPTOR_OFFSET) >>> Byte.SIZE) - 1;
+    static long getInlineCell(long entry) {
+        return entry + CELL_OFFSET;
     }
 
-    static long getInlineValueAddress(long entry) {
-        return entry + VALUE_OFFSET;
-    }
-
-    static void setInlineRow(long entry, int tableId, byte[] value, int offset, int length) {
-        NativeMemory.writeBytes(entry + VALUE_OFFSET, value, offset, length);
-        setUnsignedShort(entry + DESCRIPTOR_OFFSET, (length + 1) << Byte.SIZE | tableId);
+    /** Returns the uninitialized cell of a new inline row. */
+    static long insertInlineCell(long entry, int tableId) {
+        setUnsignedByte(entry + TABLE_ID_OFFSET, tableId);
+        return getInlineCell(entry);
     }
 
     static void removeInlineRow(long entry) {
-        setUnsignedShort(entry + DESCRIPTOR_OFFSET, 0);
+        setUnsignedByte(entry + CELL_OFFSET, NO_CELL);
     }
 }

@@ -3,29 +3,27 @@ package io.hotshard.storage.rows;
 import static io.hotshard.storage.NativeMemory.NULL;
 
 /**
- * Fills an empty store from rows in ascending key order. It collects each leaf in a staging block and copies it once,
- * whereas a put would search for every row and reallocate its leaf as it grows.
+ * Fills an empty store from rows in ascending key order. Unlike a put, it searches for no row, and does not reallocate a
+ * leaf as it grows.
  */
 public final class RowLoader {
+    private final OffHeapRowStore store;
     private final BlockAllocator allocator;
-    private final PartitionIndex partitionIndex;
-    private final LeafIndex leafIndex;
-    private final LeafResizer resizer;
-    private final long stagingLeaf;
+    private final PartitionIndex partitions;
+    private final RowCursor cursor = new RowCursor();
+    private final TrieEditor editor;
 
-    /** The entry of the previous row's partition, or NULL, and that row's key. */
-    private long partitionEntry = NULL;
+    /** The entry of the previous row's partition, or NULL. The cursor has that row's key. */
+    private long entry = NULL;
 
-    private int previousTableId;
-    private long previousFirstKey;
-    private long previousSecondKey;
+    private long rowCount;
 
-    RowLoader(BlockAllocator allocator, PartitionIndex partitionIndex, LeafIndex leafIndex, LeafResizer resizer) {
+    RowLoader(OffHeapRowStore store, BlockAllocator allocator, PartitionIndex partitions) {
+        this.store = store;
         this.allocator = allocator;
-        this.partitionIndex = partitionIndex;
-        this.leafIndex = leafIndex;
-        this.resizer = resizer;
-        this.stagingLeaf = resizer.allocateLeaf(Leaf.MAX_BYTES);
+        this.partitions = partitions;
+        this.editor = new TrieEditor(allocator, new DensityTracker(), cursor);
+        editor.preallocateLeaves();
     }
 
     /** Adds a row whose key follows that of the previous row. */
@@ -33,63 +31,44 @@ public final class RowLoader {
             long partitionHash, int tableId, long firstKey, long secondKey, byte[] value, int offset, int length) {
         OffHeapRowStore.checkTableId(tableId);
         OffHeapRowStore.checkValue(value, offset, length);
-        checkOrder(partitionHash, tableId, firstKey, secondKey);
-        if (partitionEntry == NULL || partitionHash != PartitionEntry.getHash(partitionEntry)) {
-            finishLeaf();
-            partitionEntry = partitionIndex.insertPartition(partitionHash);
+        boolean startsPartition = entry == NULL || partitionHash > PartitionEntry.getHash(entry);
+        if (!startsPartition) {
+            checkOrder(partitionHash, tableId, firstKey, secondKey);
         }
-        resizer.addToRowCount(tableId, 1);
-        if (PartitionEntry.canInline(firstKey, secondKey, length) && !PartitionEntry.hasInlineRow(partitionEntry)) {
-            PartitionEntry.setInlineRow(partitionEntry, tableId, value, offset, length);
-            return;
+        cursor.key.setKey(tableId, firstKey, secondKey);
+        if (startsPartition) {
+            finishPartition();
+            entry = partitions.insertPartition(partitionHash);
+            cursor.seekRow(entry);
         }
-        if (Leaf.getFreeBytes(stagingLeaf) < Leaf.getRowBytes(length)) {
-            finishLeaf();
-        }
-        long slot = Leaf.insertRow(stagingLeaf, Leaf.getRowCount(stagingLeaf), tableId, firstKey, secondKey, length);
-        resizer.writeValue(stagingLeaf, slot, value, offset, length);
+        cursor.seekAfterLastRow();
+        long cell = PartitionEntry.canInline(entry, firstKey, secondKey, length)
+                ? PartitionEntry.insertInlineCell(entry, tableId)
+                : editor.insertCell(Cell.measureBytes(length));
+        Cell.writeValue(allocator, cell, value, offset, length);
+        rowCount++;
     }
 
     /** Makes the store usable, and this loader unusable. */
     public void finishLoading() {
-        finishLeaf();
-        allocator.free(stagingLeaf, Leaf.MAX_BYTES);
+        finishPartition();
+        store.setRowCount(rowCount);
+    }
+
+    private void finishPartition() {
+        if (entry != NULL) {
+            editor.trimLeaf();
+        }
     }
 
     private void checkOrder(long partitionHash, int tableId, long firstKey, long secondKey) {
-        boolean isLaterKey = tableId != previousTableId
-                ? tableId > previousTableId
-                : firstKey != previousFirstKey ? firstKey > previousFirstKey : secondKey > previousSecondKey;
-        int hashOrder =
-                partitionEntry == NULL ? 1 : Long.compare(partitionHash, PartitionEntry.getHash(partitionEntry));
-        if (hashOrder < 0 || (hashOrder == 0 && !isLaterKey)) {
+        TrieKey previous = cursor.key;
+        boolean isLaterKey = tableId != previous.tableId
+                ? tableId > previous.tableId
+                : firstKey != previous.firstKey ? firstKey > previous.firstKey : secondKey > previous.secondKey;
+        if (!isLaterKey || partitionHash != PartitionEntry.getHash(entry)) {
             throw new IllegalStateException("the row with partitionHash=" + partitionHash + " tableId=" + tableId
                     + " firstKey=" + firstKey + " secondKey=" + secondKey + " does not follow the previous row");
         }
-        previousTableId = tableId;
-        previousFirstKey = firstKey;
-        previousSecondKey = secondKey;
-    }
-
-    private void finishLeaf() {
-        if (Leaf.getRowCount(stagingLeaf) == 0) {
-            return;
-        }
-        long leaf = resizer.allocateLeaf(Leaf.getLiveBytes(stagingLeaf) - Leaf.HEADER_BYTES);
-        Leaf.copyRows(stagingLeaf, 0, Leaf.getRowCount(stagingLeaf), leaf);
-        Leaf.initialize(stagingLeaf, Leaf.MAX_BYTES);
-        long reference = Leaf.packReference(leaf);
-        long slot = Leaf.getSlot(leaf, 0);
-        long rootWord = PartitionEntry.getRootWord(partitionEntry);
-        PartitionEntry.setRootWord(
-                partitionEntry,
-                rootWord == PartitionEntry.NO_LEAF
-                        ? reference
-                        : leafIndex.insertLeaf(
-                                rootWord,
-                                reference,
-                                Leaf.getTableId(slot),
-                                Leaf.getFirstKey(slot),
-                                Leaf.getSecondKey(slot)));
     }
 }

@@ -1,87 +1,157 @@
 package io.hotshard.storage.rows;
 
+import static io.hotshard.storage.NativeMemory.CACHE_LINE_BYTES;
 import static io.hotshard.storage.NativeMemory.NULL;
 import static io.hotshard.storage.NativeMemory.getLong;
+import static io.hotshard.storage.NativeMemory.getUnsignedByte;
+
+import io.hotshard.storage.NativeMemory;
+import java.util.Arrays;
 
 /**
- * Loads the rows of a group of keys into the processor's cache. Finding a cold row takes one to five dependent cache
- * misses. Here all keys descend one level at a time, with the loads that miss in loops of their own, so the processor
+ * Loads the rows of a group of keys into the processor's cache. Finding a cold row takes one to four dependent cache
+ * misses. Here all keys take each step together, in a short loop that does not branch on what it loads, so the processor
  * overlaps the misses of different keys.
  */
 final class RowPrefetcher {
+    /** With this tableId, a key stands for the row with the key (0, 0) and for an append. */
+    static final int UNKNOWN_TABLE_ID = 0;
+
     private static final int MAX_KEY_COUNT = PartitionIndex.MAX_GROUP_SIZE;
 
-    private final PartitionIndex partitionIndex;
-    private final long[] partitionHashes = new long[MAX_KEY_COUNT];
-    private final int[] tableIds = new int[MAX_KEY_COUNT];
-    private final long[] firstKeys = new long[MAX_KEY_COUNT];
-    private final long[] secondKeys = new long[MAX_KEY_COUNT];
-    /** The partition's entry, and then the node or the leaf that a search has reached. NULL once it has ended. */
-    private final long[] positions = new long[MAX_KEY_COUNT];
+    /** The lines of a leaf that {@link #loadLeafEnds} covers. */
+    private static final int SHORT_LEAF_BYTES = 3 * CACHE_LINE_BYTES;
 
+    private final PartitionIndex partitions;
+    private final long[] partitionHashes = new long[MAX_KEY_COUNT];
+    private final TrieKey[] keys = new TrieKey[MAX_KEY_COUNT];
+    private final long[] entries = new long[MAX_KEY_COUNT];
+
+    /** The subtree that each unfinished search has reached, and the index of its key. */
+    private final long[] subtrees = new long[MAX_KEY_COUNT];
+
+    private final int[] keyIndexes = new int[MAX_KEY_COUNT];
     private int keyCount;
 
     /** Written so that the compiler keeps the prefetching loads. */
     @SuppressWarnings("UnusedVariable")
     private int prefetchSink;
 
-    RowPrefetcher(PartitionIndex partitionIndex) {
-        this.partitionIndex = partitionIndex;
+    RowPrefetcher(PartitionIndex partitions) {
+        this.partitions = partitions;
+        Arrays.setAll(keys, _ -> new TrieKey());
     }
 
     void addKey(long partitionHash, int tableId, long firstKey, long secondKey) {
-        partitionHashes[keyCount] = partitionHash;
-        tableIds[keyCount] = tableId;
-        firstKeys[keyCount] = firstKey;
-        secondKeys[keyCount] = secondKey;
-        if (++keyCount == MAX_KEY_COUNT) {
+        int index = keyCount;
+        if (index > 0 && partitionHashes[index - 1] == partitionHash && isProbablyInline(keys[index - 1])) {
+            // The search for the new key passes through the entry.
+            index--;
+        } else if (index == MAX_KEY_COUNT) {
             loadRows();
+            index = 0;
         }
+        partitionHashes[index] = partitionHash;
+        keys[index].setKey(tableId, firstKey, secondKey);
+        keyCount = index + 1;
     }
 
     void loadRows() {
         // A single key has no other key's misses to overlap with.
         if (keyCount > 1) {
-            partitionIndex.findEntries(partitionHashes, keyCount, positions);
-            for (int index = 0; index < keyCount; index++) {
-                positions[index] = findRootWord(index);
-            }
-            while (loadReachedLeaves()) {
-                descendOneLevel();
-            }
+            partitions.findEntries(partitionHashes, keyCount, entries);
+            int searchCount = loadRoots();
+            descendNodes(searchCount);
+            loadBlocks(searchCount);
+            loadCells(searchCount);
         }
         keyCount = 0;
     }
 
-    private long findRootWord(int index) {
-        long entry = positions[index];
-        return entry == NULL || PartitionEntry.hasInlineKey(entry, tableIds[index], firstKeys[index], secondKeys[index])
-                ? NULL
-                : Math.max(NULL, PartitionEntry.getRootWord(entry));
+    private static boolean isProbablyInline(TrieKey key) {
+        return (key.firstKey | key.secondKey) == 0;
     }
 
-    /** Ends the searches that have reached their leaf, and returns whether any remains. */
-    private boolean loadReachedLeaves() {
-        boolean hasNode = false;
+    /** Finishes the searches that end in an entry or in a short leaf. Lists the others, and returns their number. */
+    private int loadRoots() {
+        int searchCount = 0;
         int sum = 0;
         for (int index = 0; index < keyCount; index++) {
-            if (EntryTree.isNode(positions[index])) {
-                hasNode = true;
-            } else if (positions[index] != NULL) {
-                sum += Leaf.prefetchLines(positions[index]);
-                positions[index] = NULL;
+            long entry = entries[index];
+            TrieKey key = keys[index];
+            if (entry == NULL || PartitionEntry.hasInlineKey(entry, key.tableId, key.firstKey, key.secondKey)) {
+                continue;
+            }
+            long root = PartitionEntry.getRoot(entry);
+            if (Subtree.isLeaf(root) && Leaf.getUsedBytes(root) <= SHORT_LEAF_BYTES) {
+                // An EMPTY leaf takes the entry's address, which avoids an unpredictable branch.
+                sum += loadLeafEnds(root | (entry & ((Subtree.getAddress(root) - 1) >> (Long.SIZE - 1))));
+            } else {
+                if (key.tableId == UNKNOWN_TABLE_ID && PartitionEntry.hasInlineRow(entry)) {
+                    key.setKey(TrieKey.MAX_TABLE_ID, Long.MAX_VALUE, Long.MAX_VALUE);
+                }
+                sum += getUnsignedByte(Subtree.getAddress(root));
+                subtrees[searchCount] = root;
+                keyIndexes[searchCount++] = index;
             }
         }
-        prefetchSink = sum;
-        return hasNode;
+        prefetchSink += sum;
+        return searchCount;
     }
 
-    private void descendOneLevel() {
-        for (int index = 0; index < keyCount; index++) {
-            if (positions[index] != NULL) {
-                positions[index] = getLong(LeafIndex.findEntryInNode(
-                        positions[index], tableIds[index], firstKeys[index], secondKeys[index]));
+    private void descendNodes(int searchCount) {
+        for (int index = 0; index < searchCount; index++) {
+            TrieKey key = keys[keyIndexes[index]];
+            long subtree = subtrees[index];
+            while (Subtree.isNode(subtree)) {
+                subtree = getLong(TrieNode.findChildAddress(subtree, key));
+            }
+            subtrees[index] = subtree;
+        }
+    }
+
+    private void loadBlocks(int searchCount) {
+        int sum = 0;
+        for (int index = 0; index < searchCount; index++) {
+            long subtree = subtrees[index];
+            sum += Subtree.isLeaf(subtree)
+                    ? loadLeafEnds(subtree)
+                    : getUnsignedByte(Subtree.getAddress(subtree)) + getCellOffset(subtree, index);
+        }
+        prefetchSink += sum;
+    }
+
+    private void loadCells(int searchCount) {
+        int sum = 0;
+        for (int index = 0; index < searchCount; index++) {
+            long subtree = subtrees[index];
+            if (!Subtree.isLeaf(subtree)) {
+                long cell = Subtree.getAddress(subtree) + getCellOffset(subtree, index);
+                sum += getUnsignedByte(cell) + getUnsignedByte(cell + BlockAllocator.MAX_OVERREAD_BYTES - 1);
+            } else if (!isAppendedInPlace(subtree, keys[keyIndexes[index]])) {
+                sum += NativeMemory.prefetchLines(Subtree.getAddress(subtree), Leaf.getUsedBytes(subtree));
             }
         }
+        prefetchSink += sum;
+    }
+
+    private int getCellOffset(long page, int searchIndex) {
+        return DensePage.getCellOffset(page, keys[keyIndexes[searchIndex]].getDigit(Subtree.getPosition(page)));
+    }
+
+    /** Loads the first line and those of the last row and the next. */
+    private static int loadLeafEnds(long leaf) {
+        long start = Subtree.getAddress(leaf);
+        int lastOffset = Math.min(Leaf.getUsedBytes(leaf) + CACHE_LINE_BYTES / 2, Leaf.getCapacity(leaf) - 1);
+        return getUnsignedByte(start)
+                + getUnsignedByte(start + Math.max(0, lastOffset))
+                + getUnsignedByte(start + Math.max(0, lastOffset - CACHE_LINE_BYTES));
+    }
+
+    /** Assumes that the new row is as long as the last. */
+    private static boolean isAppendedInPlace(long leaf, TrieKey key) {
+        long lastRow = Leaf.getPreviousRow(Leaf.getEnd(leaf));
+        return Leaf.getEnd(leaf) - lastRow <= Leaf.getCapacity(leaf) - Leaf.getUsedBytes(leaf)
+                && Leaf.compareKey(lastRow, key) < 0;
     }
 }

@@ -38,9 +38,9 @@ public interface RowStore extends AutoCloseable {
     /** Announces an access to a row, which need not exist. A prefetch affects only speed. */
     void queuePrefetch(long partitionHash, int tableId, long firstKey, long secondKey);
 
-    /** Announces an access to unknown rows of a partition, and so prefetches its first rows. */
+    /** Announces an access to unknown rows of a partition: probably one without a key, and a new last one. */
     default void queuePrefetch(long partitionHash) {
-        queuePrefetch(partitionHash, 0, 0, 0);
+        queuePrefetch(partitionHash, RowPrefetcher.UNKNOWN_TABLE_ID, 0, 0);
     }
 
     /** Loads the queued rows into the processor's cache. Their cache misses overlap, unlike those of a get. */

@@ -32,6 +32,10 @@ final class OffHeapRowStoreTest {
         RANDOM_KEYS,
         ASCENDING_KEYS,
         DESCENDING_KEYS,
+        REORDERED_KEYS,
+        DENSE_RANDOM_KEYS,
+        DENSE_KEYS_WITH_SECOND_KEYS,
+        KEYS_OF_ALL_WIDTHS,
         INTERLEAVED_PREFIXES,
         MAX_SECOND_KEY,
         EXTREME_KEYS,
@@ -50,6 +54,13 @@ final class OffHeapRowStoreTest {
                 case RANDOM_KEYS -> new RowKey(7, random.nextInt(3), random.nextLong(), random.nextLong());
                 case ASCENDING_KEYS -> new RowKey(7, 1, 4 * step + random.nextInt(20), 0);
                 case DESCENDING_KEYS -> new RowKey(7, 1, step < 2000 ? step : 1_000_000_000 - step, 0);
+                case REORDERED_KEYS -> new RowKey(7, 1, step + random.nextInt(2000) - 5000, 0);
+                case DENSE_RANDOM_KEYS -> new RowKey(7, 63 + random.nextInt(2), random.nextInt(-300, 300), 0);
+                case DENSE_KEYS_WITH_SECOND_KEYS ->
+                    new RowKey(
+                            7, 1, step / 4 + random.nextInt(200), random.nextInt(60) == 0 ? random.nextInt(-2, 3) : 0);
+                case KEYS_OF_ALL_WIDTHS ->
+                    new RowKey(7, 1, random.nextLong() >> random.nextInt(64), random.nextLong() >> random.nextInt(64));
                 case INTERLEAVED_PREFIXES -> new RowKey(7, random.nextInt(2), random.nextInt(5), step);
                 case MAX_SECOND_KEY -> new RowKey(7, 255, step, Long.MAX_VALUE);
                 case EXTREME_KEYS ->
@@ -172,7 +183,7 @@ final class OffHeapRowStoreTest {
 
     @Test
     void replacesValuesAcrossAllRepresentations() {
-        int[] lengths = {0, 6, 7, 12, 254, 255, 4096, 4097, 65_536};
+        int[] lengths = {0, 3, 4, 12, 14, 15, 32, 33, 108, 109, 254, 255, 8192, 8193, 65_536};
         RowKey key = new RowKey(7, 1, 0, 0);
         try (CheckedRowStore store = new CheckedRowStore(new SplittableRandom(1))) {
             for (int oldLength : lengths) {

@@ -1,0 +1,79 @@
+package io.hotshard.storage.rows;
+
+import static io.hotshard.storage.NativeMemory.getInt;
+import static io.hotshard.storage.NativeMemory.getLong;
+import static io.hotshard.storage.NativeMemory.getUnsignedByte;
+import static io.hotshard.storage.NativeMemory.setInt;
+import static io.hotshard.storage.NativeMemory.setLong;
+import static io.hotshard.storage.NativeMemory.setUnsignedByte;
+
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.storage.NativeMemory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The layout of a stored value, which is the same in a {@link PartitionEntry}, a {@link Leaf} and a {@link DensePage}.
+ *
+ * <pre>
+ * inline:   | length u8 | value |
+ * external: | EXTERNAL u8 | address of the value's own block i64 | length i32 |
+ * </pre>
+ */
+final class Cell {
+    /** Four rows of this size fit in a leaf, and 64 in the largest page. */
+    private static final int MAX_INLINE_LENGTH = 108;
+
+    private static final int EXTERNAL = 255;
+    private static final int PAYLOAD_OFFSET = 1;
+    private static final int EXTERNAL_LENGTH_OFFSET = PAYLOAD_OFFSET + Long.BYTES;
+    private static final int EXTERNAL_BYTES = EXTERNAL_LENGTH_OFFSET + Integer.BYTES;
+
+    private Cell() {}
+
+    /** Returns the size of the cell for a value of valueLength bytes. */
+    static int measureBytes(int valueLength) {
+        return valueLength <= MAX_INLINE_LENGTH ? PAYLOAD_OFFSET + valueLength : EXTERNAL_BYTES;
+    }
+
+    static int getBytes(long cell) {
+        return measureBytes(getUnsignedByte(cell));
+    }
+
+    static int getValueLength(long cell) {
+        int lengthCode = getUnsignedByte(cell);
+        return lengthCode == EXTERNAL ? getInt(cell + EXTERNAL_LENGTH_OFFSET) : lengthCode;
+    }
+
+    static long getValueAddress(long cell, int valueLength) {
+        return valueLength <= MAX_INLINE_LENGTH ? cell + PAYLOAD_OFFSET : getLong(cell + PAYLOAD_OFFSET);
+    }
+
+    /** Appends the value to output, unless that is null, and returns its length. */
+    static int readValue(long cell, @Nullable ByteWriter output) {
+        int length = getValueLength(cell);
+        if (output != null) {
+            int offset = output.reserveBytes(length);
+            NativeMemory.readBytes(getValueAddress(cell, length), output.getArray(), offset, length);
+        }
+        return length;
+    }
+
+    /** Initializes a cell of measureBytes(length) bytes. */
+    static void writeValue(BlockAllocator allocator, long cell, byte[] value, int offset, int length) {
+        if (length <= MAX_INLINE_LENGTH) {
+            setUnsignedByte(cell, length);
+        } else {
+            setUnsignedByte(cell, EXTERNAL);
+            setLong(cell + PAYLOAD_OFFSET, allocator.allocate(length));
+            setInt(cell + EXTERNAL_LENGTH_OFFSET, length);
+        }
+        NativeMemory.writeBytes(getValueAddress(cell, length), value, offset, length);
+    }
+
+    /** Frees the block of an external value. */
+    static void freeValue(BlockAllocator allocator, long cell, int valueLength) {
+        if (valueLength > MAX_INLINE_LENGTH) {
+            allocator.free(getLong(cell + PAYLOAD_OFFSET), valueLength);
+        }
+    }
+}

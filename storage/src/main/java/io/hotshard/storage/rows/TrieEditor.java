@@ -1,0 +1,249 @@
+package io.hotshard.storage.rows;
+
+import static io.hotshard.storage.NativeMemory.CACHE_LINE_BYTES;
+import static io.hotshard.storage.NativeMemory.NULL;
+import static io.hotshard.storage.NativeMemory.copyBytes;
+
+import org.agrona.BitUtil;
+
+/**
+ * Inserts, resizes and removes the row at a {@link RowCursor}, and chooses the trie's shape. A partition starts with one
+ * {@link Leaf}. A full leaf splits at the first digit in which its keys differ, or becomes a {@link DensePage} if that
+ * is a key's last digit. Blocks shrink with their rows, so they are never merged.
+ */
+final class TrieEditor {
+    /** Beyond this size a leaf grows by two cache lines at a time, because each growth copies all of it. */
+    private static final int MAX_TIGHT_LEAF_BYTES = 4 * CACHE_LINE_BYTES;
+
+    private final BlockAllocator allocator;
+    private final DensityTracker densities;
+    private final RowCursor cursor;
+    private final TrieKey key;
+    private final TrieKey rowKey = new TrieKey();
+
+    /** True while a page's rows move to leaves, which must not become a page again. */
+    private boolean isDissolvingPage;
+
+    private int minLeafCapacity;
+
+    TrieEditor(BlockAllocator allocator, DensityTracker densities, RowCursor cursor) {
+        this.allocator = allocator;
+        this.densities = densities;
+        this.cursor = cursor;
+        this.key = cursor.key;
+    }
+
+    /** Makes each leaf start at its full size, for a caller that fills it and then calls {@link #trimLeaf}. */
+    void preallocateLeaves() {
+        minLeafCapacity = Leaf.MAX_BYTES;
+    }
+
+    /** Frees the unused capacity of the selected subtree if it is a leaf. */
+    void trimLeaf() {
+        long subtree = cursor.getSubtree();
+        if (Subtree.isLeaf(subtree)) {
+            cursor.setSubtree(Leaf.truncateRows(allocator, subtree, Leaf.getUsedBytes(subtree)));
+        }
+    }
+
+    /** Adds the row that the cursor did not find, leaves the cursor on it, and returns its uninitialized cell. */
+    long insertCell(int cellBytes) {
+        while (true) {
+            long subtree = cursor.getSubtree();
+            long cell = Subtree.isLeaf(subtree)
+                    ? tryInsertIntoLeaf(subtree, cellBytes)
+                    : tryInsertIntoPage(subtree, cellBytes);
+            if (cell != NULL) {
+                return cell;
+            }
+            restructureSubtree(subtree);
+        }
+    }
+
+    /** Replaces the cell that the cursor found with an uninitialized one, and returns that. */
+    long resizeCell(long cell, int cellBytes) {
+        int oldCellBytes = Cell.getBytes(cell);
+        long subtree = cursor.getSubtree();
+        if (cellBytes == oldCellBytes) {
+            return cell;
+        } else if (Subtree.isLeaf(subtree)) {
+            cursor.setSubtree(
+                    removeFromLeaf(subtree, Leaf.measureRowBytes(key, oldCellBytes), Leaf.getCapacity(subtree)));
+        } else if (cellBytes < oldCellBytes) {
+            DensePage.addGarbage(subtree, oldCellBytes - cellBytes);
+            return cell;
+        } else {
+            DensePage.removeCell(subtree, key, oldCellBytes);
+            return appendToPage(subtree, cellBytes);
+        }
+        return insertCell(cellBytes);
+    }
+
+    /** Removes the row whose cell the cursor found. */
+    void removeCell(long cell) {
+        long subtree = cursor.getSubtree();
+        if (Subtree.isLeaf(subtree)) {
+            int rowBytes = Leaf.measureRowBytes(key, Cell.getBytes(cell));
+            int capacity = Leaf.getCapacity(subtree);
+            int minCapacity = Leaf.roundUpCapacity(Leaf.getUsedBytes(subtree) - rowBytes);
+            cursor.setSubtree(removeFromLeaf(subtree, rowBytes, 2 * minCapacity < capacity ? minCapacity : capacity));
+        } else {
+            DensePage.removeCell(subtree, key, Cell.getBytes(cell));
+            cursor.setSubtree(DensePage.releaseSpace(allocator, subtree));
+        }
+        cursor.removeSubtreeIfEmpty(allocator);
+    }
+
+    private long tryInsertIntoLeaf(long leaf, int cellBytes) {
+        int rowBytes = Leaf.measureRowBytes(key, cellBytes);
+        int requiredBytes = Leaf.getUsedBytes(leaf) + rowBytes;
+        if (requiredBytes > Leaf.MAX_BYTES || !cursor.isOnKeyPath()) {
+            return NULL;
+        }
+        int capacity =
+                requiredBytes <= Leaf.getCapacity(leaf) ? Leaf.getCapacity(leaf) : chooseLeafCapacity(requiredBytes);
+        long grownLeaf = Leaf.moveRows(allocator, leaf, cursor.getRowOffset(), rowBytes, capacity);
+        cursor.setSubtree(grownLeaf);
+        return Leaf.writeRow(Subtree.getAddress(grownLeaf) + cursor.getRowOffset(), rowBytes, key);
+    }
+
+    private int chooseLeafCapacity(int requiredBytes) {
+        int stepBytes = requiredBytes <= MAX_TIGHT_LEAF_BYTES ? CACHE_LINE_BYTES : 2 * CACHE_LINE_BYTES;
+        return Math.max(minLeafCapacity, BitUtil.align(requiredBytes, stepBytes));
+    }
+
+    private long removeFromLeaf(long leaf, int rowBytes, int capacity) {
+        return Leaf.moveRows(allocator, leaf, cursor.getRowOffset() + rowBytes, -rowBytes, capacity);
+    }
+
+    private long tryInsertIntoPage(long page, int cellBytes) {
+        if (!DensePage.canHoldKey(page, key)) {
+            return NULL;
+        }
+        densities.recordPageInsertion(cursor.getPartitionHash(), key);
+        return appendToPage(page, cellBytes);
+    }
+
+    private long appendToPage(long page, int cellBytes) {
+        long grownPage = DensePage.reserveBytes(allocator, page, cellBytes);
+        cursor.setSubtree(grownPage);
+        return DensePage.appendCell(grownPage, key, cellBytes);
+    }
+
+    /** Takes one step toward a trie that can hold the key, which the selected subtree cannot. */
+    private void restructureSubtree(long subtree) {
+        if (Subtree.isLeaf(subtree) ? !cursor.isOnKeyPath() : !Subtree.coversKey(subtree, key)) {
+            addBranch();
+        } else if (Subtree.isLeaf(subtree)) {
+            replaceFullLeaf(subtree);
+        } else {
+            dissolvePage(subtree);
+        }
+        cursor.repeatSeek();
+    }
+
+    /** Adds an empty subtree for the key beside the one whose prefix it lacks. */
+    private void addBranch() {
+        cursor.seekMismatchedPrefix();
+        long sibling = cursor.getSubtree();
+        int position = key.findMismatch(rowKey.loadPrefix(Subtree.getAddress(sibling)));
+        int siblingDigit = rowKey.getDigit(position);
+        if (key.getDigit(position) > siblingDigit) {
+            cursor.splitSubtree(allocator, position, siblingDigit + 1, sibling, createEmptySubtree(position));
+        } else {
+            cursor.splitSubtree(allocator, position, siblingDigit, createEmptySubtree(position), sibling);
+        }
+    }
+
+    /** Returns a subtree for the key, which differs from all rows at parentPosition or above. */
+    private long createEmptySubtree(int parentPosition) {
+        int position = key.secondKey == 0 ? TrieKey.FIRST_KEY_POSITION : TrieKey.SECOND_KEY_POSITION;
+        return position < parentPosition
+                        && !isDissolvingPage
+                        && densities.tryChargePage(cursor.getPartitionHash(), key.tableId)
+                ? DensePage.createPage(allocator, key, position)
+                : Subtree.EMPTY;
+    }
+
+    private void replaceFullLeaf(long leaf) {
+        int position = Math.max(
+                key.findMismatch(Leaf.loadKey(Subtree.getAddress(leaf), rowKey)),
+                key.findMismatch(Leaf.loadKey(Leaf.getPreviousRow(Leaf.getEnd(leaf)), rowKey)));
+        boolean isDense = position == TrieKey.SECOND_KEY_POSITION
+                || (position == TrieKey.FIRST_KEY_POSITION && hasOnlyFirstKeys(leaf));
+        if (isDense && !isDissolvingPage && !cursor.hasParentAt(position)) {
+            convertToPage(leaf, position);
+        } else {
+            splitLeaf(leaf, position, chooseBoundaryDigit(leaf, position));
+        }
+    }
+
+    private boolean hasOnlyFirstKeys(long leaf) {
+        long secondKeyBits = key.secondKey;
+        for (long row = Subtree.getAddress(leaf); row < Leaf.getEnd(leaf); row = Leaf.getNextRow(row)) {
+            secondKeyBits |= Leaf.getSecondKey(row);
+        }
+        return secondKeyBits == 0;
+    }
+
+    /** A key at either end is probably part of a sequence, which leaves the existing rows together. */
+    private int chooseBoundaryDigit(long leaf, int position) {
+        int keyDigit = key.getDigit(position);
+        if (cursor.getRowOffset() == Leaf.getUsedBytes(leaf)) {
+            return Math.min(keyDigit, getDigit(Leaf.getPreviousRow(Leaf.getEnd(leaf)), position) + 1);
+        }
+        long firstRow = Subtree.getAddress(leaf);
+        long row = firstRow;
+        while (cursor.getRowOffset() > 0 && row - firstRow < Leaf.getUsedBytes(leaf) / 2) {
+            row = Leaf.getNextRow(row);
+        }
+        return Math.max(getDigit(row, position), Math.min(keyDigit, getDigit(firstRow, position)) + 1);
+    }
+
+    /** A side without rows is the key's. */
+    private void splitLeaf(long leaf, int position, int boundaryDigit) {
+        long start = Subtree.getAddress(leaf);
+        long row = Leaf.getEnd(leaf);
+        while (row > start && getDigit(Leaf.getPreviousRow(row), position) >= boundaryDigit) {
+            row = Leaf.getPreviousRow(row);
+        }
+        int offset = (int) (row - start);
+        long right = row == Leaf.getEnd(leaf) ? createEmptySubtree(position) : Leaf.copyRows(allocator, leaf, offset);
+        cursor.splitSubtree(allocator, position, boundaryDigit, Leaf.truncateRows(allocator, leaf, offset), right);
+    }
+
+    private int getDigit(long row, int position) {
+        return Leaf.loadKey(row, rowKey).getDigit(position);
+    }
+
+    private void convertToPage(long leaf, int position) {
+        long page = DensePage.createPage(allocator, key, position);
+        for (long row = Subtree.getAddress(leaf); row < Leaf.getEnd(leaf); row = Leaf.getNextRow(row)) {
+            int cellBytes = Cell.getBytes(Leaf.getCell(row));
+            page = DensePage.reserveBytes(allocator, page, cellBytes);
+            copyBytes(Leaf.getCell(row), DensePage.appendCell(page, Leaf.loadKey(row, rowKey), cellBytes), cellBytes);
+        }
+        Leaf.truncateRows(allocator, leaf, 0);
+        cursor.setSubtree(page);
+    }
+
+    /** Moves a page's rows to leaves, because the key has a secondKey, and so belongs between two of its slots. */
+    private void dissolvePage(long page) {
+        long firstKey = key.firstKey;
+        long secondKey = key.secondKey;
+        isDissolvingPage = true;
+        cursor.setSubtree(Subtree.EMPTY);
+        key.secondKey = 0;
+        for (int digit = 0; digit < TrieKey.RADIX; digit++) {
+            long cell = DensePage.getCell(page, digit);
+            if (cell != NULL) {
+                key.setLastDigit(TrieKey.FIRST_KEY_POSITION, digit);
+                cursor.repeatSeek();
+                copyBytes(cell, insertCell(Cell.getBytes(cell)), Cell.getBytes(cell));
+            }
+        }
+        DensePage.freePage(allocator, page);
+        isDissolvingPage = false;
+        key.setKey(key.tableId, firstKey, secondKey);
+    }
+}
