@@ -1,35 +1,45 @@
 package io.hotshard.engine.batch;
 
-import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
-import io.hotshard.api.codec.UnsupportedFormatException;
-import java.util.ArrayList;
-import java.util.List;
+import io.hotshard.storage.rows.KeyBytes;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /**
- * Encodes the effects of one batch, and decodes them.
+ * Encodes the effects of one batch. {@link BatchReader} decodes them.
  *
  * <pre>
- * batch  = version:1 effect*
- * effect = PARTITION:1 partitionHash:8                             applies to the effects that follow
- *        | PUT:1 tableId:1 firstKey:var secondKey:var length:var value
- *        | DELETE:1 tableId:1 firstKey:var secondKey:var
- *        | RESULT:1 requestId:16 length:var result
+ * batch  = version:1 (partition | effect)*
+ * partition = PARTITION:1 partitionHash:8     applies to the effects that follow
+ *           | PREVIOUS_PARTITION:1            returns to the partition before the current one
+ * effect = header:1 tableId:1 length:1 firstKey secondKey [length:4, if the first is LONG_LENGTH] value
+ * header = bytes of secondKey - 1: 3 bits | bytes of firstKey - 1: 3 bits | PUT, DELETE or RESULT: 2 bits
  * </pre>
  *
- * A system table is always in {@link SystemTables#PARTITION_HASH}. Row effects are whole rows, so replaying them over
- * a fuzzy checkpoint is idempotent.
+ * Keys are {@link KeyBytes}, so neither side branches on their length. The keys of a result are the
+ * differences between the halves of its request ID and those of the previous result. A system table is always in
+ * {@link SystemTables#PARTITION_HASH}. Row effects are whole rows, so replaying them over a fuzzy checkpoint is idempotent.
  */
 public final class BatchFormat implements EffectSink {
-    private static final int VERSION = 1;
-    private static final int PARTITION = 0;
-    private static final int PUT = 1;
-    private static final int DELETE = 2;
-    private static final int RESULT = 3;
+    static final int VERSION = 2;
+    static final int PARTITION = 0;
+    static final int PUT = 1;
+    static final int DELETE = 2;
+    static final int RESULT = 3;
+    static final int TYPE_BITS = 2;
+    static final int PREVIOUS_PARTITION = 1 << TYPE_BITS;
+    static final int KEY_LENGTH_BITS = 3;
+    static final int EFFECT_HEADER_BYTES = 3;
+    static final int LONG_LENGTH = 255;
+    static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     private final ByteWriter writer = new ByteWriter(1024);
     private long currentPartitionHash;
+    private long previousPartitionHash;
+    private long lastRequestIdHigh;
+    private long lastRequestIdLow;
 
     public BatchFormat() {
         writer.writeByte(VERSION);
@@ -39,7 +49,7 @@ public final class BatchFormat implements EffectSink {
         return writer.getLength() == 1;
     }
 
-    int getLength() {
+    public int getLength() {
         return writer.getLength();
     }
 
@@ -47,8 +57,8 @@ public final class BatchFormat implements EffectSink {
     @Override
     public void putRow(
             long partitionHash, int tableId, long firstKey, long secondKey, byte[] value, int offset, int length) {
-        writeRowKey(PUT, partitionHash, tableId, firstKey, secondKey);
-        writer.writeSizedBytes(value, offset, length);
+        writeEffect(PUT, partitionHash, tableId, firstKey, secondKey, length);
+        writer.writeBytes(value, offset, length);
     }
 
     void overwriteValue(int valueOffset, byte[] value, int offset, int length) {
@@ -57,17 +67,16 @@ public final class BatchFormat implements EffectSink {
 
     @Override
     public void deleteRow(long partitionHash, int tableId, long firstKey, long secondKey) {
-        writeRowKey(DELETE, partitionHash, tableId, firstKey, secondKey);
+        writeEffect(DELETE, partitionHash, tableId, firstKey, secondKey, 0);
     }
 
     @Override
     public void addResult(
             long partitionHash, long requestIdHigh, long requestIdLow, byte[] result, int offset, int length) {
-        selectPartition(partitionHash);
-        writer.writeByte(RESULT);
-        writer.writeLong(requestIdHigh);
-        writer.writeLong(requestIdLow);
-        writer.writeSizedBytes(result, offset, length);
+        writeEffect(RESULT, partitionHash, 0, requestIdHigh - lastRequestIdHigh, requestIdLow - lastRequestIdLow, length);
+        writer.writeBytes(result, offset, length);
+        lastRequestIdHigh = requestIdHigh;
+        lastRequestIdLow = requestIdLow;
     }
 
     /** Returns the batch and starts an empty one. */
@@ -75,25 +84,41 @@ public final class BatchFormat implements EffectSink {
         byte[] batch = writer.toByteArray();
         writer.truncate(1);
         currentPartitionHash = 0;
+        previousPartitionHash = 0;
+        lastRequestIdHigh = 0;
+        lastRequestIdLow = 0;
         return batch;
     }
 
-    private void writeRowKey(int effectType, long partitionHash, int tableId, long firstKey, long secondKey) {
-        if (!SystemTables.isSystemTable(tableId)) {
+    /** Writes all of an effect except its value. */
+    private void writeEffect(int type, long partitionHash, int tableId, long firstKey, long secondKey, int length) {
+        if (partitionHash != currentPartitionHash && !SystemTables.isSystemTable(tableId)) {
             selectPartition(partitionHash);
         }
-        writer.writeByte(effectType);
-        writer.writeByte(tableId);
-        writer.writeSignedVarLong(firstKey);
-        writer.writeSignedVarLong(secondKey);
+        int firstCode = KeyBytes.measureKey(firstKey) - 1;
+        int secondCode = KeyBytes.measureKey(secondKey) - 1;
+        int header = (secondCode << KEY_LENGTH_BITS | firstCode) << TYPE_BITS | type;
+        int offset = writer.reserveBytes(EFFECT_HEADER_BYTES + 2 * Long.BYTES);
+        int secondKeyOffset = offset + EFFECT_HEADER_BYTES + firstCode + 1;
+        byte[] array = writer.getArray();
+        LONG.set(array, offset, (long) ((Math.min(length, LONG_LENGTH) << Byte.SIZE | tableId) << Byte.SIZE | header));
+        LONG.set(array, offset + EFFECT_HEADER_BYTES, firstKey);
+        LONG.set(array, secondKeyOffset, secondKey);
+        writer.truncate(secondKeyOffset + secondCode + 1);
+        if (length >= LONG_LENGTH) {
+            writer.writeInt(length);
+        }
     }
 
     private void selectPartition(long partitionHash) {
-        if (partitionHash != currentPartitionHash) {
-            currentPartitionHash = partitionHash;
+        if (partitionHash == previousPartitionHash) {
+            writer.writeByte(PREVIOUS_PARTITION);
+        } else {
             writer.writeByte(PARTITION);
             writer.writeLong(partitionHash);
         }
+        previousPartitionHash = currentPartitionHash;
+        currentPartitionHash = partitionHash;
     }
 
     /** Throws MalformedDataException unless {@link #applyBatch} would decode all of a batch from another node. */
@@ -105,64 +130,15 @@ public final class BatchFormat implements EffectSink {
         }
     }
 
-    /** Returns the key of each row effect, in order. */
-    static List<RowKey> listRowKeys(byte[] batch) {
-        List<RowKey> keys = new ArrayList<>();
-        applyBatch(batch, new EffectSink() {
-            @Override
-            public void putRow(
-                    long partitionHash,
-                    int tableId,
-                    long firstKey,
-                    long secondKey,
-                    byte[] value,
-                    int offset,
-                    int length) {
-                keys.add(new RowKey(partitionHash, tableId, firstKey, secondKey));
-            }
-
-            @Override
-            public void deleteRow(long partitionHash, int tableId, long firstKey, long secondKey) {
-                keys.add(new RowKey(partitionHash, tableId, firstKey, secondKey));
-            }
-
-            @Override
-            public void addResult(long partitionHash, long idHigh, long idLow, byte[] result, int offset, int length) {}
-        });
-        return keys;
-    }
-
     public static void applyBatch(byte[] batch, EffectSink sink) {
-        ByteReader reader = new ByteReader(batch);
-        UnsupportedFormatException.checkVersion("a log batch", reader.readByte(), VERSION, VERSION);
-        long partitionHash = 0;
-        while (reader.hasRemaining()) {
-            int effectType = reader.readByte();
-            switch (effectType) {
-                case PARTITION -> partitionHash = reader.readLong();
-                case PUT, DELETE -> applyRowEffect(effectType, partitionHash, reader, sink);
-                case RESULT -> {
-                    long requestIdHigh = reader.readLong();
-                    long requestIdLow = reader.readLong();
-                    int length = reader.readLength();
-                    sink.addResult(partitionHash, requestIdHigh, requestIdLow, batch, reader.skipBytes(length), length);
-                }
-                default -> throw new IllegalStateException("batch has unknown effectType=" + effectType);
+        Effect effect = new Effect();
+        for (BatchReader reader = new BatchReader(batch); reader.readEffect(effect); ) {
+            long hash = effect.partitionHash;
+            switch (effect.type) {
+                case RESULT -> sink.addResult(hash, effect.firstKey, effect.secondKey, batch, effect.offset, effect.length);
+                case DELETE -> sink.deleteRow(hash, effect.tableId, effect.firstKey, effect.secondKey);
+                default -> sink.putRow(hash, effect.tableId, effect.firstKey, effect.secondKey, batch, effect.offset, effect.length);
             }
-        }
-    }
-
-    private static void applyRowEffect(int effectType, long currentPartitionHash, ByteReader reader, EffectSink sink) {
-        int tableId = reader.readByte();
-        long partitionHash = SystemTables.isSystemTable(tableId) ? SystemTables.PARTITION_HASH : currentPartitionHash;
-        long firstKey = reader.readSignedVarLong();
-        long secondKey = reader.readSignedVarLong();
-        if (effectType == DELETE) {
-            sink.deleteRow(partitionHash, tableId, firstKey, secondKey);
-        } else {
-            int length = reader.readLength();
-            int offset = reader.skipBytes(length);
-            sink.putRow(partitionHash, tableId, firstKey, secondKey, reader.getArray(), offset, length);
         }
     }
 }

@@ -10,18 +10,6 @@ import java.util.Arrays;
  */
 public final class StoreWriter {
     private static final int GROUP_SIZE = 128;
-    private static final int DELETED = -1;
-    /** The tableId of an effect that adds a result. Its two keys are the halves of the request ID. */
-    private static final int RESULT = -1;
-
-    private static final class Effect {
-        long partitionHash;
-        int tableId;
-        long firstKey;
-        long secondKey;
-        int offset;
-        int length;
-    }
 
     private final Effect[] group = new Effect[GROUP_SIZE];
 
@@ -30,90 +18,41 @@ public final class StoreWriter {
     }
 
     public void applyBatch(byte[] batch, RowStore rows, ResultStore results) {
-        GroupingSink sink = new GroupingSink(batch, rows, results);
-        BatchFormat.applyBatch(batch, sink);
-        sink.applyGroup();
+        BatchReader reader = new BatchReader(batch);
+        int effectCount;
+        do {
+            effectCount = prefetchGroup(reader, rows, results);
+            for (int index = 0; index < effectCount; index++) {
+                applyEffect(group[index], batch, rows, results);
+            }
+        } while (effectCount == GROUP_SIZE);
     }
 
-    /** Keeps only the offset of each value, because all values are in the batch's array. */
-    private final class GroupingSink implements EffectSink {
-        private final byte[] batch;
-        private final RowStore rows;
-        private final ResultStore results;
-        private int effectCount;
-
-        GroupingSink(byte[] batch, RowStore rows, ResultStore results) {
-            this.batch = batch;
-            this.rows = rows;
-            this.results = results;
-        }
-
-        @Override
-        public void putRow(
-                long partitionHash, int tableId, long firstKey, long secondKey, byte[] value, int offset, int length) {
-            queuePrefetch(partitionHash, tableId, firstKey, secondKey);
-            addEffect(partitionHash, tableId, firstKey, secondKey, offset, length);
-        }
-
-        @Override
-        public void deleteRow(long partitionHash, int tableId, long firstKey, long secondKey) {
-            queuePrefetch(partitionHash, tableId, firstKey, secondKey);
-            addEffect(partitionHash, tableId, firstKey, secondKey, 0, DELETED);
-        }
-
-        @Override
-        public void addResult(
-                long partitionHash, long requestIdHigh, long requestIdLow, byte[] result, int offset, int length) {
-            results.queuePrefetch(partitionHash, requestIdHigh, requestIdLow);
-            addEffect(partitionHash, RESULT, requestIdHigh, requestIdLow, offset, length);
-        }
-
-        void applyGroup() {
-            rows.runPrefetches();
-            results.runPrefetches();
-            for (int index = 0; index < effectCount; index++) {
-                applyEffect(group[index]);
-            }
-            effectCount = 0;
-        }
-
-        private void queuePrefetch(long partitionHash, int tableId, long firstKey, long secondKey) {
-            // Nearly all system rows that a batch changes were written within the last few batches.
-            if (!SystemTables.isSystemTable(tableId)) {
-                rows.queuePrefetch(partitionHash, tableId, firstKey, secondKey);
-            }
-        }
-
-        private void addEffect(long partitionHash, int tableId, long firstKey, long secondKey, int offset, int length) {
+    /** Decodes the next effects into group, and returns their number. */
+    private int prefetchGroup(BatchReader reader, RowStore rows, ResultStore results) {
+        int effectCount = 0;
+        while (effectCount < GROUP_SIZE && reader.readEffect(group[effectCount])) {
             Effect effect = group[effectCount++];
-            effect.partitionHash = partitionHash;
-            effect.tableId = tableId;
-            effect.firstKey = firstKey;
-            effect.secondKey = secondKey;
-            effect.offset = offset;
-            effect.length = length;
-            if (effectCount == GROUP_SIZE) {
-                applyGroup();
+            if (effect.type == BatchFormat.RESULT) {
+                results.queuePrefetch(effect.partitionHash, effect.firstKey, effect.secondKey);
+            } else if (!SystemTables.isSystemTable(effect.tableId)) {
+                // Nearly all system rows that a batch changes were written within the last few batches.
+                rows.queuePrefetch(effect.partitionHash, effect.tableId, effect.firstKey, effect.secondKey);
             }
         }
+        rows.runPrefetches();
+        results.runPrefetches();
+        return effectCount;
+    }
 
-        private void applyEffect(Effect effect) {
-            long hash = effect.partitionHash;
-            if (effect.tableId == RESULT) {
-                results.add(hash, effect.firstKey, effect.secondKey, batch, effect.offset, effect.length);
-            } else if (effect.length == DELETED) {
-                rows.delete(hash, effect.tableId, effect.firstKey, effect.secondKey, null);
-            } else {
-                rows.put(
-                        hash,
-                        effect.tableId,
-                        effect.firstKey,
-                        effect.secondKey,
-                        batch,
-                        effect.offset,
-                        effect.length,
-                        null);
-            }
+    private static void applyEffect(Effect effect, byte[] batch, RowStore rows, ResultStore results) {
+        long hash = effect.partitionHash;
+        if (effect.type == BatchFormat.PUT) {
+            rows.put(hash, effect.tableId, effect.firstKey, effect.secondKey, batch, effect.offset, effect.length, null);
+        } else if (effect.type == BatchFormat.RESULT) {
+            results.add(hash, effect.firstKey, effect.secondKey, batch, effect.offset, effect.length);
+        } else {
+            rows.delete(hash, effect.tableId, effect.firstKey, effect.secondKey, null);
         }
     }
 }

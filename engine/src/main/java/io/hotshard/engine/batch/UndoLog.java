@@ -1,5 +1,7 @@
 package io.hotshard.engine.batch;
 
+import java.util.List;
+import java.util.ArrayList;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.storage.rows.RowStore;
@@ -31,7 +33,7 @@ final class UndoLog {
             return;
         }
         int end = writer.getLength();
-        for (RowKey key : BatchFormat.listRowKeys(batch).reversed()) {
+        for (RowKey key : listRowKeys(batch).reversed()) {
             end -= Integer.BYTES;
             int length = new ByteReader(writer.getArray(), end, Integer.BYTES).readInt();
             if (length == RowStore.ABSENT) {
@@ -49,6 +51,17 @@ final class UndoLog {
                         null);
             }
         }
+    }
+
+    private static List<RowKey> listRowKeys(byte[] batch) {
+        List<RowKey> keys = new ArrayList<>();
+        Effect effect = new Effect();
+        for (BatchReader reader = new BatchReader(batch); reader.readEffect(effect); ) {
+            if (effect.type != BatchFormat.RESULT) {
+                keys.add(new RowKey(effect.partitionHash, effect.tableId, effect.firstKey, effect.secondKey));
+            }
+        }
+        return keys;
     }
 
     void clear() {

@@ -18,7 +18,7 @@ import org.agrona.BitUtil;
  * row: | tableId u8 | bytes of secondKey and of firstKey: 4 bits each | firstKey | secondKey | {@link Cell} | rowBytes u8 |
  * </pre>
  *
- * A key is stored as its 1 to 8 low bytes, and sign-extended when it is read.
+ * The keys are encoded as {@link KeyBytes}.
  */
 final class Leaf {
     static final int MAX_BYTES = 8 * CACHE_LINE_BYTES;
@@ -94,13 +94,13 @@ final class Leaf {
     }
 
     static int measureRowBytes(TrieKey key, int cellBytes) {
-        return KEYS_OFFSET + measureKeyBytes(key.firstKey) + measureKeyBytes(key.secondKey) + cellBytes + TRAILER_BYTES;
+        return KEYS_OFFSET + KeyBytes.measureKey(key.firstKey) + KeyBytes.measureKey(key.secondKey) + cellBytes + TRAILER_BYTES;
     }
 
     /** Writes all of a row except its cell, and returns the cell's address. */
     static long writeRow(long row, int rowBytes, TrieKey key) {
-        int firstKeyBytes = measureKeyBytes(key.firstKey);
-        int secondKeyBytes = measureKeyBytes(key.secondKey);
+        int firstKeyBytes = KeyBytes.measureKey(key.firstKey);
+        int secondKeyBytes = KeyBytes.measureKey(key.secondKey);
         long end = row + rowBytes;
         long secondKeyAddress = row + KEYS_OFFSET + firstKeyBytes;
         setUnsignedShort(row, (secondKeyBytes << KEY_LENGTH_BITS | firstKeyBytes) << Byte.SIZE | key.tableId);
@@ -156,14 +156,9 @@ final class Leaf {
         return getUnsignedByte(row + KEY_LENGTHS_OFFSET) >>> KEY_LENGTH_BITS;
     }
 
-    private static int measureKeyBytes(long key) {
-        return (Long.SIZE + Byte.SIZE - Long.numberOfLeadingZeros(key ^ (key >> (Long.SIZE - 1)))) >>> 3;
-    }
-
     /** The load can pass the end of the block, which {@link BlockAllocator} allows. */
     private static long readKey(long address, int byteCount) {
-        int unusedBits = Long.SIZE - byteCount * Byte.SIZE;
-        return getLong(address) << unusedBits >> unusedBits;
+        return KeyBytes.decodeKey(getLong(address), byteCount);
     }
 
     /** Also overwrites later bytes of the row, which ends at rowEnd. */
