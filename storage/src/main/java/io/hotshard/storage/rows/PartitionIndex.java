@@ -18,13 +18,19 @@ import java.util.Arrays;
 final class PartitionIndex {
     static final int MAX_GROUP_SIZE = 64;
 
+    private static final int CACHE_SLOT_COUNT = 4 * MAX_GROUP_SIZE;
     private static final int DIGIT_BITS = 4;
     private static final int CHILD_COUNT = 1 << DIGIT_BITS;
     private static final int NODE_BYTES = CHILD_COUNT * Long.BYTES;
 
     private final BlockAllocator allocator;
     private final long[] groupWords = new long[MAX_GROUP_SIZE];
-    private final int[] groupPrefixBits = new int[MAX_GROUP_SIZE];
+
+    /** A direct-mapped cache of found entries, so that an access does not repeat the search of its prefetch. */
+    private final long[] cachedHashes = new long[CACHE_SLOT_COUNT];
+
+    private final long[] cachedEntries = new long[CACHE_SLOT_COUNT];
+    private boolean hasCachedEntries;
     /** Written so that the compiler keeps the prefetching loads. */
     @SuppressWarnings("UnusedVariable")
     private long prefetchSink;
@@ -39,6 +45,13 @@ final class PartitionIndex {
 
     /** Returns the address of the partition's entry, or NULL. */
     long findEntry(long partitionHash) {
+        int slot = getCacheSlot(partitionHash);
+        return cachedHashes[slot] == partitionHash && cachedEntries[slot] != NULL
+                ? cachedEntries[slot]
+                : searchEntry(partitionHash);
+    }
+
+    private long searchEntry(long partitionHash) {
         long word = root;
         int prefixBits = 0;
         for (; isNode(word); prefixBits += DIGIT_BITS) {
@@ -52,22 +65,14 @@ final class PartitionIndex {
      * short loops of their own, so that many are in flight at once.
      */
     void findEntries(long[] hashes, int count, long[] entries) {
-        Arrays.fill(groupWords, 0, count, root);
-        Arrays.fill(groupPrefixBits, 0, count, 0);
-        long combinedWords = root;
-        for (int prefixBits = 0; isNode(combinedWords); prefixBits += DIGIT_BITS) {
-            combinedWords = 0;
-            for (int index = 0; index < count; index++) {
-                if (isNode(groupWords[index])) {
-                    groupWords[index] =
-                            getLong(getChildAddress(groupWords[index], getDigit(hashes[index], prefixBits)));
-                    groupPrefixBits[index] = prefixBits + DIGIT_BITS;
-                    combinedWords |= groupWords[index];
-                }
-            }
-        }
         for (int index = 0; index < count; index++) {
-            entries[index] = PartitionBucket.getHomeEntry(groupWords[index], groupPrefixBits[index], hashes[index]);
+            long word = root;
+            int prefixBits = 0;
+            for (; isNode(word); prefixBits += DIGIT_BITS) {
+                word = getLong(getChildAddress(word, getDigit(hashes[index], prefixBits)));
+            }
+            groupWords[index] = word;
+            entries[index] = PartitionBucket.getHomeEntry(word, prefixBits, hashes[index]);
         }
         long sum = 0;
         for (int index = 0; index < count; index++) {
@@ -87,6 +92,7 @@ final class PartitionIndex {
     }
 
     void removePartition(long entry) {
+        clearCache();
         root = removeEntry(root, 0, entry);
     }
 
@@ -98,12 +104,30 @@ final class PartitionIndex {
         return listSubtree(root, 0, minHash, true, entries);
     }
 
-    private static long findInBucket(long bucket, long homeEntry, long partitionHash) {
+    private long findInBucket(long bucket, long homeEntry, long partitionHash) {
         if (bucket == NULL) {
             return NULL;
         }
         long entry = PartitionBucket.probeEntries(bucket, homeEntry, partitionHash);
-        return PartitionEntry.isVacant(entry) ? NULL : entry;
+        if (PartitionEntry.isVacant(entry)) {
+            return NULL;
+        }
+        cachedHashes[getCacheSlot(partitionHash)] = partitionHash;
+        cachedEntries[getCacheSlot(partitionHash)] = entry;
+        hasCachedEntries = true;
+        return entry;
+    }
+
+    /** Must accompany each change that moves or removes an entry. */
+    private void clearCache() {
+        if (hasCachedEntries) {
+            Arrays.fill(cachedEntries, NULL);
+            hasCachedEntries = false;
+        }
+    }
+
+    private static int getCacheSlot(long partitionHash) {
+        return (int) partitionHash & (CACHE_SLOT_COUNT - 1);
     }
 
     private static int listSubtree(long word, int prefixBits, long minHash, boolean hasPrefixOfMin, long[] entries) {
@@ -161,6 +185,7 @@ final class PartitionIndex {
 
     /** Moves the entries of bucket to an empty subtree, frees bucket, and returns the subtree's new word. */
     private long moveEntries(long bucket, long emptyWord, int prefixBits) {
+        clearCache();
         long word = emptyWord;
         long end = PartitionBucket.getEnd(bucket);
         for (long entry = PartitionBucket.getStart(bucket); entry < end; entry += PartitionEntry.BYTES) {
