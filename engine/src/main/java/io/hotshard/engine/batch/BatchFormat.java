@@ -73,7 +73,8 @@ public final class BatchFormat implements EffectSink {
     @Override
     public void addResult(
             long partitionHash, long requestIdHigh, long requestIdLow, byte[] result, int offset, int length) {
-        writeEffect(RESULT, partitionHash, 0, requestIdHigh - lastRequestIdHigh, requestIdLow - lastRequestIdLow, length);
+        writeEffect(
+                RESULT, partitionHash, 0, requestIdHigh - lastRequestIdHigh, requestIdLow - lastRequestIdLow, length);
         writer.writeBytes(result, offset, length);
         lastRequestIdHigh = requestIdHigh;
         lastRequestIdLow = requestIdLow;
@@ -135,9 +136,18 @@ public final class BatchFormat implements EffectSink {
         for (BatchReader reader = new BatchReader(batch); reader.readEffect(effect); ) {
             long hash = effect.partitionHash;
             switch (effect.type) {
-                case RESULT -> sink.addResult(hash, effect.firstKey, effect.secondKey, batch, effect.offset, effect.length);
+                case RESULT ->
+                    sink.addResult(hash, effect.firstKey, effect.secondKey, batch, effect.offset, effect.length);
                 case DELETE -> sink.deleteRow(hash, effect.tableId, effect.firstKey, effect.secondKey);
-                default -> sink.putRow(hash, effect.tableId, effect.firstKey, effect.secondKey, batch, effect.offset, effect.length);
+                default ->
+                    sink.putRow(
+                            hash,
+                            effect.tableId,
+                            effect.firstKey,
+                            effect.secondKey,
+                            batch,
+                            effect.offset,
+                            effect.length);
             }
         }
     }

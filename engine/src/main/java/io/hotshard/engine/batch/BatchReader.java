@@ -59,7 +59,8 @@ final class BatchReader {
                 readKeys(effect);
             }
             effect.offset = reader.skipBytes(effect.length);
-            effect.partitionHash = SystemTables.isSystemTable(effect.tableId) ? SystemTables.PARTITION_HASH : partitionHash;
+            effect.partitionHash =
+                    SystemTables.isSystemTable(effect.tableId) ? SystemTables.PARTITION_HASH : partitionHash;
             return true;
         }
         return false;

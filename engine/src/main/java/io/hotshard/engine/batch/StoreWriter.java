@@ -48,7 +48,8 @@ public final class StoreWriter {
     private static void applyEffect(Effect effect, byte[] batch, RowStore rows, ResultStore results) {
         long hash = effect.partitionHash;
         if (effect.type == BatchFormat.PUT) {
-            rows.put(hash, effect.tableId, effect.firstKey, effect.secondKey, batch, effect.offset, effect.length, null);
+            rows.put(
+                    hash, effect.tableId, effect.firstKey, effect.secondKey, batch, effect.offset, effect.length, null);
         } else if (effect.type == BatchFormat.RESULT) {
             results.add(hash, effect.firstKey, effect.secondKey, batch, effect.offset, effect.length);
         } else {

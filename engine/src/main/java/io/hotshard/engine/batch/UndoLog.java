@@ -1,10 +1,10 @@
 package io.hotshard.engine.batch;
 
-import java.util.List;
-import java.util.ArrayList;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.storage.rows.RowStore;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

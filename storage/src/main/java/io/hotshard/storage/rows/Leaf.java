@@ -94,7 +94,11 @@ final class Leaf {
     }
 
     static int measureRowBytes(TrieKey key, int cellBytes) {
-        return KEYS_OFFSET + KeyBytes.measureKey(key.firstKey) + KeyBytes.measureKey(key.secondKey) + cellBytes + TRAILER_BYTES;
+        return KEYS_OFFSET
+                + KeyBytes.measureKey(key.firstKey)
+                + KeyBytes.measureKey(key.secondKey)
+                + cellBytes
+                + TRAILER_BYTES;
     }
 
     /** Writes all of a row except its cell, and returns the cell's address. */
