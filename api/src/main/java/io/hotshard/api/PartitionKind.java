@@ -34,6 +34,11 @@ public final class PartitionKind {
         return bits ^ (bits >>> 33) ^ salt;
     }
 
+    /** Returns the name of a partition of this kind, such as event:42. */
+    public String formatPartition(long partitionHash) {
+        return name + ":" + getPartitionId(partitionHash);
+    }
+
     /** The 64-bit finalizer of MurmurHash3. */
     private static long mixBits(long bits) {
         bits = (bits ^ (bits >>> 33)) * 0xFF51AFD7ED558CCDL;

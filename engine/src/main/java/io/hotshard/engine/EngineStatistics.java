@@ -1,8 +1,9 @@
 package io.hotshard.engine;
 
-import io.hotshard.engine.call.HotPartition;
 import io.hotshard.engine.loan.EarlyGrantStatus;
 import io.hotshard.engine.scheduling.FailingCalls;
+import io.hotshard.engine.statistics.HotPartition;
+import io.hotshard.engine.statistics.Latencies;
 import java.util.List;
 import java.util.Map;
 
@@ -10,7 +11,7 @@ import java.util.Map;
  * A shard executor's gauges, and its counters since the replica opened.
  *
  * @param replyCounts replies by function name, then by result status or error code
- * @param latencyBucketCounts replies by time from arrival to release; bucket i counts those up to 2^i microseconds
+ * @param latencies by function name
  * @param hotPartitions the partitions with the most calls in the last second
  */
 public record EngineStatistics(
@@ -25,6 +26,7 @@ public record EngineStatistics(
         long refusedCallCount,
         long failedScheduledCallCount,
         FailingCalls failingScheduledCalls,
+        long replyCount,
         Map<String, Map<String, Long>> replyCounts,
-        List<Long> latencyBucketCounts,
+        Map<String, Latencies> latencies,
         List<HotPartition> hotPartitions) {}

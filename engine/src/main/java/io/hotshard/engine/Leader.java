@@ -7,7 +7,6 @@ import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.PipelineStatistics;
 import io.hotshard.engine.batch.ShardMetadata;
-import io.hotshard.engine.call.CallStatistics;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.context.EngineContext;
 import io.hotshard.engine.context.WriteLimits;
@@ -25,6 +24,7 @@ import io.hotshard.engine.move.Moves;
 import io.hotshard.engine.move.Ownership;
 import io.hotshard.engine.move.RangeStatus;
 import io.hotshard.engine.scheduling.FailingCalls;
+import io.hotshard.engine.statistics.CallStatistics;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Clock;
@@ -185,7 +185,7 @@ final class Leader {
     }
 
     void startExport(ClientConnection connection, ExportFrame frame) {
-        executor.startExport(connection, frame, clock.getMonotonicNs());
+        executor.startExport(connection, frame);
     }
 
     /** Releases committed batches, executes calls for one slice, and closes the open batch if it is due. */

@@ -11,13 +11,13 @@ import io.hotshard.engine.batch.PipelineStatistics;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.StoreWriter;
 import io.hotshard.engine.batch.SystemSchema;
-import io.hotshard.engine.call.CallStatistics;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.context.EngineContext;
 import io.hotshard.engine.history.HistoryStatus;
 import io.hotshard.engine.loan.EarlyGrantStatus;
 import io.hotshard.engine.move.RangeStatus;
 import io.hotshard.engine.scheduling.FailingCalls;
+import io.hotshard.engine.statistics.CallStatistics;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.ExportFrame;
@@ -171,7 +171,7 @@ public final class ShardEngine implements StateMachine {
     /** Executes calls and drives the replica. Returns the monotonic time by which to call it again. */
     public long poll() {
         long nowNs = context.clock().getMonotonicNs();
-        callStatistics.advanceWindow(nowNs);
+        callStatistics.advanceTime(nowNs);
         if (leader != null) {
             leader.runSlice(canExecute(leader, nowNs));
         }
@@ -236,8 +236,9 @@ public final class ShardEngine implements StateMachine {
                 queue.getRefusedCallCount(),
                 callStatistics.getFailedScheduledCallCount(),
                 leader == null ? new FailingCalls(0, "") : leader.getFailingScheduledCalls(),
+                pipelineStatistics.countReplies(),
                 callStatistics.getReplyCounts(),
-                pipelineStatistics.getLatencyBucketCounts(),
+                callStatistics.getLatencies(),
                 callStatistics.getHotPartitions());
     }
 

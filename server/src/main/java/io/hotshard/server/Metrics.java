@@ -1,6 +1,12 @@
 package io.hotshard.server;
 
+import io.hotshard.api.Catalog;
+import io.hotshard.api.TransactionFunction;
 import io.hotshard.cluster.ShardStatus;
+import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.engine.call.InvalidCall;
+import io.hotshard.engine.statistics.Latencies;
+import io.hotshard.engine.statistics.ReplyCounter;
 import io.hotshard.replication.ReplicaStatus.FollowerStatus;
 import io.hotshard.server.admin.NodeStatus;
 import io.hotshard.server.http.ApiResponse;
@@ -19,19 +25,30 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Converts a node's status to Prometheus metrics. The request path keeps no counters besides those of the status. */
 final class Metrics {
     private static final String PREFIX = "hotshard_";
     private static final double MICROSECONDS_PER_SECOND = 1e6;
+    private static final List<Double> UPPER_BOUNDS_SECONDS = IntStream.range(0, Latencies.BUCKET_COUNT)
+            .mapToObj(bucket -> bucket == Latencies.BUCKET_COUNT - 1
+                    ? Double.POSITIVE_INFINITY
+                    : Latencies.getUpperBoundUs(bucket) / MICROSECONDS_PER_SECOND)
+            .toList();
 
     private final List<ShardStatus> shards;
+    private final Catalog catalog;
     private final MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
 
-    private Metrics(NodeStatus status, @Nullable Instant certificateExpiry) {
+    private Metrics(NodeStatus status, Catalog catalog, @Nullable Instant certificateExpiry) {
+        this.catalog = catalog;
         shards = status.shards();
         addNodeGauge("client_connections", "Authenticated client connections", status.clientConnectionCount());
         addNodeGauge(
@@ -51,11 +68,11 @@ final class Metrics {
     }
 
     /** certificateExpiry is null without TLS. */
-    static ApiResponse createResponse(NodeStatus status, @Nullable Instant certificateExpiry) {
+    static ApiResponse createResponse(NodeStatus status, Catalog catalog, @Nullable Instant certificateExpiry) {
         PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         try {
-            writer.write(text, new Metrics(status, certificateExpiry).snapshots.build());
+            writer.write(text, new Metrics(status, catalog, certificateExpiry).snapshots.build());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -125,19 +142,17 @@ final class Metrics {
                 shard -> shard.engine().failingScheduledCalls().callCount());
     }
 
+    /** Includes zeros, because Prometheus computes no increase from the first sample of a series. */
     private void addReplyCounter() {
         CounterSnapshot.Builder counter =
                 CounterSnapshot.builder().name(PREFIX + "replies").help("Replies by function and status");
-        for (ShardStatus shard : shards) {
-            shard.engine()
-                    .replyCounts()
-                    .forEach((function, countsByStatus) ->
-                            countsByStatus.forEach((status, count) -> counter.dataPoint(createCounterPoint(
-                                    createLabels(shard)
-                                            .add("function", function)
-                                            .add("status", status),
-                                    count))));
-        }
+        forEachFunction((shard, function) -> {
+            Map<String, Long> counts = shard.engine().replyCounts().getOrDefault(function.getName(), Map.of());
+            for (String status : new LinkedHashSet<>(ReplyCounter.listStatusNames(function))) {
+                counter.dataPoint(createCounterPoint(
+                        createLabels(shard, function).add("status", status), counts.getOrDefault(status, 0L)));
+            }
+        });
         snapshots.metricSnapshot(counter.build());
     }
 
@@ -145,19 +160,24 @@ final class Metrics {
         HistogramSnapshot.Builder histogram = HistogramSnapshot.builder()
                 .name(PREFIX + "reply_latency_seconds")
                 .help("Time from the arrival of a call to the release of its reply");
-        for (ShardStatus shard : shards) {
-            ClassicHistogramBuckets.Builder buckets = ClassicHistogramBuckets.builder();
-            List<Long> counts = shard.engine().latencyBucketCounts();
-            for (int index = 0; index < counts.size(); index++) {
-                buckets.bucket(Math.scalb(1.0, index) / MICROSECONDS_PER_SECOND, counts.get(index));
-            }
+        forEachFunction((shard, function) -> {
+            Latencies latencies = shard.engine().latencies().getOrDefault(function.getName(), Latencies.EMPTY);
             histogram.dataPoint(HistogramDataPointSnapshot.builder()
-                    .labels(createLabels(shard))
-                    .classicHistogramBuckets(
-                            buckets.bucket(Double.POSITIVE_INFINITY, 0).build())
+                    .labels(createLabels(shard, function))
+                    .classicHistogramBuckets(ClassicHistogramBuckets.of(UPPER_BOUNDS_SECONDS, latencies.bucketCounts()))
+                    .sum(latencies.sumUs() / MICROSECONDS_PER_SECOND)
                     .build());
-        }
+        });
         snapshots.metricSnapshot(histogram.build());
+    }
+
+    private void forEachFunction(BiConsumer<ShardStatus, TransactionFunction<?, ?>> action) {
+        for (ShardStatus shard : shards) {
+            if (shard.shardId() != DirectoryShard.SHARD_ID) {
+                catalog.getFunctions().forEach(function -> action.accept(shard, function));
+                action.accept(shard, InvalidCall.FUNCTION);
+            }
+        }
     }
 
     private void addNodeGauge(String name, String help, long value) {
@@ -198,6 +218,10 @@ final class Metrics {
 
     private static Labels createLabels(ShardStatus shard) {
         return Labels.of("shard", String.valueOf(shard.shardId()));
+    }
+
+    private static Labels createLabels(ShardStatus shard, TransactionFunction<?, ?> function) {
+        return createLabels(shard).add("function", function.getName());
     }
 
     private static long computeMaxLag(ShardStatus shard) {

@@ -48,7 +48,9 @@ final class OperatorRoutes {
                 HttpMethod.GET,
                 "/metrics",
                 Access.PUBLIC,
-                _ -> node.collectStatus().thenApplyAsync(status -> Metrics.createResponse(status, certificateExpiry)));
+                _ -> node.collectStatus()
+                        .thenApplyAsync(
+                                status -> Metrics.createResponse(status, node.getCatalog(), certificateExpiry)));
         router.addRoute(
                 HttpMethod.GET,
                 AdminPaths.STATUS,

@@ -180,7 +180,10 @@ final class ConnectionTest {
         String metrics = http.sendGet(cluster.file.getNode(0), "/metrics").getText();
         String expectedLine = "hotshard_replies_total{function=\"depositFunds\",shard=\"0\",status=\"OK\"} 12.0";
         assertTrue(metrics.contains(expectedLine), metrics);
-        assertTrue(metrics.contains("hotshard_reply_latency_seconds_bucket{shard=\"0\",le=\"+Inf\"}"), metrics);
+        assertTrue(
+                metrics.contains("hotshard_reply_latency_seconds_count{function=\"depositFunds\",shard=\"0\"} 12"),
+                metrics);
+        assertTrue(metrics.contains("{function=\"cancelEvent\",shard=\"0\",status=\"FUNCTION_FAILED\"} 0.0"), metrics);
     }
 
     @Test

@@ -6,7 +6,7 @@ import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.tree.LeaderReport;
 import io.hotshard.cluster.tree.LeaderReport.Load;
 import io.hotshard.cluster.tree.NodeReport;
-import io.hotshard.engine.call.HotPartition;
+import io.hotshard.engine.statistics.HotPartition;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.replication.ReplicaStatus.FollowerStatus;
 import java.util.List;
@@ -49,9 +49,7 @@ final class ReportBuilder {
         List<ShardRange> ranges = status.shardId() == DirectoryShard.SHARD_ID
                 ? List.of()
                 : status.ranges().owned();
-        long replyCount = status.engine().latencyBucketCounts().stream()
-                .mapToLong(Long::longValue)
-                .sum();
+        long replyCount = status.engine().replyCount();
         Sample sample;
         if (previous == null || previous.report().term() != status.replica().term()) {
             Load load = new Load(status.rowMemoryBytes(), 0, null, 0);

@@ -1,6 +1,7 @@
 package io.hotshard.engine.batch;
 
 import io.hotshard.engine.context.ClientConnection;
+import io.hotshard.engine.statistics.PendingLatencies;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Frames;
 import io.hotshard.replication.Replica;
@@ -29,6 +30,7 @@ public final class CommitPipeline {
 
     private static final class Batch {
         final ReplyBuffer replies;
+        final PendingLatencies latencies = new PendingLatencies();
         final List<Runnable> actions = new ArrayList<>();
         UndoLog undoLog = new UndoLog();
         boolean logged;
@@ -80,9 +82,12 @@ public final class CommitPipeline {
         return effects;
     }
 
-    public void addReply(
-            ClientConnection connection, int callId, long arrivalNs, byte[] reply, int offset, int length) {
-        openBatch.replies.addReply(connection, callId, arrivalNs, reply, offset, length);
+    public PendingLatencies getPendingLatencies() {
+        return openBatch.latencies;
+    }
+
+    public void addReply(ClientConnection connection, int callId, byte[] reply, int offset, int length) {
+        openBatch.replies.addReply(connection, callId, reply, offset, length);
     }
 
     /** Runs action when the open batch is released, and never if this leader is deposed first. */
@@ -178,7 +183,7 @@ public final class CommitPipeline {
                 store.getResults().expireBefore(batch.expiryFloorMs);
                 committedLastId = batch.lastId;
             }
-            batch.replies.recordLatencies(statistics, nowNs);
+            statistics.recordRelease(batch.replies.getReplyCount(), batch.latencies, nowNs);
             batch.replies.releaseReplies(streams);
             batch.actions.forEach(Runnable::run);
             batch.actions.clear();

@@ -1,28 +1,38 @@
 package io.hotshard.engine.batch;
 
-import java.util.Arrays;
-import java.util.List;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-/** Counts logged batches and released replies. */
+import io.hotshard.engine.statistics.CallTrace;
+import io.hotshard.engine.statistics.PendingLatencies;
+import io.hotshard.engine.statistics.RateLimitedLog;
+import org.slf4j.LoggerFactory;
+
+/** Counts logged batches and released replies, and logs slow calls. */
 public final class PipelineStatistics {
-    private static final int LATENCY_BUCKET_COUNT = 26;
+    /** Several times the p99 latency of a busy shard on small machines. */
+    private static final long SLOW_CALL_NS = 250_000_000;
 
-    private final long[] latencyBucketCounts = new long[LATENCY_BUCKET_COUNT];
+    private final RateLimitedLog slowCallLog =
+            new RateLimitedLog(LoggerFactory.getLogger(PipelineStatistics.class), "Slow call");
     private long batchCount;
     private long batchBytes;
+    private long replyCount;
 
     void recordBatch(int byteCount) {
         batchCount++;
         batchBytes += byteCount;
     }
 
-    void recordLatency(long latencyNs, long replyCount) {
-        int bucket = Long.SIZE - Long.numberOfLeadingZeros(latencyNs / 1000);
-        latencyBucketCounts[Math.min(bucket, LATENCY_BUCKET_COUNT - 1)] += replyCount;
+    void recordRelease(int releasedReplyCount, PendingLatencies latencies, long nowNs) {
+        replyCount += releasedReplyCount;
+        CallTrace call = latencies.recordRelease(nowNs);
+        if (call != null && nowNs - call.arrivalNs() >= SLOW_CALL_NS) {
+            slowCallLog.logWarning(nowNs, () -> call + " commitMs=" + NANOSECONDS.toMillis(nowNs - call.endNs()));
+        }
     }
 
     public long countReplies() {
-        return Arrays.stream(latencyBucketCounts).sum();
+        return replyCount;
     }
 
     public long getBatchCount() {
@@ -31,9 +41,5 @@ public final class PipelineStatistics {
 
     public long getBatchBytes() {
         return batchBytes;
-    }
-
-    public List<Long> getLatencyBucketCounts() {
-        return Arrays.stream(latencyBucketCounts).boxed().toList();
     }
 }

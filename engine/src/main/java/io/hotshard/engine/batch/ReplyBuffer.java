@@ -10,23 +10,18 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.agrona.collections.LongArrayList;
+import org.agrona.collections.IntArrayList;
 
 /**
  * The replies of one batch, in the order of their calls' execution, so that adding one touches only sequential memory.
- * A run is a series of replies to calls that arrived together on one connection. Reusable.
+ * A run is a series of replies to one connection. Reusable.
  */
 public final class ReplyBuffer {
     private static final int MAX_RETAINED_BYTES = 512 * 1024;
-    // The fields of a run in runs.
-    private static final int ARRIVAL_NS = 0;
-    private static final int START_OFFSET = 1;
-    private static final int FIRST_REPLY_INDEX = 2;
-    private static final int FIELD_COUNT = 3;
 
     private final int shardId;
     private final List<ClientConnection> connectionsByRun = new ArrayList<>();
-    private final LongArrayList runs = new LongArrayList();
+    private final IntArrayList startOffsetsByRun = new IntArrayList();
     private ByteWriter replies = new ByteWriter();
     private int replyCount;
 
@@ -42,22 +37,18 @@ public final class ReplyBuffer {
         return replies.getLength();
     }
 
-    public void addReply(
-            ClientConnection connection, int callId, long arrivalNs, byte[] reply, int offset, int length) {
+    public void addReply(ClientConnection connection, int callId, byte[] reply, int offset, int length) {
         int lastRun = connectionsByRun.size() - 1;
-        if (lastRun < 0 || connectionsByRun.get(lastRun) != connection || getField(lastRun, ARRIVAL_NS) != arrivalNs) {
+        if (lastRun < 0 || connectionsByRun.get(lastRun) != connection) {
             connectionsByRun.add(connection);
-            startRun(arrivalNs);
+            startOffsetsByRun.addInt(replies.getLength());
         }
         ReplyFrame.writeReply(replies, callId, reply, offset, length);
         replyCount++;
     }
 
-    void recordLatencies(PipelineStatistics statistics, long nowNs) {
-        for (int run = 0; run < connectionsByRun.size(); run++) {
-            long endIndex = isLastRun(run) ? replyCount : getField(run + 1, FIRST_REPLY_INDEX);
-            statistics.recordLatency(nowNs - getField(run, ARRIVAL_NS), endIndex - getField(run, FIRST_REPLY_INDEX));
-        }
+    int getReplyCount() {
+        return replyCount;
     }
 
     /** Sends the replies outside their streams, and empties this buffer. */
@@ -90,17 +81,11 @@ public final class ReplyBuffer {
         for (int run = 0; run < connectionsByRun.size(); run++) {
             ByteReader reader = new ByteReader(replies.getArray(), getOffset(run), getLength(run));
             while (reader.hasRemaining()) {
-                failures.addReply(connectionsByRun.get(run), reader.readInt(), 0, reply, 0, reply.length);
+                failures.addReply(connectionsByRun.get(run), reader.readInt(), reply, 0, reply.length);
                 reader.skipBytes(reader.readLength());
             }
         }
         failures.sendReplies();
-    }
-
-    private void startRun(long arrivalNs) {
-        runs.addLong(arrivalNs);
-        runs.addLong(replies.getLength());
-        runs.addLong(replyCount);
     }
 
     private boolean isLastRun(int run) {
@@ -108,20 +93,16 @@ public final class ReplyBuffer {
     }
 
     private int getOffset(int run) {
-        return (int) getField(run, START_OFFSET);
+        return startOffsetsByRun.getInt(run);
     }
 
     private int getLength(int run) {
         return (isLastRun(run) ? replies.getLength() : getOffset(run + 1)) - getOffset(run);
     }
 
-    private long getField(int run, int field) {
-        return runs.getLong(run * FIELD_COUNT + field);
-    }
-
     private void clearReplies() {
         connectionsByRun.clear();
-        runs.clear();
+        startOffsetsByRun.clear();
         replyCount = 0;
         replies.clear();
         if (replies.getArray().length > MAX_RETAINED_BYTES) {

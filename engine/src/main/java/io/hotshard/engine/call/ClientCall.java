@@ -3,10 +3,13 @@ package io.hotshard.engine.call;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.hotshard.api.Catalog;
+import io.hotshard.api.ErrorCode;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.engine.context.ClientConnection;
+import io.hotshard.engine.statistics.CallTrace;
 import io.hotshard.protocol.CallFrame;
 import java.util.List;
+import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +19,7 @@ public final class ClientCall extends FunctionCall {
     public ClientConnection connection;
     public int callId;
     public long arrivalNs;
+    public long startNs;
     public long requestIdHigh;
     public long requestIdLow;
     public int fingerprint;
@@ -70,12 +74,23 @@ public final class ClientCall extends FunctionCall {
     }
 
     public Caller getCaller() {
-        return new Caller(connection, callId, arrivalNs);
+        return new Caller(connection, callId);
+    }
+
+    public CallTrace createTrace(long endNs) {
+        UUID requestId = new UUID(requestIdHigh, requestIdLow);
+        return new CallTrace(
+                function, partitionHash, requestId, arrivalNs, startNs, endNs, waiting || reservation != null);
     }
 
     @Override
     public List<Caller> getCallers() {
         return Stream.concat(Stream.of(getCaller()), retries.stream()).toList();
+    }
+
+    /** A lookup of a stored result names no function either. */
+    public boolean hasKnownFunction() {
+        return !(arguments instanceof InvalidCall invalid && invalid.code() == ErrorCode.UNKNOWN_FUNCTION);
     }
 
     public boolean isValid() {

@@ -10,7 +10,6 @@ import io.hotshard.engine.batch.ReplyBuffer;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.call.Call;
-import io.hotshard.engine.call.CallStatistics;
 import io.hotshard.engine.call.Caller;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.call.DueCall;
@@ -25,6 +24,7 @@ import io.hotshard.engine.move.Ownership;
 import io.hotshard.engine.request.Requests;
 import io.hotshard.engine.scheduling.FailingCalls;
 import io.hotshard.engine.scheduling.Scheduler;
+import io.hotshard.engine.statistics.CallStatistics;
 import io.hotshard.engine.transaction.ColdAccesses;
 import io.hotshard.engine.transaction.FunctionRunner;
 import io.hotshard.engine.transaction.FunctionRunner.Status;
@@ -149,8 +149,9 @@ public final class Executor {
 
     public void startDecodedCall() {
         ClientCall call = decodedCalls.removeFirst();
+        call.startNs = statistics.getTimeNs();
         if (call.isValid()) {
-            statistics.samplePartition(call);
+            statistics.sampleCall(call.function, call.partitionHash);
         }
         dispatchClientCall(call);
         decoder.recycleIfEnded(call);
@@ -159,8 +160,8 @@ public final class Executor {
         }
     }
 
-    public void startExport(ClientConnection connection, ExportFrame frame, long arrivalNs) {
-        Caller caller = new Caller(connection, frame.callId(), arrivalNs);
+    public void startExport(ClientConnection connection, ExportFrame frame) {
+        Caller caller = new Caller(connection, frame.callId());
         if (catalog.findTable(frame.tableId()) == null) {
             String message = "no table has tableId=" + frame.tableId();
             requests.failCaller(caller, new CallError(ErrorCode.INVALID_ARGUMENT, Outcome.NOT_APPLIED, message));
@@ -246,7 +247,7 @@ public final class Executor {
         byte[] reply = error.encodeReply();
         for (Call call : calls) {
             for (Caller caller : call.getCallers()) {
-                replies.addReply(caller.connection(), caller.callId(), caller.arrivalNs(), reply, 0, reply.length);
+                replies.addReply(caller.connection(), caller.callId(), reply, 0, reply.length);
             }
         }
         replies.sendReplies();
@@ -359,7 +360,7 @@ public final class Executor {
                 }
                 scheduler.completeCall(call.key);
             }
-            statistics.countReply(call.function, result.getArray(), 0, result.getLength());
+            statistics.countScheduledResult(call.function, result.getArray(), result.getLength());
         }
         scheduler.endCall(call.key);
         parkedCalls.removeCall(call);

@@ -7,17 +7,21 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.batch.ShardMetadata;
-import io.hotshard.engine.call.CallStatistics;
 import io.hotshard.engine.call.Caller;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.context.EngineContext;
+import io.hotshard.engine.statistics.CallStatistics;
+import io.hotshard.engine.statistics.PendingLatencies;
+import io.hotshard.engine.statistics.RateLimitedLog;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.storage.results.ResultStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Makes each request take effect at most once, and gives all its attempts the same reply.
@@ -45,6 +49,8 @@ public final class Requests {
     private final List<ClientCall> callsAwaitingDisk = new ArrayList<>();
     private final ArrayDeque<DiskLookup> completedLookups = new ArrayDeque<>();
     private final ByteWriter storedResult = new ByteWriter();
+    private final RateLimitedLog failedCallLog =
+            new RateLimitedLog(LoggerFactory.getLogger(Requests.class), "Failed call");
 
     public Requests(EngineContext context, CommitPipeline pipeline, ShardMetadata metadata, CallStatistics statistics) {
         this.context = context;
@@ -151,7 +157,7 @@ public final class Requests {
     }
 
     public void sendReply(Caller caller, byte[] reply, int offset, int length) {
-        pipeline.addReply(caller.connection(), caller.callId(), caller.arrivalNs(), reply, offset, length);
+        pipeline.addReply(caller.connection(), caller.callId(), reply, offset, length);
     }
 
     public static CallError createOverloadError(String message) {
@@ -174,17 +180,36 @@ public final class Requests {
     }
 
     private void sendReply(ClientCall call, byte[] reply, int offset, int length) {
-        if (call.isValid()) {
-            statistics.countReply(call.function, reply, offset, length);
+        if (call.hasKnownFunction()) {
+            recordReply(call, reply, offset, length);
         }
         call.ended = true;
-        pipeline.addReply(call.connection, call.callId, call.arrivalNs, reply, offset, length);
+        pipeline.addReply(call.connection, call.callId, reply, offset, length);
         if (call.waiting) {
             waitingCalls.removeCall(call);
             for (int index = 0; index < call.retries.size(); index++) {
                 sendReply(call.retries.get(index), reply, offset, length);
             }
         }
+    }
+
+    private void recordReply(ClientCall call, byte[] reply, int offset, int length) {
+        PendingLatencies latencies = pipeline.getPendingLatencies();
+        statistics.countReply(call.function, call.partitionHash, call.arrivalNs, latencies, reply, offset, length);
+        if (latencies.isOldestArrival(call.arrivalNs)) {
+            latencies.setOldestCall(call.createTrace(context.clock().getMonotonicNs()));
+        }
+        if (reply[offset] == ReplyFrame.ERROR) {
+            logFailedCall(call, new ByteReader(reply, offset + 1, length - 1));
+        }
+    }
+
+    private void logFailedCall(ClientCall call, ByteReader errorReader) {
+        long nowNs = context.clock().getMonotonicNs();
+        failedCallLog.logWarning(nowNs, () -> {
+            CallError error = CallError.decode(errorReader);
+            return call.createTrace(nowNs) + " error=" + error.code() + ": " + error.message();
+        });
     }
 
     private void replyWithStored(ClientCall call, byte[] result, int length) {

@@ -5,7 +5,7 @@ import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
-import io.hotshard.engine.call.HotPartition;
+import io.hotshard.engine.statistics.HotPartition;
 import io.hotshard.server.admin.ClusterStatus.IsolationSummary;
 import io.hotshard.server.admin.ClusterStatus.NodeSummary;
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;

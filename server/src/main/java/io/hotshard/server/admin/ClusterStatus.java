@@ -1,6 +1,6 @@
 package io.hotshard.server.admin;
 
-import io.hotshard.engine.call.HotPartition;
+import io.hotshard.engine.statistics.HotPartition;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;

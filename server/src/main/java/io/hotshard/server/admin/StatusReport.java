@@ -1,7 +1,7 @@
 package io.hotshard.server.admin;
 
 import io.hotshard.cluster.directory.DirectoryShard;
-import io.hotshard.engine.call.HotPartition;
+import io.hotshard.engine.statistics.HotPartition;
 import io.hotshard.server.admin.ClusterStatus.NodeSummary;
 import io.hotshard.server.admin.ClusterStatus.ReplicaSummary;
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;

@@ -3,6 +3,7 @@ package io.hotshard.server.console;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.engine.EngineStatistics;
+import io.hotshard.engine.statistics.Latencies;
 import io.hotshard.server.admin.NodeStatus;
 import io.hotshard.server.console.Snapshot.ReplyKind;
 import io.hotshard.server.console.Snapshot.ReplyRate;
@@ -12,11 +13,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The replies between two surveys. Each replica is subtracted by itself, because cluster-wide totals would fall when a
@@ -32,9 +31,9 @@ final class IntervalCounts {
 
     private final double seconds;
     private final Map<String, Map<String, Long>> countsByFunction = new TreeMap<>();
-    private final NavigableMap<Integer, Long> countsByLatencyBucket = new TreeMap<>();
     private final Map<Integer, Long> countsByNodeId = new HashMap<>();
     private final Map<Integer, Long> countsByShardId = new HashMap<>();
+    private Latencies latencies = Latencies.EMPTY;
 
     IntervalCounts(Map<Integer, NodeStatus> earlierReports, Map<Integer, NodeStatus> laterReports, double seconds) {
         this.seconds = seconds;
@@ -60,7 +59,7 @@ final class IntervalCounts {
         List<ReplyRate> rates = new ArrayList<>();
         countsByFunction.forEach((function, counts) -> counts.forEach((status, count) ->
                 rates.add(new ReplyRate(function, status, classifyStatus(status), count / seconds))));
-        return new Traffic(rates, estimateLatencyMs(0.5), estimateLatencyMs(0.99));
+        return new Traffic(rates, latencies.estimateQuantileMs(0.5), latencies.estimateQuantileMs(0.99));
     }
 
     private void addReplica(ShardStatus earlier, ShardStatus later) {
@@ -87,30 +86,9 @@ final class IntervalCounts {
     }
 
     private void addLatencies(EngineStatistics earlier, EngineStatistics later) {
-        List<Long> earlierCounts = earlier.latencyBucketCounts();
-        List<Long> laterCounts = later.latencyBucketCounts();
-        for (int bucket = 0; bucket < Math.min(earlierCounts.size(), laterCounts.size()); bucket++) {
-            long count = laterCounts.get(bucket) - earlierCounts.get(bucket);
-            if (count > 0) {
-                countsByLatencyBucket.merge(bucket, count, Long::sum);
-            }
-        }
-    }
-
-    /** Interpolates within a bucket, as Prometheus does. Bucket i ends at 2^i microseconds. */
-    private @Nullable Double estimateLatencyMs(double quantile) {
-        double rank = quantile
-                * countsByLatencyBucket.values().stream()
-                        .mapToLong(Long::longValue)
-                        .sum();
-        for (Map.Entry<Integer, Long> bucket : countsByLatencyBucket.entrySet()) {
-            if (rank <= bucket.getValue()) {
-                double lowerBoundMs = Math.scalb(0.001, bucket.getKey() - 1);
-                return lowerBoundMs * (1 + rank / bucket.getValue());
-            }
-            rank -= bucket.getValue();
-        }
-        return null;
+        later.latencies()
+                .forEach((function, counts) -> latencies = latencies.addCounts(
+                        counts.subtractCounts(earlier.latencies().getOrDefault(function, Latencies.EMPTY))));
     }
 
     private static ReplyKind classifyStatus(String status) {

@@ -1,6 +1,6 @@
 package io.hotshard.server.console;
 
-import io.hotshard.engine.call.HotPartition;
+import io.hotshard.engine.statistics.HotPartition;
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

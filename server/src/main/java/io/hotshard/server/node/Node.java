@@ -144,6 +144,10 @@ public final class Node implements AutoCloseable {
                 .thenRun(onUpdated);
     }
 
+    public Catalog getCatalog() {
+        return catalog;
+    }
+
     public InjectedFaults getInjectedFaults() {
         return agent.getFaults();
     }

@@ -127,9 +127,11 @@ final class MockCluster implements AutoCloseable {
         long rejectionRate = shardId == HOT_SHARD_ID ? HOT_REJECTIONS_PER_SECOND : 0;
         return """
                 {"failingScheduledCalls": {"callCount": %d, "lastError": "expireHold threw"},
-                 "batchCount": %d, "latencyBucketCounts": [0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, %d],
+                 "batchCount": %d, "latencies": {"purchaseSeats":
+                  {"bucketCounts": [0, 0, 0, 0, %d, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0]}},
                  "replyCounts": {"purchaseSeats": {"OK": %d, "SOLD_OUT": %d}}, "refusedCallCount": %d,
-                 "hotPartitions": [{"partition": "event:%d", "callsPerSecond": %d}]}""".formatted(
+                 "hotPartitions": [{"partition": "event:%d", "callsPerSecond": %d, "replies":
+                  {"okPerSecond": %d, "rejectionsPerSecond": %d, "p50Ms": 1.5, "p99Ms": 2}}]}""".formatted(
                         failingScheduledCallCount.get(),
                         seconds,
                         okCount,
@@ -137,6 +139,8 @@ final class MockCluster implements AutoCloseable {
                         seconds * rejectionRate,
                         seconds,
                         shardId,
-                        getOkRate(shardId) + rejectionRate);
+                        getOkRate(shardId) + rejectionRate,
+                        getOkRate(shardId),
+                        rejectionRate);
     }
 }

@@ -1,0 +1,103 @@
+package io.hotshard.engine.statistics;
+
+import io.hotshard.api.TransactionFunction;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Counts a replica's replies by function and by hot partition. The counts continue across terms and deploys. */
+public final class CallStatistics {
+    private record CountedFunction(TransactionFunction<?, ?> function, ReplyCounter counter) {}
+
+    private final Int2ObjectHashMap<CountedFunction> functionsById = new Int2ObjectHashMap<>();
+    private final HotPartitionTracker partitions = new HotPartitionTracker();
+    private @Nullable TransactionFunction<?, ?> lastFunction;
+    private ReplyCounter lastCounter = new ReplyCounter();
+    private int callsUntilSample;
+    private long timeNs;
+    private long failedScheduledCallCount;
+
+    public void advanceTime(long nowNs) {
+        timeNs = nowNs;
+        partitions.advanceWindow(nowNs);
+    }
+
+    /** Returns the start of the executor's current slice. */
+    public long getTimeNs() {
+        return timeNs;
+    }
+
+    public void sampleCall(TransactionFunction<?, ?> function, long partitionHash) {
+        if (--callsUntilSample < 0) {
+            callsUntilSample = HotPartitionTracker.SAMPLE_INTERVAL - 1;
+            partitions.addSample(function.getHomeKind(), partitionHash, timeNs);
+        }
+    }
+
+    /** Counts the status of a reply to a client now, and its latency at the release of latencies. */
+    public void countReply(
+            TransactionFunction<?, ?> function,
+            long partitionHash,
+            long arrivalNs,
+            PendingLatencies latencies,
+            byte[] reply,
+            int offset,
+            int length) {
+        int statusIndex = ReplyCounter.readStatusIndex(reply, offset, length);
+        ReplyCounter functionCounter = getCounter(function);
+        functionCounter.countStatus(statusIndex);
+        latencies.addReply(functionCounter, arrivalNs);
+        ReplyCounter partitionCounter = partitions.findCounter(partitionHash);
+        if (partitionCounter != null) {
+            partitionCounter.countStatus(statusIndex);
+            latencies.addReply(partitionCounter, arrivalNs);
+        }
+    }
+
+    public void countScheduledResult(TransactionFunction<?, ?> function, byte[] result, int length) {
+        getCounter(function).countStatus(ReplyCounter.readStatusIndex(result, 0, length));
+    }
+
+    public long countFailedScheduledCall() {
+        return ++failedScheduledCallCount;
+    }
+
+    public long getFailedScheduledCallCount() {
+        return failedScheduledCallCount;
+    }
+
+    public List<HotPartition> getHotPartitions() {
+        return partitions.getHotPartitions();
+    }
+
+    public Map<String, Map<String, Long>> getReplyCounts() {
+        return mapByFunctionName(counted -> counted.counter().getCountsByStatus(counted.function()));
+    }
+
+    public Map<String, Latencies> getLatencies() {
+        return mapByFunctionName(counted -> counted.counter().getLatencies());
+    }
+
+    private <T> Map<String, T> mapByFunctionName(Function<CountedFunction, T> mapper) {
+        Map<String, T> valuesByName = new TreeMap<>();
+        functionsById
+                .values()
+                .forEach(counted -> valuesByName.put(counted.function().getName(), mapper.apply(counted)));
+        return valuesByName;
+    }
+
+    private ReplyCounter getCounter(TransactionFunction<?, ?> function) {
+        if (function != lastFunction) {
+            CountedFunction counted = functionsById.get(function.getId());
+            lastFunction = function;
+            lastCounter = counted == null ? new ReplyCounter() : counted.counter();
+            if (counted == null || counted.function() != function) {
+                functionsById.put(function.getId(), new CountedFunction(function, lastCounter));
+            }
+        }
+        return lastCounter;
+    }
+}

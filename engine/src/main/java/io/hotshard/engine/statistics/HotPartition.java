@@ -1,0 +1,14 @@
+package io.hotshard.engine.statistics;
+
+import org.jspecify.annotations.Nullable;
+
+/** A partition such as event:42. callsPerSecond is estimated from samples, and replies are counted exactly. */
+public record HotPartition(String partition, long callsPerSecond, Replies replies) {
+    /** The latencies are null if no reply was released. */
+    public record Replies(
+            long okPerSecond,
+            long rejectionsPerSecond,
+            long errorsPerSecond,
+            @Nullable Double p50Ms,
+            @Nullable Double p99Ms) {}
+}

@@ -1,0 +1,95 @@
+package io.hotshard.engine.statistics;
+
+import io.hotshard.api.PartitionKind;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.agrona.collections.Long2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the hot partitions of each second by sampling calls, and counts the replies of those that it has found. */
+final class HotPartitionTracker {
+    /** Prime, so that the samples do not fall in step with a client's batches. */
+    static final int SAMPLE_INTERVAL = 127;
+
+    private static final long WINDOW_NS = 1_000_000_000;
+    private static final int MIN_HOT_CALLS_PER_WINDOW = 1000;
+    private static final int MAX_HOT_PARTITIONS = 5;
+
+    private static final class Partition {
+        final PartitionKind kind;
+        final long hash;
+        int sampleCount;
+
+        Partition(PartitionKind kind, long hash) {
+            this.kind = kind;
+            this.hash = hash;
+        }
+    }
+
+    private record CountedPartition(long hash, ReplyCounter counter, long startNs) {}
+
+    private final Long2ObjectHashMap<Partition> partitionsByHash = new Long2ObjectHashMap<>();
+    /** The last window's hot partitions, busiest first, and as many again that have become hot since. */
+    private final List<CountedPartition> countedPartitions = new ArrayList<>();
+
+    private List<HotPartition> hotPartitions = List.of();
+    private long windowStartNs;
+
+    void addSample(PartitionKind kind, long hash, long nowNs) {
+        int sampleCount = ++partitionsByHash.computeIfAbsent(hash, _ -> new Partition(kind, hash)).sampleCount;
+        if (sampleCount * SAMPLE_INTERVAL >= MIN_HOT_CALLS_PER_WINDOW
+                && countedPartitions.size() < 2 * MAX_HOT_PARTITIONS
+                && findCounter(hash) == null) {
+            countedPartitions.add(new CountedPartition(hash, new ReplyCounter(), nowNs));
+        }
+    }
+
+    @Nullable
+    ReplyCounter findCounter(long hash) {
+        for (int index = 0; index < countedPartitions.size(); index++) {
+            if (countedPartitions.get(index).hash() == hash) {
+                return countedPartitions.get(index).counter();
+            }
+        }
+        return null;
+    }
+
+    void advanceWindow(long nowNs) {
+        if (nowNs - windowStartNs < WINDOW_NS) {
+            return;
+        }
+        List<CountedPartition> busiest = countedPartitions.stream()
+                .filter(counted -> estimateCallsPerSecond(counted, nowNs) >= MIN_HOT_CALLS_PER_WINDOW)
+                .sorted(Comparator.comparingLong(counted -> -estimateCallsPerSecond(counted, nowNs)))
+                .limit(MAX_HOT_PARTITIONS)
+                .toList();
+        hotPartitions = busiest.stream()
+                .map(counted -> summarizePartition(counted, nowNs))
+                .toList();
+        countedPartitions.clear();
+        busiest.forEach(
+                counted -> countedPartitions.add(new CountedPartition(counted.hash(), new ReplyCounter(), nowNs)));
+        partitionsByHash.clear();
+        windowStartNs = nowNs;
+    }
+
+    List<HotPartition> getHotPartitions() {
+        return hotPartitions;
+    }
+
+    private long estimateCallsPerSecond(CountedPartition counted, long nowNs) {
+        Partition partition = partitionsByHash.get(counted.hash());
+        return partition == null
+                ? 0
+                : Math.round(1e9 * SAMPLE_INTERVAL * partition.sampleCount / (nowNs - windowStartNs));
+    }
+
+    private HotPartition summarizePartition(CountedPartition counted, long nowNs) {
+        Partition partition = partitionsByHash.get(counted.hash());
+        return new HotPartition(
+                partition.kind.formatPartition(partition.hash),
+                estimateCallsPerSecond(counted, nowNs),
+                counted.counter().computeRates((nowNs - counted.startNs()) / 1e9));
+    }
+}
