@@ -10,9 +10,9 @@ final class GenerationAllocator {
     private static final int MIN_GENERATION_COUNT = 16;
     /** Half of these can wait for the disk while each lane has an open one. */
     private static final int GENERATION_COUNT_BESIDE_FILTER = 3 * LaneSelector.LANE_COUNT;
-    /** Its index of 640 KiB fits in a level 2 cache. A smaller size would mean more files. */
+    /** Its index of 512 KiB fits in a level 2 cache. A smaller size would mean more files. */
     private static final int MAX_GENERATION_BYTES = 4 << 20;
-    /** Index and arena then fill together at about 15 bytes per result. */
+    /** Index and arena then fill together at about 17 bytes per result. */
     private static final int GENERATION_BYTES_PER_SLOT = 32;
 
     static {
@@ -41,7 +41,7 @@ final class GenerationAllocator {
         this.generationBytes =
                 (int) Long.highestOneBit(Math.min(budgetBytes / MIN_GENERATION_COUNT, MAX_GENERATION_BYTES));
         this.slotCount = generationBytes / GENERATION_BYTES_PER_SLOT;
-        this.arenaBytes = generationBytes - slotCount * Generation.INDEX_BYTES_PER_SLOT;
+        this.arenaBytes = generationBytes - slotCount * RecordIndex.BYTES_PER_SLOT;
         this.spareAddress = NativeAllocator.allocateAhead(generationBytes);
     }
 

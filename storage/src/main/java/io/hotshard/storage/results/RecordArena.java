@@ -1,8 +1,7 @@
 package io.hotshard.storage.results;
 
 import io.hotshard.api.codec.ByteWriter;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
+import io.hotshard.storage.NativeMemory;
 
 /**
  * The layout of results in native memory. Records are adjacent and unaligned.
@@ -15,7 +14,7 @@ import java.lang.foreign.ValueLayout;
  * 28 result
  * </pre>
  */
-record RecordArena(MemorySegment memory) {
+record RecordArena(long address) {
     static final int HEADER_BYTES = 28;
     private static final int REQUEST_ID_HIGH_OFFSET = 8;
     private static final int PARTITION_HASH_OFFSET = 16;
@@ -29,27 +28,27 @@ record RecordArena(MemorySegment memory) {
             byte[] result,
             int resultOffset,
             int length) {
-        memory.set(ValueLayout.JAVA_LONG_UNALIGNED, offset, requestIdLow);
-        memory.set(ValueLayout.JAVA_LONG_UNALIGNED, offset + REQUEST_ID_HIGH_OFFSET, requestIdHigh);
-        memory.set(ValueLayout.JAVA_LONG_UNALIGNED, offset + PARTITION_HASH_OFFSET, partitionHash);
-        memory.set(ValueLayout.JAVA_INT_UNALIGNED, offset + RESULT_LENGTH_OFFSET, length);
-        MemorySegment.copy(result, resultOffset, memory, ValueLayout.JAVA_BYTE, offset + HEADER_BYTES, length);
+        NativeMemory.setLong(address + offset, requestIdLow);
+        NativeMemory.setLong(address + offset + REQUEST_ID_HIGH_OFFSET, requestIdHigh);
+        NativeMemory.setLong(address + offset + PARTITION_HASH_OFFSET, partitionHash);
+        NativeMemory.setInt(address + offset + RESULT_LENGTH_OFFSET, length);
+        NativeMemory.writeBytes(address + offset + HEADER_BYTES, result, resultOffset, length);
     }
 
     long getRequestIdLow(long offset) {
-        return memory.get(ValueLayout.JAVA_LONG_UNALIGNED, offset);
+        return NativeMemory.getLong(address + offset);
     }
 
     long getRequestIdHigh(long offset) {
-        return memory.get(ValueLayout.JAVA_LONG_UNALIGNED, offset + REQUEST_ID_HIGH_OFFSET);
+        return NativeMemory.getLong(address + offset + REQUEST_ID_HIGH_OFFSET);
     }
 
     long getPartitionHash(long offset) {
-        return memory.get(ValueLayout.JAVA_LONG_UNALIGNED, offset + PARTITION_HASH_OFFSET);
+        return NativeMemory.getLong(address + offset + PARTITION_HASH_OFFSET);
     }
 
     int getResultLength(long offset) {
-        return memory.get(ValueLayout.JAVA_INT_UNALIGNED, offset + RESULT_LENGTH_OFFSET);
+        return NativeMemory.getInt(address + offset + RESULT_LENGTH_OFFSET);
     }
 
     boolean hasKey(long offset, long partitionHash, long requestIdHigh, long requestIdLow) {
@@ -69,7 +68,6 @@ record RecordArena(MemorySegment memory) {
     void copyResult(long offset, ByteWriter output) {
         int length = getResultLength(offset);
         int outputOffset = output.reserveBytes(length);
-        MemorySegment.copy(
-                memory, ValueLayout.JAVA_BYTE, offset + HEADER_BYTES, output.getArray(), outputOffset, length);
+        NativeMemory.readBytes(address + offset + HEADER_BYTES, output.getArray(), outputOffset, length);
     }
 }

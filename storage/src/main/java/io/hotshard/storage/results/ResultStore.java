@@ -15,6 +15,9 @@ public interface ResultStore {
         MAYBE_ON_DISK
     }
 
+    /** Returns a hash of a result's key, whose collisions a client cannot choose. */
+    long hashKey(long partitionHash, long requestIdHigh, long requestIdLow);
+
     /** Looks in memory. If it returns FOUND, it has appended the result to output. */
     Lookup find(long partitionHash, long requestIdHigh, long requestIdLow, ByteWriter output);
 

@@ -73,8 +73,13 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
     }
 
     @Override
+    public long hashKey(long partitionHash, long requestIdHigh, long requestIdLow) {
+        return KeyHash.compute(hashSeed, partitionHash, requestIdHigh, requestIdLow);
+    }
+
+    @Override
     public Lookup find(long partitionHash, long requestIdHigh, long requestIdLow, ByteWriter output) {
-        long keyHash = KeyHash.compute(hashSeed, partitionHash, requestIdHigh, requestIdLow);
+        long keyHash = hashKey(partitionHash, requestIdHigh, requestIdLow);
         for (Generation generation : openGenerations) {
             if (generation != null && generation.find(keyHash, partitionHash, requestIdHigh, requestIdLow, output)) {
                 return Lookup.FOUND;
@@ -90,7 +95,7 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
 
     @Override
     public void findOnDisk(long partitionHash, long requestIdHigh, long requestIdLow, Consumer<byte[]> onCompleted) {
-        long keyHash = KeyHash.compute(hashSeed, partitionHash, requestIdHigh, requestIdLow);
+        long keyHash = hashKey(partitionHash, requestIdHigh, requestIdLow);
         evictedResults.find(keyHash, partitionHash, requestIdHigh, requestIdLow, onCompleted);
     }
 
@@ -99,7 +104,7 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
         if (length <= 0) {
             throw new IllegalArgumentException("a result must not be empty, but length=" + length);
         }
-        long keyHash = KeyHash.compute(hashSeed, partitionHash, requestIdHigh, requestIdLow);
+        long keyHash = hashKey(partitionHash, requestIdHigh, requestIdLow);
         if (allocator.isOversized(length)) {
             // It is sealed at once, because an open generation is never evicted and this one can exceed the budget.
             Generation generation = allocator.allocateGeneration(length);
@@ -121,7 +126,7 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
 
     @Override
     public void queuePrefetch(long partitionHash, long requestIdHigh, long requestIdLow) {
-        prefetchHashes[prefetchCount++] = KeyHash.compute(hashSeed, partitionHash, requestIdHigh, requestIdLow);
+        prefetchHashes[prefetchCount++] = hashKey(partitionHash, requestIdHigh, requestIdLow);
         if (prefetchCount == prefetchHashes.length) {
             runPrefetches();
         }
