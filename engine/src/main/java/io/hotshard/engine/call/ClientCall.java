@@ -11,7 +11,6 @@ import io.hotshard.protocol.CallFrame;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** A client's attempt at a request. It is a slot that the executor reuses once the attempt has ended. */
 @SuppressWarnings("NullAway.Init")
@@ -29,10 +28,13 @@ public final class ClientCall extends FunctionCall {
 
     /** Other attempts that arrived while this one was waiting, and get its reply. */
     public List<Caller> retries = List.of();
-    /** Whether retries can attach to this attempt. */
+    /** Whether the attempt has waited for rows or for the disk. */
     public boolean waiting;
-    /** The next call in the same hash bucket, while this one is waiting. */
-    public @Nullable ClientCall nextWaitingCall;
+    /** Equal for all attempts at one request. */
+    public int requestHash;
+
+    /** The index in the table of waiting calls. */
+    public int waitingSlot;
 
     /** Whether the attempt has been answered, or has attached to another. */
     public boolean ended;
@@ -58,7 +60,7 @@ public final class ClientCall extends FunctionCall {
     /** Prepares the slot for reuse. A free slot must retain no connection and no class of an application. */
     @SuppressWarnings("NullAway")
     public void clear() {
-        if (reservation != null) {
+        if (isParked()) {
             throw new IllegalStateException("callId=" + callId + " has ended, but is still parked");
         }
         connection = null;
@@ -73,14 +75,18 @@ public final class ClientCall extends FunctionCall {
         }
     }
 
+    @Override
+    public int getChargedBytes() {
+        return getParkedBytes();
+    }
+
     public Caller getCaller() {
         return new Caller(connection, callId);
     }
 
     public CallTrace createTrace(long endNs) {
         UUID requestId = new UUID(requestIdHigh, requestIdLow);
-        return new CallTrace(
-                function, partitionHash, requestId, arrivalNs, startNs, endNs, waiting || reservation != null);
+        return new CallTrace(function, partitionHash, requestId, arrivalNs, startNs, endNs, waiting);
     }
 
     @Override
@@ -98,7 +104,8 @@ public final class ClientCall extends FunctionCall {
     }
 
     public boolean isSameRequest(ClientCall other) {
-        return requestIdLow == other.requestIdLow
+        return !function.isReadOnly()
+                && requestIdLow == other.requestIdLow
                 && requestIdHigh == other.requestIdHigh
                 && partitionHash == other.partitionHash;
     }

@@ -23,6 +23,12 @@ public final class DueCall extends FunctionCall {
         this.prepaid = prepaid;
     }
 
+    /** A scheduled call cannot be refused, so it counts against no shard's limit. */
+    @Override
+    public int getChargedBytes() {
+        return 0;
+    }
+
     @Override
     public List<Caller> getCallers() {
         return List.of();

@@ -23,7 +23,7 @@ public final class ExportCall extends Call {
     }
 
     @Override
-    public int getParkedBytes() {
+    public int getChargedBytes() {
         return PARKED_OVERHEAD_BYTES;
     }
 }

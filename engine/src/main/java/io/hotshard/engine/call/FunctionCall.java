@@ -39,8 +39,8 @@ public abstract sealed class FunctionCall extends Call permits ClientCall, DueCa
         this.argumentBytes = argumentBytes;
     }
 
-    @Override
-    public int getParkedBytes() {
+    /** Returns roughly how much heap the call holds while it is parked. */
+    public final int getParkedBytes() {
         return PARKED_OVERHEAD_BYTES + argumentBytes;
     }
 

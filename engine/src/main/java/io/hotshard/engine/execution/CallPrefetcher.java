@@ -1,15 +1,13 @@
 package io.hotshard.engine.execution;
 
-import io.hotshard.engine.call.Call;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.call.FunctionCall;
+import io.hotshard.engine.loan.RowWaiters;
 import io.hotshard.engine.move.Ownership;
 import io.hotshard.engine.request.Requests;
 import io.hotshard.storage.results.ResultStore;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayDeque;
-import java.util.Collection;
-import java.util.Iterator;
 
 /** Loads what a group of calls will access into the processor's cache, so that their cache misses overlap. */
 final class CallPrefetcher {
@@ -56,20 +54,18 @@ final class CallPrefetcher {
         runPrefetches();
     }
 
-    /** Covers the first callCount calls. Their own objects have left the cache too, and the first loop loads them. */
-    void prefetchAwakenedCalls(Collection<Call> calls, int callCount) {
+    /** Covers the first maxCallCount calls. Their own objects have left the cache too, and the first loop loads them. */
+    void prefetchAwakenedCalls(RowWaiters waiters, int maxCallCount) {
+        int callCount = Math.min(maxCallCount, waiters.getAwakenedCallCount());
         long sum = 0;
-        Iterator<Call> iterator = calls.iterator();
-        for (int index = 0; index < callCount && iterator.hasNext(); index++) {
-            if (iterator.next() instanceof ClientCall call) {
-                sum += call.requestIdLow + (call.isValid() ? 1 : 0) + (call.nextWaitingCall == null ? 1 : 0);
-                sum += call.reservation == null ? 0 : call.reservation.prefetchRows();
+        for (int index = 0; index < callCount; index++) {
+            if (waiters.getAwakenedCall(index) instanceof ClientCall call) {
+                sum += call.callId + call.retries.size() + (call.isValid() ? 1 : 0) + call.prefetchRows();
             }
         }
         prefetchSink = sum;
-        iterator = calls.iterator();
-        for (int index = 0; index < callCount && iterator.hasNext(); index++) {
-            if (iterator.next() instanceof ClientCall call) {
+        for (int index = 0; index < callCount; index++) {
+            if (waiters.getAwakenedCall(index) instanceof ClientCall call) {
                 queuePrefetches(call);
             }
         }

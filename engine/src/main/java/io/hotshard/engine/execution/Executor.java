@@ -20,6 +20,7 @@ import io.hotshard.engine.context.EngineContext;
 import io.hotshard.engine.context.WriteLimits;
 import io.hotshard.engine.export.ExportPage;
 import io.hotshard.engine.loan.Loans;
+import io.hotshard.engine.loan.RowWaiters;
 import io.hotshard.engine.move.Ownership;
 import io.hotshard.engine.request.Requests;
 import io.hotshard.engine.scheduling.FailingCalls;
@@ -54,6 +55,7 @@ public final class Executor {
     private final RowStore rows;
     private final CallPrefetcher prefetcher;
     private final Loans loans;
+    private final RowWaiters waiters;
     private final WriteLimits writeLimits;
     private final CallStatistics statistics;
     private final Ownership ownership;
@@ -85,6 +87,7 @@ public final class Executor {
         this.runner = new FunctionRunner(context.clock());
         this.rows = context.store().getRows();
         this.loans = loans;
+        this.waiters = loans.getWaiters();
         this.writeLimits = context.writeLimits();
         this.statistics = statistics;
         this.ownership = ownership;
@@ -135,6 +138,7 @@ public final class Executor {
     public void decodeCall(ClientConnection connection, CallFrame frame, long arrivalNs) {
         ClientCall call = decoder.decodeCall(catalog, connection, frame, arrivalNs);
         if (call != null) {
+            requests.hashRequest(call);
             decodedCalls.add(call);
         }
     }
@@ -171,17 +175,17 @@ public final class Executor {
     }
 
     public boolean canResumeCall() {
-        return parkedCalls.hasAwakenedCalls() || requests.hasCompletedLookups();
+        return waiters.getAwakenedCallCount() > 0 || requests.hasCompletedLookups();
     }
 
     /** Loads what the next callCount awakened calls will touch into the processor's cache. */
     public void prefetchAwakenedCalls(int callCount) {
-        prefetcher.prefetchAwakenedCalls(parkedCalls.getAwakenedCalls(), callCount);
+        prefetcher.prefetchAwakenedCalls(waiters, callCount);
     }
 
     /** Continues one call whose row or disk lookup has arrived. */
     public void resumeCall(long nowNs) {
-        Call call = requests.hasCompletedLookups() ? requests.finishDiskLookup() : parkedCalls.takeAwakenedCall();
+        Call call = requests.hasCompletedLookups() ? requests.finishDiskLookup() : (Call) waiters.takeAwakenedCall();
         if (call != null) {
             continueCall(call, nowNs);
         }
@@ -201,7 +205,7 @@ public final class Executor {
         } else if (call instanceof ClientCall clientCall && isAbandonedWithoutRows(clientCall, nowNs)) {
             refuseCall(clientCall, "the call timed out while it waited for rows of other shards");
             return;
-        } else if (!parkedCalls.acquireRows(call)) {
+        } else if (!loans.acquireRows(call)) {
             return;
         }
         call.ownershipEpoch = ownership.getEpoch();
@@ -227,7 +231,7 @@ public final class Executor {
 
     /** Queues up to maxCallCount scheduled calls whose time has come, for {@link #resumeCall}. */
     public void queueDueCalls(int maxCallCount) {
-        scheduler.takeDueCalls(catalog, maxCallCount, ownership::isServed).forEach(parkedCalls::queueCall);
+        scheduler.takeDueCalls(catalog, maxCallCount, ownership::isServed).forEach(waiters::wakeCall);
     }
 
     public FailingCalls getFailingScheduledCalls() {
@@ -240,8 +244,8 @@ public final class Executor {
 
     /** Answers every waiting call at once with error, because this leader will never execute it. */
     public void refuseWaitingCalls(int shardId, CallError error) {
-        List<Call> calls = new ArrayList<>(parkedCalls.getCalls());
-        calls.addAll(requests.getCallsAwaitingDisk());
+        List<Call> calls = new ArrayList<>(parkedCalls.getExportCalls());
+        calls.addAll(requests.listWaitingCalls());
         calls.addAll(decodedCalls);
         ReplyBuffer replies = new ReplyBuffer(shardId);
         byte[] reply = error.encodeReply();
@@ -255,7 +259,7 @@ public final class Executor {
 
     /** Such a call would delay the calls behind it by further loans, although nobody waits for its result. */
     private boolean isAbandonedWithoutRows(ClientCall call, long nowNs) {
-        return nowNs > call.abandonedNs && call.reservation != null && loans.needsLoan(call.reservation);
+        return nowNs > call.abandonedNs && loans.needsLoan(call);
     }
 
     private void dispatchClientCall(ClientCall call) {
@@ -329,7 +333,7 @@ public final class Executor {
         ColdAccesses accesses = transaction.getColdAccesses();
         call.setHintedRow(accesses.homeTableId, accesses.homeFirstKey, accesses.homeSecondKey);
         requests.markWaiting(call);
-        parkedCalls.parkCall(call, transaction.getLendableAccesses());
+        parkedCalls.parkCall(call, transaction.getLendableAccesses().getKeys());
     }
 
     private void refuseCall(ClientCall call, String reason) {
@@ -342,7 +346,7 @@ public final class Executor {
             result.clear();
             Status status = runner.runFunction(call, transaction, result);
             if (transaction.getLendableAccesses().hasMissingRows()) {
-                parkedCalls.parkCall(call, transaction.getLendableAccesses());
+                parkedCalls.parkCall(call, transaction.getLendableAccesses().getKeys());
                 return;
             }
             if (status == Status.INTERRUPTED) {
@@ -376,7 +380,7 @@ public final class Executor {
         RowKey endKey = loans.findFirstLentKey(call.startKey);
         if (call.startKey.equals(endKey)) {
             call.ownershipEpoch = ownership.getEpoch();
-            parkedCalls.parkCall(call, call.startKey);
+            parkedCalls.parkExport(call, call.startKey);
             return;
         }
         long lastHash = Math.min(call.lastHash, ownership.getLastServedHash(startHash));

@@ -9,7 +9,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A row of another shard. It is pending from its request until its grant, and then present until its return. */
-public final class BorrowedRow extends TrackedRow {
+final class BorrowedRow extends TrackedRow implements BorrowedValue {
     private static final int SMALL_VALUE_BYTES = 48;
 
     long loanId;
@@ -39,26 +39,27 @@ public final class BorrowedRow extends TrackedRow {
         this.borrower = borrower;
     }
 
+    @Override
     public int getOwnerShardId() {
         return getGroup().owner.getShardId();
     }
 
-    /** Returns false if the owner was out of memory when it lent the row. */
+    @Override
     public boolean canGrow() {
         return canGrow;
     }
 
-    /** Returns RowStore.ABSENT if the row does not exist. */
+    @Override
     public int getValueLength() {
         return valueLength;
     }
 
-    /** Points reader at the value and returns it, or returns null if the row does not exist. */
+    @Override
     public @Nullable ByteReader readValue(ByteReader reader) {
         return valueLength == RowStore.ABSENT ? null : reader.wrap(valueArray, valueOffset, valueLength);
     }
 
-    /** Copies the new value, or deletes the row if length is negative. */
+    @Override
     public void writeValue(byte[] value, int offset, int length) {
         if (length > Math.max(valueLength, 0)) {
             valueArray = length <= SMALL_VALUE_BYTES ? smallValue : new byte[length];

@@ -14,6 +14,7 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.agrona.collections.IntHashSet;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,8 @@ final class Borrower {
     private final ShardMetadata metadata;
     private final CallTimestamps timestamps;
     private final LoanCopies loanCopies;
+    private final RowWaiters waiters = new RowWaiters();
+    private final GrantedRows grantedRows = new GrantedRows();
     private final RowTable<BorrowedRow> rows = new RowTable<>(() -> new BorrowedRow(this));
     private final Int2ObjectHashMap<RemoteOwner> ownersByShardId = new Int2ObjectHashMap<>();
     private final List<RemoteOwner> unflushedOwners = new ArrayList<>();
@@ -66,6 +69,16 @@ final class Borrower {
         nowNs = newNowNs;
     }
 
+    RowWaiters getWaiters() {
+        return waiters;
+    }
+
+    /** Returns the bytes of the calls in the optimistic groups of ownerShardId. */
+    int getChargedBytes(int ownerShardId) {
+        RemoteOwner owner = ownersByShardId.get(ownerShardId);
+        return owner == null ? 0 : owner.chargedBytes;
+    }
+
     int getPresentRowCount() {
         return presentRowCount;
     }
@@ -81,31 +94,74 @@ final class Borrower {
     }
 
     @Nullable
-    BorrowedRow findPresentRow(long partitionHash, int tableId, long firstKey, long secondKey) {
+    BorrowedValue findPresentRow(long partitionHash, int tableId, long firstKey, long secondKey) {
+        BorrowedValue grantedRow = grantedRows.findRow(partitionHash, tableId, firstKey, secondKey);
+        if (grantedRow != null) {
+            return grantedRow;
+        }
         BorrowedRow row = rows.findRow(partitionHash, tableId, firstKey, secondKey);
         return row != null && row.isPresent() ? row : null;
     }
 
     /** Requests keys, which all belong to ownerShardId, unless one is tracked. Returns whether it did. */
-    boolean tryRequestOptimistically(Reservation reservation, RowKeys keys, int ownerShardId) {
-        for (int index = 0; index < keys.getKeyCount(); index++) {
-            if (rows.findRow(keys, index) != null) {
-                return false;
-            }
+    boolean tryRequestOptimistically(RowWaiter call, RowKeys keys, int ownerShardId) {
+        if (isAnyRowTracked(keys, LoanMessage.getMaskOfFirstRows(keys.getKeyCount()))) {
+            return false;
         }
-        getOwner(ownerShardId).requestOptimistically(reservation, keys, nowNs);
+        getOwner(ownerShardId).requestOptimistically(call, keys, nowNs);
         return true;
     }
 
+    private boolean isAnyRowTracked(RowKeys keys, long rowMask) {
+        for (long mask = rows.getRowCount() == 0 ? 0 : rowMask; mask != 0; mask &= mask - 1) {
+            if (rows.findRow(keys, Long.numberOfTrailingZeros(mask)) != null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Lets a woken call execute from its group's grant, if that has all its rows and no other call needs one. If it
+     * returns true, {@link #releaseGroupRows} or {@link #claimGroupRows} must precede the next call or message.
+     */
+    boolean tryOpenGrantedRows(RowWaiter call) {
+        OptimisticGroup group = call.group;
+        long rowMask = call.groupRowMask;
+        if (group == null || (rowMask & ~group.presentRowMask) != 0 || isAnyRowTracked(group.keys, rowMask)) {
+            return false;
+        }
+        grantedRows.openRows(group, rowMask);
+        return true;
+    }
+
+    /** Returns the rows that a call which has ended still has in its group, or passes them to its reservation. */
+    void releaseGroupRows(RowWaiter call) {
+        if (!grantedRows.isOpen()) {
+            claimGroupRows(call);
+            return;
+        }
+        OptimisticGroup group = Objects.requireNonNull(call.group);
+        group.owner.outbox.returnUnchangedRows(group.getGrant().loanId(), grantedRows.closeRows());
+        group.owner.removeRows(group, call.groupRowMask);
+        group.removeCall(call);
+        presentRowCount -= Long.bitCount(call.groupRowMask);
+        queueFlush(group.owner);
+    }
+
     /** Makes a woken call of an optimistic group claim those of its rows that are here, and defer the others. */
-    void claimGroupRows(Reservation reservation) {
-        OptimisticGroup group = reservation.group;
+    void claimGroupRows(RowWaiter call) {
+        OptimisticGroup group = call.group;
         if (group == null) {
             return;
         }
-        reservation.group = null;
+        grantedRows.closeRows();
+        group.removeCall(call);
+        Reservation reservation = new Reservation(call, waiters, true);
+        call.reservation = reservation;
+        reservation.setAwaitedShardId(group.owner.getShardId());
         RowKeys keys = group.keys;
-        for (long mask = reservation.groupRowMask; mask != 0; mask &= mask - 1) {
+        for (long mask = call.groupRowMask; mask != 0; mask &= mask - 1) {
             int index = Long.numberOfTrailingZeros(mask);
             BorrowedRow row = rows.findRow(keys, index);
             if (row != null && row.isPresent()) {
@@ -221,12 +277,12 @@ final class Borrower {
     private void wakeCalls(OptimisticGroup group) {
         long contendedRowMask = group.findContendedRows(group.pendingRowMask);
         group.owner.removeRows(group, group.pendingRowMask);
-        group.prefetchReservations();
-        for (Reservation reservation : group.reservations) {
-            reservation.endWait();
-            if ((reservation.groupRowMask & contendedRowMask) != 0) {
+        for (int index = 0; index < group.calls.size(); index++) {
+            RowWaiter call = group.calls.get(index);
+            waiters.wakeCall(call);
+            if (contendedRowMask != 0 && (call.groupRowMask & contendedRowMask) != 0) {
                 // A row that several of the calls need must stay until the last has run.
-                claimGroupRows(reservation);
+                claimGroupRows(call);
             }
         }
     }

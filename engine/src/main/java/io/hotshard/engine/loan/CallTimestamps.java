@@ -16,11 +16,12 @@ final class CallTimestamps {
     private static final int SHARD_ID_BITS = 20;
     private static final long MAX_SHARING_NS = 100_000_000;
 
+    record Timestamp(long value, long issuedNs) {}
+
     private final int shardId;
     private final Clock clock;
     private long latestTimeMs;
-    private long currentTimestamp;
-    private long sharingStartNs;
+    private Timestamp currentTimestamp = new Timestamp(0, 0);
     private long sharingEndNs = -1;
     private long longestWaitNs;
 
@@ -31,7 +32,7 @@ final class CallTimestamps {
 
     /** Returns the timestamp of the call that was parked last. */
     long getCurrentTimestamp() {
-        return currentTimestamp;
+        return currentTimestamp.value;
     }
 
     /** Makes new timestamps later than another shard's timestamp, even if that shard's clock is ahead. */
@@ -41,20 +42,18 @@ final class CallTimestamps {
         }
     }
 
-    void assignTimestamp(Reservation reservation, long nowNs) {
+    Timestamp issueTimestamp(long nowNs) {
         if (nowNs > sharingEndNs) {
             latestTimeMs = Math.max(latestTimeMs + 1, clock.getWallTimeMs());
-            currentTimestamp = (latestTimeMs << SHARD_ID_BITS) + shardId;
-            sharingStartNs = nowNs;
+            currentTimestamp = new Timestamp((latestTimeMs << SHARD_ID_BITS) + shardId, nowNs);
             sharingEndNs = nowNs + Math.min(MAX_SHARING_NS, longestWaitNs * 3 / 4);
             longestWaitNs = 0;
         }
-        reservation.timestamp = currentTimestamp;
-        reservation.timestampIssuedNs = sharingStartNs;
+        return currentTimestamp;
     }
 
-    /** Notes that the call of reservation has ended. */
-    void recordWait(Reservation reservation, long nowNs) {
-        longestWaitNs = Math.max(longestWaitNs, nowNs - reservation.timestampIssuedNs);
+    /** Notes that a call with timestamp has ended. */
+    void recordWait(Timestamp timestamp, long nowNs) {
+        longestWaitNs = Math.max(longestWaitNs, nowNs - timestamp.issuedNs);
     }
 }

@@ -12,6 +12,7 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ShardRange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +80,7 @@ public final class Loans implements ShardLinks.LeaderListener {
     }
 
     /** Returns the row of another shard if it is here. Any call can use it, until the next release or message. */
-    public @Nullable BorrowedRow findBorrowedRow(long partitionHash, int tableId, long firstKey, long secondKey) {
+    public @Nullable BorrowedValue findBorrowedRow(long partitionHash, int tableId, long firstKey, long secondKey) {
         return borrower.findPresentRow(partitionHash, tableId, firstKey, secondKey);
     }
 
@@ -134,16 +135,35 @@ public final class Loans implements ShardLinks.LeaderListener {
         borrower.limitUnloggedBytes();
     }
 
-    /** Starts a wait for keys, of which at least one is missing. They replace the reservation's earlier keys. */
-    public void reserveRows(Reservation reservation, RowKeys keys) {
-        if (reservation.timestamp == CallTimestamps.NONE) {
-            timestamps.assignTimestamp(reservation, nowNs);
+    public RowWaiters getWaiters() {
+        return borrower.getWaiters();
+    }
+
+    /** Returns the shard against whose limit a parked call counts. */
+    public int getAwaitedShardId(RowWaiter call) {
+        return call.group != null
+                ? call.group.owner.getShardId()
+                : Objects.requireNonNull(call.reservation).getAwaitedShardId();
+    }
+
+    /** Returns the sum of {@link RowWaiter#getChargedBytes} over the calls that await shardId. */
+    public int countChargedBytes(int shardId) {
+        return borrower.getChargedBytes(shardId)
+                + getWaiters().reservedBytesByShardId.get(shardId);
+    }
+
+    /** Starts a wait for keys, of which at least one is missing. They replace the call's earlier keys. */
+    public void requestRows(RowWaiter call, RowKeys keys) {
+        if (!call.isParked()) {
+            call.timestamp = timestamps.issueTimestamp(nowNs);
             int ownerShardId = findSoleOwnerShardId(keys);
-            if (ownerShardId != Frames.NO_SHARD && borrower.tryRequestOptimistically(reservation, keys, ownerShardId)) {
-                reservation.setAwaitedShardId(ownerShardId);
+            if (ownerShardId != Frames.NO_SHARD && borrower.tryRequestOptimistically(call, keys, ownerShardId)) {
                 return;
             }
+            call.reservation = new Reservation(call, getWaiters(), false);
         }
+        borrower.claimGroupRows(call);
+        Reservation reservation = Objects.requireNonNull(call.reservation);
         reservation.releaseClaimsExcept(keys);
         if (claimRows(reservation, keys)) {
             throw new IllegalStateException("no row is missing among keyCount=" + keys.getKeyCount());
@@ -167,16 +187,23 @@ public final class Loans implements ShardLinks.LeaderListener {
         return isOwned(partitionHash) ? Frames.NO_SHARD : ownership.findRemoteShardId(partitionHash);
     }
 
-    /** Returns true if a woken call has all its rows, and otherwise starts another wait. */
-    public boolean continueReservation(Reservation reservation) {
-        borrower.claimGroupRows(reservation);
+    /**
+     * Returns true if a woken call has all its rows, and otherwise starts another wait. After true, {@link #requestRows}
+     * or {@link #releaseRows} must precede the next call or message.
+     */
+    public boolean acquireRows(RowWaiter call) {
+        if (!call.isParked() || borrower.tryOpenGrantedRows(call)) {
+            return true;
+        }
+        borrower.claimGroupRows(call);
+        Reservation reservation = Objects.requireNonNull(call.reservation);
         RowKeys deferredKeys = reservation.takeDeferredKeys();
         return deferredKeys == null || claimRows(reservation, deferredKeys);
     }
 
     /** Returns whether a woken call has yet to borrow one of its rows. */
-    public boolean needsLoan(Reservation reservation) {
-        RowKeys keys = reservation.getDeferredKeys();
+    public boolean needsLoan(RowWaiter call) {
+        RowKeys keys = call.reservation == null ? null : call.reservation.getDeferredKeys();
         for (int index = 0; keys != null && index < keys.getKeyCount(); index++) {
             if (!isOwned(keys.getPartitionHash(index))) {
                 return true;
@@ -185,11 +212,15 @@ public final class Loans implements ShardLinks.LeaderListener {
         return false;
     }
 
-    /** Ends the reservation of a woken call. */
-    public void releaseReservation(Reservation reservation) {
-        timestamps.recordWait(reservation, nowNs);
-        borrower.claimGroupRows(reservation);
-        reservation.reset();
+    /** Releases all rows of a woken call, which is then no longer parked. */
+    public void releaseRows(RowWaiter call) {
+        timestamps.recordWait(Objects.requireNonNull(call.timestamp), nowNs);
+        borrower.releaseGroupRows(call);
+        if (call.reservation != null) {
+            call.reservation.releaseAll();
+            call.reservation = null;
+        }
+        call.timestamp = null;
     }
 
     /** Returns true if all claimed rows are present, and otherwise starts a wait. */

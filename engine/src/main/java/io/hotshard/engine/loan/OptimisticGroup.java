@@ -9,13 +9,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An acquire for whole calls that each need rows of only one owner, and expect them to be free. It never waits, and has
- * one grant. Its rows are not tracked while they are in transit: a row gets its {@link BorrowedRow} just before its call
- * executes, so that only these few arrays leave the processor's cache meanwhile.
+ * one grant. A row gets a {@link BorrowedRow} only if its call waits again, or if another call needs it. Otherwise its
+ * call uses it through {@link GrantedRows}.
  */
 final class OptimisticGroup extends RowGroup {
     private static final int[] NO_OFFSETS = {};
 
-    final List<Reservation> reservations = new ArrayList<>();
+    final List<RowWaiter> calls;
 
     /** The timestamp of the oldest known call of another shard that waits for any of the rows. */
     long contenderTimestamp = CallTimestamps.NONE;
@@ -23,30 +23,24 @@ final class OptimisticGroup extends RowGroup {
     private @Nullable Grant grant;
     private int[] valueOffsets = NO_OFFSETS;
 
-    /** Written so that the compiler keeps the prefetching loads. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSink;
-
     OptimisticGroup(RemoteOwner owner, long acquireNumber, int expectedRowCount) {
         super(owner, acquireNumber, CallTimestamps.NONE, expectedRowCount);
+        calls = new ArrayList<>(expectedRowCount);
     }
 
-    void addCall(Reservation reservation, RowKeys callKeys) {
+    void addCall(RowWaiter call, RowKeys callKeys) {
         long rowMask = LoanMessage.getMaskOfFirstRows(callKeys.getKeyCount()) << keys.getKeyCount();
         keys.addKeys(callKeys);
         pendingRowMask |= rowMask;
-        reservations.add(reservation);
-        reservation.group = this;
-        reservation.groupRowMask = rowMask;
+        calls.add(call);
+        call.group = this;
+        call.groupRowMask = rowMask;
+        owner.chargedBytes += call.getChargedBytes();
     }
 
-    /** The reservations have left the processor's cache by the grant. In this short loop their misses overlap. */
-    void prefetchReservations() {
-        long sum = 0;
-        for (Reservation reservation : reservations) {
-            sum += reservation.groupRowMask + (reservation.isReady() ? 1 : 0);
-        }
-        prefetchSink = sum;
+    void removeCall(RowWaiter call) {
+        call.group = null;
+        owner.chargedBytes -= call.getChargedBytes();
     }
 
     Grant getGrant() {

@@ -73,6 +73,22 @@ final class Outbox {
         }
 
         returnedRows.writeRow(row);
+        flushIfFull();
+    }
+
+    /** Returns an untracked row, which is deleted if length is negative. {@link #flushReturnedRows} must follow. */
+    void returnChangedRow(long loanId, int rowIndex, byte[] value, int offset, int length) {
+        hasChangedRow = true;
+        returnedRows.writeChangedRow(loanId, rowIndex, value, offset, length);
+        flushIfFull();
+    }
+
+    void returnUnchangedRows(long loanId, long rowMask) {
+        returnedRows.writeUnchangedRows(loanId, rowMask);
+        flushIfFull();
+    }
+
+    private void flushIfFull() {
         if (returnedRows.bytes.getLength() >= FULL_ROW_BYTES) {
             flushReturnedRows();
         }

@@ -13,6 +13,9 @@ final class RemoteOwner {
     /** Whether {@link Borrower} will call {@link #flushReturns} in this batch. */
     boolean isFlushQueued;
 
+    /** The sum of {@link RowWaiter#getChargedBytes} over the calls in this owner's optimistic groups. */
+    int chargedBytes;
+
     private final ShardLink link;
     private final Long2ObjectHashMap<RowGroup> groupsByAcquireNumber = new Long2ObjectHashMap<>();
 
@@ -60,7 +63,7 @@ final class RemoteOwner {
         pendingRowCount++;
     }
 
-    void requestOptimistically(Reservation reservation, RowKeys keys, long nowNs) {
+    void requestOptimistically(RowWaiter call, RowKeys keys, long nowNs) {
         OptimisticGroup group = unsentOptimisticGroup;
         if (group == null || !group.hasCapacity(keys.getKeyCount())) {
             sendUnsentGroup(group);
@@ -71,7 +74,7 @@ final class RemoteOwner {
             unsentOptimisticGroup = group;
             addGroup(group, nowNs);
         }
-        group.addCall(reservation, keys);
+        group.addCall(call, keys);
         lastOptimisticRowCount = group.keys.getKeyCount();
         pendingRowCount += keys.getKeyCount();
     }

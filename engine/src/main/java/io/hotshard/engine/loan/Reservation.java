@@ -4,22 +4,19 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** The claims of one parked call on the lendable rows that it needs. Reusable after {@link Loans#releaseReservation}. */
-public abstract class Reservation {
+/** The claims of one parked call on the lendable rows that it needs. */
+final class Reservation {
+    private static final int UNCHARGED = Integer.MIN_VALUE;
     private static final long INITIAL_HOLD_TIMEOUT_NS = 50_000_000;
 
-    long timestamp = CallTimestamps.NONE;
-    long timestampIssuedNs;
+    final long timestamp;
 
     /** Whether {@link Loans} checks this reservation on each timer tick. */
     boolean isTimed;
 
-    /** The group that has requested the call's rows, until the call claims them. */
-    @Nullable
-    OptimisticGroup group;
-
-    long groupRowMask;
-
+    private final RowWaiter call;
+    private final RowWaiters waiters;
+    private int awaitedShardId = UNCHARGED;
     private @Nullable RowClaim firstClaim;
 
     private int claimCount;
@@ -32,28 +29,41 @@ public abstract class Reservation {
     private long holdTimeoutNs = INITIAL_HOLD_TIMEOUT_NS;
     private long holdStartNs;
 
-    /** Must only queue the call. The executor later passes this to {@link Loans#continueReservation}. */
-    protected abstract void wakeCall();
+    Reservation(RowWaiter call, RowWaiters waiters, boolean isReady) {
+        this.call = call;
+        this.waiters = waiters;
+        this.timestamp = Objects.requireNonNull(call.timestamp).value();
+        this.isReady = isReady;
+    }
 
-    /** Reports a shard from which the call awaits a row, at the start of a wait and periodically during it. */
-    protected abstract void setAwaitedShardId(int shardId);
+    int getAwaitedShardId() {
+        return awaitedShardId;
+    }
 
-    /** Loads what the call will touch into the processor's cache. The caller must store the meaningless result. */
-    public final long prefetchRows() {
-        return group == null ? 0 : group.keys.getPartitionHash(Long.numberOfTrailingZeros(groupRowMask));
+    /** A call that has its rows from one shard and waits for another must not use up the first one's limit. */
+    void setAwaitedShardId(int shardId) {
+        chargeShard(-call.getChargedBytes());
+        awaitedShardId = shardId;
+        chargeShard(call.getChargedBytes());
+    }
+
+    private void chargeShard(int byteCount) {
+        if (awaitedShardId != UNCHARGED) {
+            waiters.reservedBytesByShardId.addAndGet(awaitedShardId, byteCount);
+        }
     }
 
     /** Returns whether the call has been woken. All claimed rows then stay present until it has executed. */
-    final boolean isReady() {
+    boolean isReady() {
         return isReady;
     }
 
-    final boolean isWaitingForRows() {
+    boolean isWaitingForRows() {
         return missingRowCount > 0;
     }
 
     /** The call must be waiting for rows. */
-    final TrackedRow findMissingRow() {
+    TrackedRow findMissingRow() {
         RowClaim claim = Objects.requireNonNull(firstClaim);
         while (claim.row.isPresent()) {
             claim = Objects.requireNonNull(claim.nextOfCall);
@@ -62,7 +72,7 @@ public abstract class Reservation {
     }
 
     /** Does nothing if row is already claimed. */
-    final void claimRow(TrackedRow row) {
+    void claimRow(TrackedRow row) {
         for (RowClaim claim = firstClaim; claim != null; claim = claim.nextOfCall) {
             if (claim.row == row) {
                 return;
@@ -74,14 +84,14 @@ public abstract class Reservation {
         missingRowCount += row.isPresent() ? 0 : 1;
     }
 
-    final void addMissingRows(int rowCount) {
+    void addMissingRows(int rowCount) {
         missingRowCount += rowCount;
         if (missingRowCount == 0) {
             endWait();
         }
     }
 
-    final void startWait(long nowNs) {
+    void startWait(long nowNs) {
         holdStartNs = nowNs;
         if (isReady) {
             setReady(false);
@@ -91,13 +101,13 @@ public abstract class Reservation {
         }
     }
 
-    final void endWait() {
+    void endWait() {
         setReady(true);
-        wakeCall();
+        waiters.wakeCall(call);
     }
 
     /** Defers the present rows of a call that has held them too long. The timeout doubles, so a slow call finishes. */
-    final void checkHoldTimeout(long nowNs) {
+    void checkHoldTimeout(long nowNs) {
         if (missingRowCount == claimCount) {
             holdStartNs = nowNs;
         } else if (nowNs - holdStartNs >= holdTimeoutNs) {
@@ -108,7 +118,7 @@ public abstract class Reservation {
     }
 
     /** Releases the claims on the rows that match condition, and keeps their keys. */
-    final void deferClaims(Predicate<TrackedRow> condition) {
+    void deferClaims(Predicate<TrackedRow> condition) {
         releaseClaims(row -> {
             boolean isDeferred = condition.test(row);
             if (isDeferred) {
@@ -118,36 +128,34 @@ public abstract class Reservation {
         });
     }
 
-    final void deferKey(long partitionHash, int tableId, long firstKey, long secondKey) {
+    void deferKey(long partitionHash, int tableId, long firstKey, long secondKey) {
         if (deferredKeys == null) {
             deferredKeys = new RowKeys(1);
         }
         deferredKeys.addKey(partitionHash, tableId, firstKey, secondKey);
     }
 
-    final @Nullable RowKeys getDeferredKeys() {
+    @Nullable
+    RowKeys getDeferredKeys() {
         return deferredKeys;
     }
 
-    final @Nullable RowKeys takeDeferredKeys() {
+    @Nullable
+    RowKeys takeDeferredKeys() {
         RowKeys keys = deferredKeys;
         deferredKeys = null;
         return keys;
     }
 
-    final void releaseClaimsExcept(RowKeys keys) {
+    void releaseClaimsExcept(RowKeys keys) {
         if (firstClaim != null) {
             releaseClaims(row -> keys.findKey(row.partitionHash, row.tableId, row.firstKey, row.secondKey) < 0);
         }
     }
 
-    /** Releases all claims, and restores the initial state. */
-    final void reset() {
+    void releaseAll() {
         releaseClaims(_ -> true);
-        timestamp = CallTimestamps.NONE;
-        isReady = false;
-        deferredKeys = null;
-        holdTimeoutNs = INITIAL_HOLD_TIMEOUT_NS;
+        setAwaitedShardId(UNCHARGED);
     }
 
     private void releaseClaims(Predicate<TrackedRow> condition) {

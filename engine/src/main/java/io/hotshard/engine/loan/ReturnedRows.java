@@ -39,6 +39,11 @@ final class ReturnedRows {
             }
         }
 
+        void writeChangedRow(long loanId, int rowIndex, byte[] value, int offset, int length) {
+            writeHeader(loanId, rowIndex | HAS_VALUE);
+            LoanMessage.writeValue(bytes, value, offset, length);
+        }
+
         void writeUnchangedRows(long loanId, long rowMask) {
             for (long mask = rowMask; mask != 0; mask &= mask - 1) {
                 writeHeader(loanId, Long.numberOfTrailingZeros(mask));

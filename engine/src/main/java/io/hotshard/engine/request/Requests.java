@@ -46,11 +46,12 @@ public final class Requests {
     private final CallStatistics statistics;
     private final WaitingCalls waitingCalls = new WaitingCalls();
 
-    private final List<ClientCall> callsAwaitingDisk = new ArrayList<>();
     private final ArrayDeque<DiskLookup> completedLookups = new ArrayDeque<>();
     private final ByteWriter storedResult = new ByteWriter();
     private final RateLimitedLog failedCallLog =
             new RateLimitedLog(LoggerFactory.getLogger(Requests.class), "Failed call");
+    private int diskLookupCount;
+    private long readCallCount;
 
     public Requests(EngineContext context, CommitPipeline pipeline, ShardMetadata metadata, CallStatistics statistics) {
         this.context = context;
@@ -58,6 +59,13 @@ public final class Requests {
         this.pipeline = pipeline;
         this.metadata = metadata;
         this.statistics = statistics;
+    }
+
+    /** Must precede every other use of a new call. */
+    public void hashRequest(ClientCall call) {
+        // A read has no request ID, and those of one partition must not collide.
+        long requestIdLow = call.function.isReadOnly() ? readCallCount++ : call.requestIdLow;
+        call.requestHash = (int) results.hashKey(call.partitionHash, call.requestIdHigh, requestIdLow);
     }
 
     /** Returns true if call is its request's first attempt. Otherwise it has been answered, or will be. */
@@ -97,14 +105,14 @@ public final class Requests {
         return true;
     }
 
-    /** See {@link WaitingCalls#prefetchBucket}. */
+    /** See {@link WaitingCalls#prefetchSlot}. */
     public int prefetchWaitingAttempt(ClientCall call) {
-        return waitingCalls.prefetchBucket(call);
+        return waitingCalls.prefetchSlot(call);
     }
 
-    /** Lets retries attach to call until it is answered. */
+    /** Lists call, and lets retries attach to it, until it is answered. */
     public void markWaiting(ClientCall call) {
-        if (!call.waiting && !call.function.isReadOnly()) {
+        if (!call.waiting) {
             call.waiting = true;
             waitingCalls.addCall(call);
         }
@@ -118,7 +126,7 @@ public final class Requests {
     @Nullable
     public ClientCall finishDiskLookup() {
         DiskLookup lookup = completedLookups.removeFirst();
-        callsAwaitingDisk.remove(lookup.call());
+        diskLookupCount--;
         if (lookup.storedResult().length == 0) {
             return lookup.call();
         }
@@ -126,8 +134,8 @@ public final class Requests {
         return null;
     }
 
-    public List<ClientCall> getCallsAwaitingDisk() {
-        return callsAwaitingDisk;
+    public List<ClientCall> listWaitingCalls() {
+        return waitingCalls.listCalls();
     }
 
     /** Stores result, in the same batch as the call's effects, and sends its reply. */
@@ -242,12 +250,12 @@ public final class Requests {
     }
 
     private void startDiskLookup(ClientCall call) {
-        if (callsAwaitingDisk.size() == MAX_DISK_LOOKUPS) {
+        if (diskLookupCount == MAX_DISK_LOOKUPS) {
             failCall(call, createOverloadError(MAX_DISK_LOOKUPS + " old request IDs are being looked up on disk"));
             return;
         }
         markWaiting(call);
-        callsAwaitingDisk.add(call);
+        diskLookupCount++;
         results.findOnDisk(
                 call.partitionHash,
                 call.requestIdHigh,

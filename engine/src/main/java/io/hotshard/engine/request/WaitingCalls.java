@@ -1,74 +1,93 @@
 package io.hotshard.engine.request;
 
-import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.call.ClientCall;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The waiting attempt of each request. It chains the calls themselves, so an operation touches one other cache line. */
+/**
+ * The calls that wait for rows or for the disk, in a table with linear probing by {@link ClientCall#requestHash}. A
+ * waiting call has left the processor's cache, so a probe reads only hashes.
+ */
 final class WaitingCalls {
-    /** A lookup that meets another request's call has a cache miss. */
-    private static final int MIN_BUCKETS_PER_CALL = 4;
+    /** Most probes then end at their first slot, which the processor predicts. */
+    private static final int MIN_SLOTS_PER_CALL = 4;
 
-    private @Nullable ClientCall[] buckets = new ClientCall[64];
+    private static final int EMPTY = 0;
+
+    private int[] hashes = new int[64];
+    private @Nullable ClientCall[] calls = new ClientCall[hashes.length];
     private int callCount;
+
+    List<ClientCall> listCalls() {
+        return Arrays.stream(calls).filter(Objects::nonNull).toList();
+    }
 
     /** Returns the waiting attempt of call's request, or null. */
     @Nullable
     ClientCall findAttempt(ClientCall call) {
-        ClientCall attempt = callCount == 0 ? null : buckets[getBucket(call)];
-        while (attempt != null && !attempt.isSameRequest(call)) {
-            attempt = attempt.nextWaitingCall;
+        if (callCount == 0) {
+            return null;
         }
-        return attempt;
+        int hash = getHash(call);
+        for (int slot = wrapSlot(hash); hashes[slot] != EMPTY; slot = wrapSlot(slot + 1)) {
+            if (hashes[slot] == hash && Objects.requireNonNull(calls[slot]).isSameRequest(call)) {
+                return calls[slot];
+            }
+        }
+        return null;
     }
 
-    /** Loads call's bucket into the processor's cache. The caller must store the meaningless result. */
-    int prefetchBucket(ClientCall call) {
-        return callCount == 0 || buckets[getBucket(call)] == call ? 1 : 0;
+    /** Loads call's slot into the processor's cache. The caller must store the meaningless result. */
+    int prefetchSlot(ClientCall call) {
+        return callCount == 0 ? 0 : hashes[wrapSlot(call.requestHash)];
     }
 
     void addCall(ClientCall call) {
-        if (++callCount * MIN_BUCKETS_PER_CALL > buckets.length) {
-            doubleBuckets();
+        if (++callCount * MIN_SLOTS_PER_CALL > hashes.length) {
+            List<ClientCall> presentCalls = listCalls();
+            hashes = new int[2 * hashes.length];
+            calls = new ClientCall[hashes.length];
+            presentCalls.forEach(this::insertCall);
         }
-        linkCall(call);
+        insertCall(call);
     }
 
+    /** Moves back each later call whose probe sequence passes the freed slot. */
     void removeCall(ClientCall call) {
-        int bucket = getBucket(call);
-        ClientCall previous = Objects.requireNonNull(buckets[bucket]);
-        if (previous == call) {
-            buckets[bucket] = call.nextWaitingCall;
-        } else {
-            while (previous.nextWaitingCall != call) {
-                previous = Objects.requireNonNull(previous.nextWaitingCall);
+        int freeSlot = call.waitingSlot;
+        for (int slot = wrapSlot(freeSlot + 1); hashes[slot] != EMPTY; slot = wrapSlot(slot + 1)) {
+            if (wrapSlot(slot - hashes[slot]) >= wrapSlot(slot - freeSlot)) {
+                setSlot(freeSlot, hashes[slot], Objects.requireNonNull(calls[slot]));
+                freeSlot = slot;
             }
-            previous.nextWaitingCall = call.nextWaitingCall;
         }
-        call.nextWaitingCall = null;
+        hashes[freeSlot] = EMPTY;
+        calls[freeSlot] = null;
         callCount--;
     }
 
-    private void linkCall(ClientCall call) {
-        int bucket = getBucket(call);
-        call.nextWaitingCall = buckets[bucket];
-        buckets[bucket] = call;
-    }
-
-    private void doubleBuckets() {
-        @Nullable ClientCall[] oldBuckets = buckets;
-        buckets = new ClientCall[2 * oldBuckets.length];
-        for (ClientCall first : oldBuckets) {
-            for (ClientCall call = first; call != null; ) {
-                ClientCall next = call.nextWaitingCall;
-                linkCall(call);
-                call = next;
-            }
+    private void insertCall(ClientCall call) {
+        int slot = wrapSlot(call.requestHash);
+        while (hashes[slot] != EMPTY) {
+            slot = wrapSlot(slot + 1);
         }
+        setSlot(slot, getHash(call), call);
     }
 
-    private int getBucket(ClientCall call) {
-        return RowKey.hashKey(call.partitionHash, 0, call.requestIdHigh, call.requestIdLow) & (buckets.length - 1);
+    private void setSlot(int slot, int hash, ClientCall call) {
+        hashes[slot] = hash;
+        calls[slot] = call;
+        call.waitingSlot = slot;
+    }
+
+    private int wrapSlot(int slot) {
+        return slot & (hashes.length - 1);
+    }
+
+    /** Never returns EMPTY. */
+    private static int getHash(ClientCall call) {
+        return call.requestHash | Integer.MIN_VALUE;
     }
 }

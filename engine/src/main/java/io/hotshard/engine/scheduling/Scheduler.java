@@ -138,7 +138,7 @@ public final class Scheduler implements ScheduledCallEncoder {
         execution.accept(call);
         isExecutingDueCall = false;
         if (!call.prepaid) {
-            pacer.chargeExecution(startNs, clock.getMonotonicNs(), call.reservation != null);
+            pacer.chargeExecution(startNs, clock.getMonotonicNs(), call.isParked());
         }
     }
 

@@ -3,7 +3,7 @@ package io.hotshard.engine.transaction;
 import io.hotshard.api.Limits;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.engine.batch.RowKey;
-import io.hotshard.engine.loan.BorrowedRow;
+import io.hotshard.engine.loan.BorrowedValue;
 import io.hotshard.engine.loan.Loans;
 import io.hotshard.engine.loan.RowKeys;
 import java.util.Arrays;
@@ -20,7 +20,7 @@ public final class LendableAccesses {
     private final RowKeys keys = new RowKeys(Limits.MAX_LENDABLE_ROWS);
 
     /** A row is borrowed, or missing, or else stored on this shard. */
-    private @Nullable BorrowedRow[] borrowedRows = new BorrowedRow[Limits.MAX_LENDABLE_ROWS];
+    private @Nullable BorrowedValue[] borrowedRows = new BorrowedValue[Limits.MAX_LENDABLE_ROWS];
 
     private boolean[] missingFlags = new boolean[Limits.MAX_LENDABLE_ROWS];
     private int scannedKeyCount;
@@ -80,7 +80,7 @@ public final class LendableAccesses {
         return getBorrowedRow(accessIndex).getOwnerShardId();
     }
 
-    private BorrowedRow getBorrowedRow(int accessIndex) {
+    private BorrowedValue getBorrowedRow(int accessIndex) {
         return Objects.requireNonNull(borrowedRows[accessIndex]);
     }
 
@@ -135,7 +135,7 @@ public final class LendableAccesses {
             borrowedRows = Arrays.copyOf(borrowedRows, 2 * accessIndex);
         }
         boolean isOwned = loans.isOwned(partitionHash);
-        BorrowedRow row = isOwned ? null : loans.findBorrowedRow(partitionHash, tableId, firstKey, secondKey);
+        BorrowedValue row = isOwned ? null : loans.findBorrowedRow(partitionHash, tableId, firstKey, secondKey);
         borrowedRows[accessIndex] = row;
         missingFlags[accessIndex] =
                 isOwned ? !loans.tryAccessOwnedRow(partitionHash, tableId, firstKey, secondKey) : row == null;

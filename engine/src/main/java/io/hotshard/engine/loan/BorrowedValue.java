@@ -1,0 +1,22 @@
+package io.hotshard.engine.loan;
+
+import io.hotshard.api.codec.ByteReader;
+import org.jspecify.annotations.Nullable;
+
+/** A transaction's access to a row of another shard that is here. */
+public sealed interface BorrowedValue permits BorrowedRow, GrantedRows.Row {
+    int getOwnerShardId();
+
+    /** Returns false if the owner was out of memory when it lent the row. */
+    boolean canGrow();
+
+    /** Returns RowStore.ABSENT if the row does not exist. */
+    int getValueLength();
+
+    /** Points reader at the value and returns it, or returns null if the row does not exist. */
+    @Nullable
+    ByteReader readValue(ByteReader reader);
+
+    /** Copies the new value, or deletes the row if length is negative. It is a successful call's last access. */
+    void writeValue(byte[] value, int offset, int length);
+}

@@ -1,0 +1,33 @@
+package io.hotshard.engine.loan;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The part of a call that {@link Loans} manages. While the call waits in an {@link OptimisticGroup}, these fields are
+ * its only state. It gets a {@link Reservation} once it must claim rows.
+ */
+public abstract class RowWaiter {
+    /** Set from the first time that the call waits for a row. */
+    CallTimestamps.@Nullable Timestamp timestamp;
+
+    /** The group that has requested the call's rows, until the call has returned or claimed them. */
+    @Nullable
+    OptimisticGroup group;
+
+    long groupRowMask;
+
+    @Nullable
+    Reservation reservation;
+
+    /** Returns the constant number of bytes that count against the limit of the shard which the call awaits. */
+    public abstract int getChargedBytes();
+
+    public final boolean isParked() {
+        return timestamp != null;
+    }
+
+    /** Loads what the call will touch into the processor's cache. The caller must store the meaningless result. */
+    public final long prefetchRows() {
+        return group == null ? 0 : group.keys.getPartitionHash(Long.numberOfTrailingZeros(groupRowMask));
+    }
+}
