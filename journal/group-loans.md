@@ -69,5 +69,4 @@ where many attempts are rejected, that would be a loss.
 - **Sequenced links.** One sweep every 250 ms still repeats late acquires and returns, now per group instead of per call. To
   replace it, number the frames in `LinkHeader` under both terms, keep the unacknowledged ones in `ShardLink`, and call
   `RemoteOwner.resendMessages` only after a term change. `Contention` would then be reliable too.
-- **Early grants** fit the records. The borrower's answer to a fence is `RowGroup.keys` with `presentRowMask`, plus its outbox.
-  Outbox rows hold indexes and no keys, so under a lending epoch they need the keys too.
+- **Early grants** were built later: see [early-grants.md](early-grants.md).
