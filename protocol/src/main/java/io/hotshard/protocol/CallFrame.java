@@ -12,7 +12,7 @@ import java.util.zip.CRC32C;
  * Writes, and iterates over, a batch of calls of one priority to one shard.
  *
  * <pre>
- * header priority:1 timeoutMs:4 sequence:4 sendTimeNs:8 backlogCallCount:4
+ * header priority:1 timeoutMs:4 sequence:4 sendTimeNs:8 backlogCallCount:4 refusedCallCount:4
  * { partitionHash:8 callId:4 functionId:4 requestId:16 length:var arguments }*
  * </pre>
  *
@@ -23,7 +23,8 @@ import java.util.zip.CRC32C;
  *
  * <p>sequence numbers the frames of a stream, which a {@link StreamStatus} acknowledges. sendTimeNs is a lower bound
  * for the receiver's monotonic time when the frame was sent. Either is 0 if the sender has none.
- * backlogCallCount is the number of calls that still wait at the sender, for statistics.
+ * backlogCallCount is the number of calls that still wait at the sender, and refusedCallCount the number that it has
+ * refused since its last report.
  */
 public final class CallFrame {
     /**
@@ -52,6 +53,7 @@ public final class CallFrame {
     private final int sequence;
     private final long sendTimeNs;
     private final int backlogCallCount;
+    private final int refusedCallCount;
     private int timeoutMs;
     private long partitionHash;
     private int callId;
@@ -68,6 +70,7 @@ public final class CallFrame {
         sequence = reader.readInt();
         sendTimeNs = reader.readLong();
         backlogCallCount = reader.readInt();
+        refusedCallCount = reader.readInt();
     }
 
     public static void writeHeader(ByteWriter writer, int shardId, Priority priority, int timeoutMs) {
@@ -77,6 +80,7 @@ public final class CallFrame {
         writer.writeInt(0);
         writer.writeLong(0);
         writer.writeInt(0);
+        writer.writeInt(0);
     }
 
     /** Changes a frame that has not been sent. */
@@ -85,13 +89,15 @@ public final class CallFrame {
     }
 
     /** Changes a frame that has not been sent. */
-    public static void setStreamFields(byte[] frame, int sequence, long sendTimeNs, int backlogCallCount) {
+    public static void setStreamFields(
+            byte[] frame, int sequence, long sendTimeNs, int backlogCallCount, int refusedCallCount) {
         ByteBuffer.wrap(frame)
                 .order(ByteOrder.LITTLE_ENDIAN)
                 .position(SEQUENCE_OFFSET)
                 .putInt(sequence)
                 .putLong(sendTimeNs)
-                .putInt(backlogCallCount);
+                .putInt(backlogCallCount)
+                .putInt(refusedCallCount);
     }
 
     public static void writeCall(
@@ -202,6 +208,10 @@ public final class CallFrame {
 
     public int getBacklogCallCount() {
         return backlogCallCount;
+    }
+
+    public int getRefusedCallCount() {
+        return refusedCallCount;
     }
 
     public int getSequence() {

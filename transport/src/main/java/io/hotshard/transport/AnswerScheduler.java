@@ -16,7 +16,7 @@ final class AnswerScheduler {
     /** Packets take their CPU time from the executor, so a backlog lowers their rate, by up to this factor. */
     private static final int MAX_SLOWDOWN = 4;
     /** The smallest machine sends this often without stalls. */
-    private static final long MAX_SPACING_NS = 250_000;
+    private static final long MAX_SPACING_NS = 200_000;
     /** The unused answers of this period remain available, so that only a sustained rate is limited. */
     private static final long MAX_SAVED_NS = 100_000_000;
     /** So many replies fill their packets, and gain nothing by waiting. */
@@ -31,9 +31,11 @@ final class AnswerScheduler {
     private final Set<InboundStream<?>> streamsAwaitingDeadline = new LinkedHashSet<>();
 
     private long intervalNs;
-    private boolean largeBacklog;
+    private boolean overloaded;
     /** Each answer advances it by its share of the interval, and none leaves while it is in the future. */
     private long nextAnswerNs = Long.MIN_VALUE;
+    /** Answers above the limit wait for the next commit or this time, since packets are cheaper in bursts. */
+    private long nextBurstNs = Long.MIN_VALUE;
 
     AnswerScheduler(int shardId, ServiceTimer serviceTimer) {
         this.serviceTimer = serviceTimer;
@@ -44,8 +46,8 @@ final class AnswerScheduler {
         intervalNs = value;
     }
 
-    void setLargeBacklog(boolean value) {
-        largeBacklog = value;
+    void setOverloaded(boolean value) {
+        overloaded = value;
     }
 
     void scheduleNow(InboundStream<?> stream) {
@@ -70,6 +72,7 @@ final class AnswerScheduler {
     }
 
     void handleCommit() {
+        nextBurstNs = Long.MIN_VALUE;
         while (!streamsAwaitingCommit.isEmpty()) {
             scheduleNow(removeFirst(streamsAwaitingCommit));
         }
@@ -81,20 +84,28 @@ final class AnswerScheduler {
         while (!fullStreams.isEmpty()) {
             sendAnswer(removeFirst(fullStreams), false, nowNs);
         }
-        nextAnswerNs = Math.max(nextAnswerNs, nowNs - MAX_SAVED_NS);
-        long spacingNs = computeSpacingNs(nowNs);
-        boolean limited = nextAnswerNs + dueStreams.size() * spacingNs > nowNs;
-        for (; !dueStreams.isEmpty() && nextAnswerNs <= nowNs; nextAnswerNs += spacingNs) {
-            sendAnswer(removeFirst(dueStreams), limited, nowNs);
+        if (nowNs >= nextBurstNs) {
+            sendBurst(nowNs);
         }
-        // Waiting for a quarter of the interval lets several answers share a wake-up.
-        return Math.min(getNextDeadlineNs(), dueStreams.isEmpty() ? Long.MAX_VALUE : nextAnswerNs + intervalNs / 4);
+        return dueStreams.isEmpty() ? getNextDeadlineNs() : nextBurstNs;
     }
 
     void sendAllAnswers(long nowNs) {
         expireDeadlines(nowNs + MAX_ACK_DELAY_NS);
         while (!dueStreams.isEmpty()) {
             sendAnswer(removeFirst(dueStreams), false, nowNs);
+        }
+    }
+
+    private void sendBurst(long nowNs) {
+        nextAnswerNs = Math.max(nextAnswerNs, nowNs - MAX_SAVED_NS);
+        long spacingNs = computeSpacingNs(nowNs);
+        boolean limited = nextAnswerNs + dueStreams.size() * spacingNs > nowNs;
+        for (; !dueStreams.isEmpty() && nextAnswerNs <= nowNs; nextAnswerNs += spacingNs) {
+            sendAnswer(removeFirst(dueStreams), limited, nowNs);
+        }
+        if (!dueStreams.isEmpty()) {
+            nextBurstNs = Math.max(nextAnswerNs, nowNs + intervalNs);
         }
     }
 
@@ -123,7 +134,7 @@ final class AnswerScheduler {
         streamsAwaitingDeadline.remove(stream);
         stream.sendAnswer(
                 shardId,
-                stream.issueStatus(busy, largeBacklog, intervalNs, serviceTimer.getServiceDurationNs(nowNs), nowNs));
+                stream.issueStatus(busy, overloaded, intervalNs, serviceTimer.getServiceDurationNs(nowNs), nowNs));
     }
 
     private static InboundStream<?> removeFirst(Set<InboundStream<?>> streams) {

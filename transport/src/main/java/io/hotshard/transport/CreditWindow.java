@@ -10,10 +10,12 @@ final class CreditWindow {
     static final long TARGET_DELAY_NS = 25_000_000;
     /** The weight of earlier measurements, without which one turn just after an answer would open the window wide. */
     private static final long HISTORY_NS = TARGET_DELAY_NS / 4;
-    /** Added to every window, which lets those of competing streams converge. */
-    private static final int MIN_WINDOW_CALLS = 2;
+    /** Added to every window, so that competing ones converge. Each stream queues this much beyond the target delay. */
+    private static final int MIN_WINDOW_CALLS = 1;
 
     private static final int MAX_WINDOW_CALLS = 65_536;
+    /** Bounds the queue of a sender that uses its reserve. A window varies about twofold between a stream's turns. */
+    private static final int MAX_QUEUED_WINDOWS = 4;
 
     private int windowCallCount = StreamSender.INITIAL_CREDIT;
     /** The calls that any credit so far still permits. A lower credit may not have reached the sender. */
@@ -73,10 +75,24 @@ final class CreditWindow {
             }
         }
         int credit = Math.max(minCredit, windowCallCount - queuedCallCount);
-        if (credit > 0) {
-            permittedCallCount = Math.max(permittedCallCount, credit);
-        }
+        permitCalls(credit);
         return credit;
+    }
+
+    /**
+     * Returns the number of calls that the sender may send beyond credit, for partitions without a backlog. They do not
+     * queue behind its hot partitions here, so they should not wait for the credit that those hold.
+     */
+    int issueReserve(int credit) {
+        int reserve = Math.max(0, Math.min(windowCallCount, MAX_QUEUED_WINDOWS * windowCallCount - queuedCallCount));
+        permitCalls(credit + reserve);
+        return reserve;
+    }
+
+    private void permitCalls(int callCount) {
+        if (callCount > 0) {
+            permittedCallCount = Math.max(permittedCallCount, callCount);
+        }
     }
 
     private void accumulateWait(long nowNs) {

@@ -95,16 +95,18 @@ final class InboundStream<C extends StreamConnection> {
         }
     }
 
-    StreamStatus issueStatus(boolean busy, boolean largeBacklog, long intervalNs, long serviceDurationNs, long nowNs) {
+    StreamStatus issueStatus(boolean busy, boolean overloaded, long intervalNs, long serviceDurationNs, long nowNs) {
         unackedCallCount = 0;
         lastAnswerNs = nowNs;
         creditWithheld = hasQueuedCalls();
+        int normalCredit = normalWindow.issueCredit(serviceDurationNs, nowNs);
         return new StreamStatus(
                 busy || creditWithheld,
-                largeBacklog,
+                overloaded,
                 lastSequence,
                 highWindow.issueCredit(serviceDurationNs, nowNs),
-                normalWindow.issueCredit(serviceDurationNs, nowNs),
+                normalCredit,
+                backlogCallCount > 0 ? normalWindow.issueReserve(normalCredit) : 0,
                 nowNs,
                 (int) (intervalNs / 1000),
                 (int) Math.min(Integer.MAX_VALUE, serviceDurationNs / 1_000_000));

@@ -23,11 +23,11 @@ public final class StreamReceiver<C extends StreamConnection> {
     /** A new leader ignores priorities for this long. The retries that it gets have already waited through an outage. */
     private static final long ARRIVAL_ORDER_PERIOD_NS = 500_000_000;
 
-    private static final int LARGE_BACKLOG_CALLS = 10_000;
     private static final long SWEEP_INTERVAL_NS = 100_000_000;
 
     private final IntPredicate isHighPriority;
     private final ServiceTimer serviceTimer = new ServiceTimer();
+    private final BacklogMonitor backlogMonitor = new BacklogMonitor();
     private final AnswerScheduler answers;
     private final QueueTotals totals;
     private final PriorityQueues<C> highPriority;
@@ -35,7 +35,7 @@ public final class StreamReceiver<C extends StreamConnection> {
     private final IdentityHashMap<C, InboundStream<C>> streamsByConnection = new IdentityHashMap<>();
     private int consecutiveHighPriorityTurns;
     private long senderBacklogCallCount;
-    private boolean largeDownstreamBacklog;
+    private boolean leaderOverloaded;
     private long lastSweepNs;
     private long arrivalOrderEndNs = Long.MIN_VALUE;
 
@@ -65,6 +65,7 @@ public final class StreamReceiver<C extends StreamConnection> {
         return (int) Math.min(Integer.MAX_VALUE, totals.queuedCallCount + senderBacklogCallCount);
     }
 
+    /** Includes the refusals that the senders have reported. */
     public long getRefusedCallCount() {
         return totals.refusedCallCount;
     }
@@ -74,13 +75,14 @@ public final class StreamReceiver<C extends StreamConnection> {
         answers.setIntervalNs(intervalNs);
     }
 
-    /** Makes a relay pass on the leader's {@link StreamStatus#largeBacklog}. */
-    public void setLargeDownstreamBacklog(boolean value) {
-        largeDownstreamBacklog = value;
+    /** Makes a relay pass on the leader's {@link StreamStatus#overloaded}. */
+    public void setLeaderOverloaded(boolean value) {
+        leaderOverloaded = value;
     }
 
     public void startTerm(long nowNs) {
         arrivalOrderEndNs = nowNs + ARRIVAL_ORDER_PERIOD_NS;
+        backlogMonitor.startTerm(nowNs);
     }
 
     /** Queues or refuses each call of frame. A malformed frame throws, and none of its calls is queued. */
@@ -88,6 +90,7 @@ public final class StreamReceiver<C extends StreamConnection> {
         InboundStream<C> stream = ensureStream(connection, nowNs);
         QueuedFrame<C> queued = new QueuedFrame<>(stream, frame, nowNs);
         senderBacklogCallCount += stream.replaceBacklog(queued.calls.getBacklogCallCount());
+        totals.refusedCallCount += Math.max(0, queued.calls.getRefusedCallCount());
         stream.recordArrival(queued.calls, queued.remainingCallCount, nowNs);
         if (queued.calls.getSequence() != 0) {
             scheduleAcknowledgement(stream, nowNs);
@@ -109,6 +112,7 @@ public final class StreamReceiver<C extends StreamConnection> {
     public int serveTurn(Priority priority, int maxCallCount, long nowNs, CallHandler<C> handler) {
         int callCount = getQueues(priority).serveTurn(maxCallCount, nowNs, handler);
         serviceTimer.recordTurn(isEmpty(), nowNs);
+        backlogMonitor.recordServedCalls(callCount);
         return callCount;
     }
 
@@ -136,6 +140,7 @@ public final class StreamReceiver<C extends StreamConnection> {
         long deadlineNs = answers.sendDueAnswers(nowNs);
         if (nowNs - lastSweepNs >= SWEEP_INTERVAL_NS) {
             removeIdleState(nowNs);
+            updateOverload(nowNs);
         }
         return deadlineNs;
     }
@@ -187,7 +192,12 @@ public final class StreamReceiver<C extends StreamConnection> {
             }
         }
         streamsByConnection.values().removeIf(stream -> stream.isExpired(nowNs));
-        answers.setLargeBacklog(largeDownstreamBacklog || getBacklogCallCount() >= LARGE_BACKLOG_CALLS);
+    }
+
+    private void updateOverload(long nowNs) {
+        backlogMonitor.recordSample(
+                getBacklogCallCount(), totals.refusedCallCount, serviceTimer.getServiceDurationNs(nowNs), nowNs);
+        answers.setOverloaded(leaderOverloaded || backlogMonitor.isOverloaded(nowNs));
     }
 
     private PriorityQueues<C> getQueues(Priority priority) {

@@ -27,7 +27,7 @@ public final class StreamSender {
     private static final int CLOCK_DRIFT_DIVISOR = 64;
 
     private static final StreamStatus INITIAL_STATUS =
-            new StreamStatus(false, false, 0, INITIAL_CREDIT, INITIAL_CREDIT, 0, 0, 0);
+            new StreamStatus(false, false, 0, INITIAL_CREDIT, INITIAL_CREDIT, 0, 0, 0, 0);
 
     private record SentFrame(int sequence, int burstNumber, Priority priority, int callCount) {}
 
@@ -74,6 +74,12 @@ public final class StreamSender {
         return Math.max(0, status.getCredit(priority) - unackedCallCountsByPriority[priority.ordinal()]);
     }
 
+    /** Returns the same for calls whose partitions have no backlog. */
+    public int getCreditWithReserve(Priority priority) {
+        int reserve = priority == Priority.NORMAL ? status.reserveCredit() : 0;
+        return Math.max(0, status.getCredit(priority) + reserve - unackedCallCountsByPriority[priority.ordinal()]);
+    }
+
     /** Returns the last status since {@link #reset}. */
     public StreamStatus getStatus() {
         return status;
@@ -88,12 +94,13 @@ public final class StreamSender {
         burstTimeNs = nowNs;
     }
 
-    /** Makes a CALLS frame with callCount calls the next one of this stream. backlogCallCount calls remain unsent. */
-    public void stampFrame(byte[] frame, Priority priority, int callCount, int backlogCallCount) {
+    /** Makes a CALLS frame with callCount calls the next one of this stream. See {@link CallFrame}. */
+    public void stampFrame(byte[] frame, Priority priority, int callCount, int backlogCallCount, int refusedCallCount) {
         lastSequence += lastSequence == -1 ? 2 : 1;
         unackedFrames.add(new SentFrame(lastSequence, burstNumber, priority, callCount));
         unackedCallCountsByPriority[priority.ordinal()] += callCount;
-        CallFrame.setStreamFields(frame, lastSequence, hasStatus() ? burstTimeNs + clockOffsetNs : 0, backlogCallCount);
+        CallFrame.setStreamFields(
+                frame, lastSequence, hasStatus() ? burstTimeNs + clockOffsetNs : 0, backlogCallCount, refusedCallCount);
     }
 
     /** Takes the status of a REPLIES frame from the current destination. */

@@ -253,7 +253,7 @@ final class StreamReceiverTest {
     private byte[] createSequencedFrame(Connection sender, int callCount) {
         byte[] frame = createFrame(Priority.NORMAL, callCount, 0);
         sender.stream.beginBurst(nowNs + SENDER_CLOCK_OFFSET_NS);
-        sender.stream.stampFrame(frame, Priority.NORMAL, callCount, 0);
+        sender.stream.stampFrame(frame, Priority.NORMAL, callCount, 0, 0);
         return frame;
     }
 

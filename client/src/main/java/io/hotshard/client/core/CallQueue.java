@@ -2,8 +2,10 @@ package io.hotshard.client.core;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.hotshard.api.Priority;
 import io.hotshard.protocol.StreamStatus;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,64 +15,76 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The unsent calls of one priority to one shard. Those that a burst leaves behind for lack of credit are the backlog,
- * in which partitions take turns, so that an overloaded one delays only its own calls.
+ * in which partitions take turns. While a few partitions make up the backlog, the calls of all others overtake it.
  *
- * <p>A backlog is served, however large, unless it is still growing when its calls have waited MAX_WAIT_NS. That is
- * overload, and calls then wait only OVERLOAD_WAIT_NS, until none has been refused for MAX_WAIT_NS. An outage counts toward neither.
+ * <p>A backlog is served in order, however large, unless it grows while the shard reports overload. The newest calls are
+ * then sent first, since they have the most time left, and any that has waited OVERLOAD_WAIT_NS is refused. An outage
+ * does not count as waiting.
  */
 final class CallQueue {
-    private static final long MAX_WAIT_NS = MILLISECONDS.toNanos(1_000);
-    /** The usual cause of a small backlog is uncompiled code, after which it is cleared at once. */
-    private static final long SMALL_BACKLOG_MAX_WAIT_NS = MILLISECONDS.toNanos(5_000);
-
-    /** A large backlog that still grows at this age is overload even if it grows slowly. */
-    private static final long LASTING_BACKLOG_NS = MILLISECONDS.toNanos(3_000);
-
-    /** Replaces MAX_WAIT_NS in a lasting backlog, and for a call that is near its timeout. */
-    private static final long MIN_DETECTION_WAIT_NS = MILLISECONDS.toNanos(200);
-
     private static final long OVERLOAD_WAIT_NS = MILLISECONDS.toNanos(100);
+    /** Shedding lasts this long after the last refusal. */
+    private static final long SHEDDING_HOLD_NS = MILLISECONDS.toNanos(1_000);
+    /** NORMAL calls are the usual cause of a shard's overload, so HIGH calls must show their own by waiting longer. */
+    private static final long HIGH_PRIORITY_DETECTION_WAIT_NS = MILLISECONDS.toNanos(1_000);
+    /** A backlog that still grows at this wait is shed even if it is too small for the shard to report overload. */
+    private static final long MAX_DETECTION_WAIT_NS = MILLISECONDS.toNanos(5_000);
     /** A call in the backlog is sent only if enough time remains for its reply. This much is always enough. */
     private static final long MAX_REPLY_ALLOWANCE_NS = MILLISECONDS.toNanos(500);
+    /** In a thinner backlog no partition is hot, and overtaking would starve it. */
+    private static final int MIN_CALLS_PER_HOT_PARTITION = 4;
 
-    /** Empty while there is a backlog. */
+    private final long overloadDetectionWaitNs;
+    /** The calls since the last burst, except those that joined the backlog. */
     private final Queue<PendingCall<?>> newCalls = new ArrayDeque<>();
 
-    private final Map<Long, Queue<PendingCall<?>>> backlogsByPartition = new HashMap<>();
-    private final Queue<Queue<PendingCall<?>>> turnOrder = new ArrayDeque<>();
+    private final Map<Long, Deque<PendingCall<?>>> backlogsByPartition = new HashMap<>();
+    private final Queue<Deque<PendingCall<?>>> turnOrder = new ArrayDeque<>();
     private int callCount;
     private int peakCallCount;
-    private long backlogStartNs;
+    private int unreportedRefusalCount;
     private boolean growing;
-    private long detectionWaitNs;
-    private long overloadEndNs = Long.MIN_VALUE;
+    private boolean shardOverloaded;
+    private long sheddingEndNs = Long.MIN_VALUE;
     /** A moving average of the time from sending a call to its reply. */
     private long replyTimeNs;
 
     private long serviceDurationNs;
 
+    CallQueue(Priority priority) {
+        overloadDetectionWaitNs = priority == Priority.HIGH ? HIGH_PRIORITY_DETECTION_WAIT_NS : OVERLOAD_WAIT_NS;
+    }
+
     int getCallCount() {
         return callCount;
     }
 
+    /** Returns how many of the next calls overtake a backlog, and so may use the reserve credit. */
+    int countOvertakingCalls() {
+        return turnOrder.isEmpty() ? 0 : newCalls.size();
+    }
+
+    /** Returns the number of calls refused since the last call of this method. */
+    int takeRefusalCount() {
+        int refusalCount = unreportedRefusalCount;
+        unreportedRefusalCount = 0;
+        return refusalCount;
+    }
+
     void addCall(PendingCall<?> call, long nowNs) {
         call.queuedNs = nowNs;
-        if (callCount++ == 0) {
-            backlogStartNs = nowNs;
-        }
-        if (turnOrder.isEmpty()) {
+        if (turnOrder.isEmpty() || canOvertakeBacklog(call)) {
             newCalls.add(call);
         } else {
             addToBacklog(call);
         }
+        callCount++;
     }
 
     /** Reports that status has credit for a burst. */
-    void beginBurst(StreamStatus status, long nowNs) {
+    void beginBurst(StreamStatus status) {
         serviceDurationNs = MILLISECONDS.toNanos(status.serviceDurationMs());
-        boolean lasting = Math.min(nowNs - backlogStartNs, serviceDurationNs) > LASTING_BACKLOG_NS;
-        long largeBacklogMaxWaitNs = lasting ? MIN_DETECTION_WAIT_NS : MAX_WAIT_NS;
-        detectionWaitNs = status.largeBacklog() ? largeBacklogMaxWaitNs : SMALL_BACKLOG_MAX_WAIT_NS;
+        shardOverloaded = status.overloaded();
         growing = callCount > peakCallCount;
         peakCallCount = Math.max(peakCallCount, callCount);
     }
@@ -78,27 +92,24 @@ final class CallQueue {
     /** Returns the next call to send, after moving any that have waited too long to refusedCalls. */
     @Nullable
     PendingCall<?> findNextCall(long nowNs, Queue<PendingCall<?>> refusedCalls) {
-        while (!turnOrder.isEmpty()) {
-            PendingCall<?> call = turnOrder.element().element();
-            if (!shouldRefuse(call, nowNs)) {
-                return call;
+        while (newCalls.isEmpty() && !turnOrder.isEmpty()) {
+            Deque<PendingCall<?>> backlog = turnOrder.element();
+            if (!shouldRefuse(backlog.getFirst(), nowNs)) {
+                return isShedding(nowNs) ? backlog.getLast() : backlog.getFirst();
             }
-            refusedCalls.add(removeFromBacklog());
+            unreportedRefusalCount++;
+            refusedCalls.add(backlog.getFirst());
+            removeFromBacklog(backlog.getFirst());
         }
         return newCalls.peek();
     }
 
     /** Removes the call that {@link #findNextCall} returned. */
-    void removeNextCall() {
-        Queue<PendingCall<?>> backlog = turnOrder.peek();
-        if (backlog == null) {
+    void removeNextCall(PendingCall<?> call) {
+        if (newCalls.poll() != null) {
             callCount--;
-            newCalls.remove();
-        } else {
-            removeFromBacklog();
-            if (!backlog.isEmpty()) {
-                turnOrder.add(turnOrder.remove());
-            }
+        } else if (removeFromBacklog(call)) {
+            turnOrder.add(turnOrder.remove());
         }
     }
 
@@ -111,15 +122,20 @@ final class CallQueue {
         }
     }
 
-    /** Treats a backlog as overload, unless an outage is its cause. */
+    /** Starts to shed a backlog, unless an outage is its cause. */
     void markOverloaded(StreamStatus status, long nowNs) {
         if (!turnOrder.isEmpty() && MILLISECONDS.toNanos(status.serviceDurationMs()) > OVERLOAD_WAIT_NS) {
-            overloadEndNs = nowNs + MAX_WAIT_NS;
+            sheddingEndNs = nowNs + SHEDDING_HOLD_NS;
         }
     }
 
     void recordReplyTime(long durationNs) {
         replyTimeNs += (durationNs - replyTimeNs) / 8;
+    }
+
+    /** Returns how long a call may wait in queues, so that its reply is likely to arrive within timeoutNs. */
+    long computeQueueTimeoutNs(long timeoutNs) {
+        return timeoutNs - Math.min(replyTimeNs, timeoutNs) / 2;
     }
 
     /** Moves the calls that match filter to removedCalls. */
@@ -133,22 +149,31 @@ final class CallQueue {
         callCount -= removedCalls.size() - initialSize;
     }
 
-    /** Decides about a call in the backlog, and starts or extends an overload if its refusal shows one. */
+    private boolean isShedding(long nowNs) {
+        return nowNs < sheddingEndNs;
+    }
+
+    private boolean canOvertakeBacklog(PendingCall<?> call) {
+        return callCount - newCalls.size() >= MIN_CALLS_PER_HOT_PARTITION * turnOrder.size()
+                && !backlogsByPartition.containsKey(call.getPartitionHash());
+    }
+
+    /** Decides about a partition's oldest call, and starts or extends shedding if its wait shows overload. */
     private boolean shouldRefuse(PendingCall<?> call, long nowNs) {
         long waitNs = Math.min(nowNs - call.queuedNs, serviceDurationNs);
         long allowanceNs = Math.min(Math.max(2 * waitNs, replyTimeNs * 3 / 2), serviceDurationNs);
         boolean tooLate = call.deadlineNs - nowNs < Math.min(allowanceNs, MAX_REPLY_ALLOWANCE_NS);
-        boolean excess = nowNs < overloadEndNs
+        boolean excess = isShedding(nowNs)
                 ? waitNs > OVERLOAD_WAIT_NS
-                : growing && waitNs > (tooLate ? MIN_DETECTION_WAIT_NS : detectionWaitNs);
-        if (excess) {
-            overloadEndNs = nowNs + MAX_WAIT_NS;
+                : growing && waitNs > (shardOverloaded ? overloadDetectionWaitNs : MAX_DETECTION_WAIT_NS);
+        if (excess || (tooLate && shardOverloaded)) {
+            sheddingEndNs = nowNs + SHEDDING_HOLD_NS;
         }
         return excess || tooLate;
     }
 
     private void addToBacklog(PendingCall<?> call) {
-        Queue<PendingCall<?>> backlog =
+        Deque<PendingCall<?>> backlog =
                 backlogsByPartition.computeIfAbsent(call.getPartitionHash(), hash -> new ArrayDeque<>(2));
         if (backlog.isEmpty()) {
             turnOrder.add(backlog);
@@ -156,13 +181,19 @@ final class CallQueue {
         backlog.add(call);
     }
 
-    private PendingCall<?> removeFromBacklog() {
+    /** Removes the oldest or the newest call of the partition whose turn it is. Returns whether that has more. */
+    private boolean removeFromBacklog(PendingCall<?> call) {
         callCount--;
-        PendingCall<?> call = turnOrder.element().remove();
-        if (turnOrder.element().isEmpty()) {
+        Deque<PendingCall<?>> backlog = turnOrder.element();
+        if (call == backlog.getFirst()) {
+            backlog.removeFirst();
+        } else {
+            backlog.removeLast();
+        }
+        if (backlog.isEmpty()) {
             turnOrder.remove();
             backlogsByPartition.remove(call.getPartitionHash());
         }
-        return call;
+        return !backlog.isEmpty();
     }
 }

@@ -10,6 +10,7 @@ import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.StreamStatus;
 import io.hotshard.transport.StreamSender;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Predicate;
@@ -36,7 +37,8 @@ final class ShardRoute {
     private final ByteWriter frameWriter;
     private final Queue<PendingCall<?>> refusedCalls;
     private final StreamSender stream = new StreamSender();
-    private final List<CallQueue> queuesByPriority = List.of(new CallQueue(), new CallQueue());
+    private final List<CallQueue> queuesByPriority =
+            Arrays.stream(PRIORITIES).map(CallQueue::new).toList();
     /** Separate, so that purchases do not use up the retries of refunds. */
     private final List<RetryBudget> retryBudgetsByPriority = List.of(new RetryBudget(), new RetryBudget());
     /** Unanswered calls to send again under the same ID, so that the reply to either attempt completes them. */
@@ -198,7 +200,7 @@ final class ShardRoute {
         sendOverdueCalls(leader, nowNs);
         for (Priority priority : PRIORITIES) {
             if (countSendableCalls(priority) > 0) {
-                getQueue(priority).beginBurst(stream.getStatus(), nowNs);
+                getQueue(priority).beginBurst(stream.getStatus());
             }
         }
         PendingCall<?> call = selectNextCall(nowNs);
@@ -243,11 +245,14 @@ final class ShardRoute {
     }
 
     private @Nullable PendingCall<?> findSendableCall(Priority priority, long nowNs) {
-        return stream.getCredit(priority) > 0 ? getQueue(priority).findNextCall(nowNs, refusedCalls) : null;
+        return countSendableCalls(priority) > 0 ? getQueue(priority).findNextCall(nowNs, refusedCalls) : null;
     }
 
     private int countSendableCalls(Priority priority) {
-        return Math.min(getQueue(priority).getCallCount(), stream.getCredit(priority));
+        CallQueue queue = getQueue(priority);
+        return Math.max(
+                Math.min(queue.getCallCount(), stream.getCredit(priority)),
+                Math.min(queue.countOvertakingCalls(), stream.getCreditWithReserve(priority)));
     }
 
     private int countQueuedCalls() {
@@ -262,7 +267,7 @@ final class ShardRoute {
     private void sendFrame(NodeConnection leader, Priority priority, long nowNs) {
         beginFrame(priority);
         CallQueue queue = getQueue(priority);
-        int maxCallCount = Math.min(maxCallsPerFrame, stream.getCredit(priority));
+        int maxCallCount = Math.min(maxCallsPerFrame, countSendableCalls(priority));
         int callCount = 0;
         long latestDeadlineNs = nowNs;
         while (callCount < maxCallCount
@@ -273,7 +278,7 @@ final class ShardRoute {
             latestDeadlineNs = Math.max(latestDeadlineNs, call.deadlineNs);
             callCount++;
         }
-        finishFrame(priority, callCount, latestDeadlineNs - nowNs);
+        finishFrame(priority, callCount, queue.computeQueueTimeoutNs(latestDeadlineNs - nowNs));
     }
 
     private void beginFrame(Priority priority) {
@@ -285,12 +290,17 @@ final class ShardRoute {
         byte[] frame = frameWriter.toByteArray();
         CallFrame.setTimeoutMs(
                 frame, (int) Math.max(1, Math.min(MAX_QUEUE_TIMEOUT_MS, NANOSECONDS.toMillis(timeoutNs))));
-        stream.stampFrame(frame, priority, callCount, countQueuedCalls());
+        stream.stampFrame(
+                frame,
+                priority,
+                callCount,
+                countQueuedCalls(),
+                getQueue(priority).takeRefusalCount());
         tracker.sendCalls(frame, lastBurstTimeNs);
     }
 
     private void startAttempt(PendingCall<?> call, NodeConnection leader, long nowNs) {
-        getQueue(call.getPriority()).removeNextCall();
+        getQueue(call.getPriority()).removeNextCall(call);
         inFlightCount++;
         call.retryTimeNs = nowNs + ATTEMPT_TIMEOUT_NS;
         leader.getCalls().addCall(call);

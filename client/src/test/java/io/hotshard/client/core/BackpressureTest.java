@@ -100,15 +100,14 @@ final class BackpressureTest {
     private long nowNs;
 
     @ParameterizedTest(name = "{0} calls per ms")
-    @CsvSource({"120,3400", "200,2500", "1000,1500"})
+    @CsvSource({"120,3400", "200,1000", "1000,1000"})
     void boundsDelayUnderOverloadAndRecovers(int offeredPerMs, int detectionMs) {
         createClients(16);
         IntConsumer overload = ms -> hot.submitCalls(ms, offeredPerMs);
         runFor(1_000, overload);
-        assertAtMost(600, maxQueueDelayMs);
         maxQueueDelayMs = 0;
         runFor(detectionMs - 1_000, overload);
-        assertAtMost(1_100, hot.maxLatencyMs);
+        assertAtMost(600, hot.maxLatencyMs);
         hot.resetCounts();
         runFor(2_000, overload);
         assertAtMost(200, hot.maxLatencyMs);
@@ -130,10 +129,8 @@ final class BackpressureTest {
         createClients(1);
         runFor(1_000, ms -> other.submitCalls(0, 3 * CALLS_PER_MS));
         other.resetCounts();
-        maxQueueDelayMs = 0;
         runFor(1_000, ms -> other.submitCalls(0, 3 * CALLS_PER_MS));
-        assertAtMost(100, maxQueueDelayMs);
-        assertAtMost(130, other.maxLatencyMs);
+        assertAtMost(100, other.maxLatencyMs);
         assertEquals(1_000 * CALLS_PER_MS, other.resultCount);
     }
 
@@ -154,8 +151,41 @@ final class BackpressureTest {
         assertTrue(hot.refusedCount > 0);
         groups.forEach(group -> assertEquals(0, group.refusedCount));
         assertAtMost(5, urgent.maxLatencyMs);
-        assertAtMost(30, other.maxLatencyMs);
+        assertAtMost(5, other.maxLatencyMs);
         assertAtMost(50, light.maxLatencyMs);
+    }
+
+    @Test
+    void servesBurstOfOneClientWhileOthersOverloadTheShard() {
+        createClients(5);
+        IntConsumer overload = ms -> hot.submitCalls(ms % 4, 3 * CALLS_PER_MS);
+        runFor(1_000, overload);
+        other.submitCalls(4, 20_000);
+        runFor(1_000, overload);
+        assertTrue(hot.refusedCount > 0);
+        assertEquals(20_000, other.resultCount);
+    }
+
+    @Test
+    void reportsRefusalsToTheShard() {
+        createClients(4);
+        runFor(1_000, ms -> hot.submitCalls(ms, 3 * CALLS_PER_MS));
+        runFor(300, ms -> hot.submitCalls(ms, 1));
+        assertTrue(hot.refusedCount > 0);
+        assertEquals(hot.refusedCount, receiver.getRefusedCallCount());
+    }
+
+    @Test
+    void servesFailoverBurstWhileNewLeaderIsSlow() {
+        createClients(8);
+        timeoutMs = 10_000;
+        receiver.startTerm(nowNs);
+        submitBurst();
+        for (int rate : new int[] {CALLS_PER_MS / 3, 2 * CALLS_PER_MS}) {
+            callsPerMs = rate;
+            runFor(1_500, ms -> hot.submitCalls(ms, CALLS_PER_MS / 2));
+        }
+        assertEquals(0, hot.refusedCount);
     }
 
     @Test
@@ -248,7 +278,7 @@ final class BackpressureTest {
         createClients(16);
         timeoutMs = 500;
         runFor(3_001, ms -> hot.submitCalls(ms, 3 * CALLS_PER_MS));
-        assertAtMost(timeoutMs / 2, maxQueueDelayMs);
+        assertAtMost(timeoutMs / 2, hot.maxLatencyMs);
         assertEquals(3_000 * CALLS_PER_MS, hot.resultCount);
     }
 

@@ -75,7 +75,7 @@ class BatchingTest {
     private void acknowledgeFrames(boolean busy) {
         ByteWriter frame = new ByteWriter();
         ReplyFrame.writeHeader(
-                frame, 0, new StreamStatus(busy, false, cluster.frames.size(), 1_000, 1_000, 0, 8_000, 0));
+                frame, 0, new StreamStatus(busy, false, cluster.frames.size(), 1_000, 1_000, 0, 0, 8_000, 0));
         cluster.attempts.get(0).connection().sendToClient(frame.toByteArray());
         cluster.advanceMs(1);
     }

@@ -59,7 +59,7 @@ final class FakeCluster implements Connector, Clock {
         void sendReply(byte[] reply) {
             ByteWriter frame = new ByteWriter();
             ReplyFrame.writeHeader(
-                    frame, shardId, new StreamStatus(false, false, sequence, CREDIT, CREDIT, timeNs, 0, 0));
+                    frame, shardId, new StreamStatus(false, false, sequence, CREDIT, CREDIT, 0, timeNs, 0, 0));
             ReplyFrame.writeReply(frame, callId, reply, reply.length);
             connection.sendToClient(frame.toByteArray());
         }

@@ -22,6 +22,8 @@ final class CallForwarder implements CallHandler<StreamConnection> {
     /** The latest deadline in frame, so that one client's short timeout fails no call of another. */
     private long frameDeadlineNs;
 
+    private long reportedRefusalCount;
+
     CallForwarder(
             int shardId,
             StreamReceiver<StreamConnection> receiver,
@@ -82,7 +84,9 @@ final class CallForwarder implements CallHandler<StreamConnection> {
         }
         byte[] bytes = frame.toByteArray();
         CallFrame.setTimeoutMs(bytes, (int) Math.max(1, (frameDeadlineNs - nowNs) / 1_000_000));
-        sender.stampFrame(bytes, priority, callCount, receiver.getBacklogCallCount());
+        int refusedCallCount = (int) (receiver.getRefusedCallCount() - reportedRefusalCount);
+        reportedRefusalCount = receiver.getRefusedCallCount();
+        sender.stampFrame(bytes, priority, callCount, receiver.getBacklogCallCount(), refusedCallCount);
         return bytes;
     }
 }

@@ -126,7 +126,7 @@ final class ShardRelay {
             tracker.restartWait(nowNs);
             sender.receiveStatus(replies.getStatus(), nowNs);
             if (replies.getStatus().ackedSequence() != 0) {
-                receiver.setLargeDownstreamBacklog(replies.getStatus().largeBacklog());
+                receiver.setLeaderOverloaded(replies.getStatus().overloaded());
                 reviewClients(frame.crowdLoad(), nowNs);
                 receiver.setIntervalNs(Math.max(replies.getStatus().intervalUs() * 1000L, minAnswerIntervalNs));
             }

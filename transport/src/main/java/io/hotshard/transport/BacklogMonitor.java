@@ -1,0 +1,70 @@
+package io.hotshard.transport;
+
+/**
+ * Tells overload from a burst, by the backlog of a receiver and all its senders together. A burst stops growing, and a
+ * short slowdown leaves little work behind. Senders shed calls only in overload. See journal/streams.md.
+ */
+final class BacklogMonitor {
+    private static final long MIN_GROWTH_NS = 500_000_000;
+    private static final long MAX_BACKLOG_WORK_NS = 600_000_000;
+    /** The usual cause of a smaller backlog is uncompiled code, after which it is cleared at once. */
+    private static final int MIN_BACKLOG_CALLS = 10_000;
+    /** A new leader starts slowly, and with the calls of an outage. */
+    private static final long TERM_START_NS = 2_000_000_000;
+    /** The capacity rises at once, and falls with this time constant. */
+    private static final double CAPACITY_DECAY_NS = 2e9;
+    /** Overload lasts this long after the last refusal. */
+    private static final long HOLD_NS = 500_000_000;
+
+    private double capacityCallsPerNs;
+    private long servedCallCount;
+    private long lastSampleNs;
+    private long lastRefusedCallCount;
+    /** The calls refused since the last sample without a refusal. Longer timeouts would have kept them in the backlog. */
+    private long recentRefusedCallCount;
+
+    private long lastExcessCallCount;
+    private long growthStartNs;
+    private long termStartEndNs = Long.MIN_VALUE;
+    private long overloadEndNs = Long.MIN_VALUE;
+
+    void startTerm(long nowNs) {
+        termStartEndNs = nowNs + TERM_START_NS;
+    }
+
+    void recordServedCalls(int callCount) {
+        servedCallCount += callCount;
+    }
+
+    boolean isOverloaded(long nowNs) {
+        return nowNs < overloadEndNs;
+    }
+
+    /** refusedCallCount is the total so far. Growth counts only within serviceDurationNs, and so not during a stall. */
+    void recordSample(int backlogCallCount, long refusedCallCount, long serviceDurationNs, long nowNs) {
+        updateCapacity(nowNs);
+        long newRefusedCallCount = refusedCallCount - lastRefusedCallCount;
+        lastRefusedCallCount = refusedCallCount;
+        recentRefusedCallCount = newRefusedCallCount == 0 ? 0 : recentRefusedCallCount + newRefusedCallCount;
+        long excessCallCount = backlogCallCount + recentRefusedCallCount;
+        if (excessCallCount <= lastExcessCallCount) {
+            growthStartNs = nowNs;
+        }
+        lastExcessCallCount = excessCallCount;
+
+        boolean startsOverload = nowNs >= termStartEndNs
+                && Math.min(nowNs - growthStartNs, serviceDurationNs) >= MIN_GROWTH_NS
+                && excessCallCount >= Math.max(MIN_BACKLOG_CALLS, capacityCallsPerNs * MAX_BACKLOG_WORK_NS);
+        if (startsOverload || (isOverloaded(nowNs) && newRefusedCallCount > 0)) {
+            overloadEndNs = nowNs + HOLD_NS;
+        }
+    }
+
+    private void updateCapacity(long nowNs) {
+        double elapsedNs = Math.max(1, nowNs - lastSampleNs);
+        capacityCallsPerNs =
+                Math.max(servedCallCount / elapsedNs, capacityCallsPerNs * (1 - elapsedNs / CAPACITY_DECAY_NS));
+        servedCallCount = 0;
+        lastSampleNs = nowNs;
+    }
+}
