@@ -12,10 +12,8 @@ import io.hotshard.engine.context.EngineContext;
 import io.hotshard.engine.context.WriteLimits;
 import io.hotshard.engine.execution.Executor;
 import io.hotshard.engine.history.Histories;
-import io.hotshard.engine.link.LinkMessage;
-import io.hotshard.engine.link.ShardLink;
+import io.hotshard.engine.link.LinkUser;
 import io.hotshard.engine.link.ShardLinks;
-import io.hotshard.engine.loan.LoanMessage;
 import io.hotshard.engine.loan.Loans;
 import io.hotshard.engine.move.MoveContext;
 import io.hotshard.engine.move.MoveMessage;
@@ -65,6 +63,7 @@ final class Leader {
     private final Moves moves;
 
     private final Executor executor;
+    private final LinkUser linkUser;
     private final CallHandler<ClientConnection> callHandler = this::startCall;
     private long catalogVersion;
     private long nextTimerNs;
@@ -109,6 +108,7 @@ final class Leader {
                 loans::hasLentRows,
                 () -> limits.getLogRefusal() == null && limits.getGrowthRefusal() == null));
         this.executor = new Executor(context, directory, pipeline, metadata, ownership, loans, callStatistics);
+        this.linkUser = new LinkDispatcher(loans, moves, executor);
     }
 
     void updateCatalog(Catalog catalog) {
@@ -155,10 +155,6 @@ final class Leader {
     }
 
     void receiveLinkFrame(int senderNodeId, byte[] frame) {
-        if (pipeline.isOpenBatchOversized()) {
-            // Returns and chunks add to the batch without waiting for a turn. Their senders repeat them.
-            return;
-        }
         LinkFrame decoded = LinkFrame.decodeFrame(frame);
         if (!decoded.messages().isEmpty() && decoded.messages().getFirst() instanceof MoveMessage.ClaimReport report) {
             // Claims hold in any history, and must reach a shard that has lost some.
@@ -168,20 +164,7 @@ final class Leader {
         }
         long nowNs = clock.getMonotonicNs();
         loans.setTime(nowNs);
-        ShardLink link = links.receiveHeader(
-                senderNodeId, decoded.header(), !decoded.messages().isEmpty(), loans);
-        if (link == null) {
-            return;
-        }
-
-        for (LinkMessage message : decoded.messages()) {
-            if (message instanceof LoanMessage loanMessage) {
-                loans.handleMessage(link, loanMessage);
-            } else {
-                executor.flushWrites();
-                moves.handleMessage(link, (MoveMessage) message, nowNs);
-            }
-        }
+        links.receiveFrame(senderNodeId, decoded.header(), decoded.messages(), linkUser, nowNs);
     }
 
     void startExport(ClientConnection connection, ExportFrame frame) {
@@ -199,7 +182,7 @@ final class Leader {
         if (nowNs >= nextTimerNs) {
             nextTimerNs = nowNs + TIMER_INTERVAL_NS;
             loans.runTimers();
-            links.sendDueProbes(nowNs);
+            links.runTimers(linkUser, nowNs);
         }
         if (canExecute && getNextMoveStepNs() <= nowNs) {
             executor.flushWrites();

@@ -136,7 +136,10 @@ final class TestNode implements Clock {
                 store,
                 store::getCheckpointEndPosition,
                 store,
-                (receiverNodeId, frame) -> cluster.sendFrame(this, receiverNodeId, frame),
+                (receiverNodeId, frame) -> {
+                    cluster.sendFrame(this, receiverNodeId, frame);
+                    return true;
+                },
                 this,
                 cluster.random.split());
         assertFalse(Arrays.stream(Disk.Queue.values()).anyMatch(disk::hasPendingSteps), "task from the constructor");

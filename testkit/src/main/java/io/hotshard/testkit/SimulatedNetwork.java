@@ -28,6 +28,11 @@ final class SimulatedNetwork {
     interface FrameFilter {
         /** Returns whether the network carries frame. */
         boolean admitFrame(int senderNodeId, int receiverNodeId, byte[] frame);
+
+        /** Returns whether the sender of frame gets backpressure. */
+        default boolean refusesFrame(int senderNodeId, int receiverNodeId, byte[] frame) {
+            return false;
+        }
     }
 
     /** The state of one endpoint's outgoing links. */
@@ -152,6 +157,10 @@ final class SimulatedNetwork {
 
     long drawLatencyNs() {
         return events.drawDurationNs(maxLatencyMs / 10, maxLatencyMs);
+    }
+
+    boolean refusesFrame(int senderNodeId, int receiverNodeId, byte[] frame) {
+        return frameFilter.refusesFrame(senderNodeId, receiverNodeId, frame);
     }
 
     void sendPeerFrame(SimulatedNode sender, int receiverNodeId, byte[] frame) {

@@ -139,17 +139,22 @@ final class SimulatedNode implements Clock, PeerNetwork {
     }
 
     @Override
-    public void sendFrame(int receiverNodeId, byte[] frame) {
-        if (relay == null || Frames.getType(frame) != FrameType.LOANS || !relay.offerLinkFrame(receiverNodeId, frame)) {
-            transmitFrame(receiverNodeId, frame);
-        }
+    public boolean sendFrame(int receiverNodeId, byte[] frame) {
+        return (relay != null
+                        && Frames.getType(frame) == FrameType.LOANS
+                        && relay.offerLinkFrame(receiverNodeId, frame))
+                || transmitFrame(receiverNodeId, frame);
     }
 
     /** Sends frame over the direct link. */
-    void transmitFrame(int receiverNodeId, byte[] frame) {
+    boolean transmitFrame(int receiverNodeId, byte[] frame) {
+        if (cluster.getNetwork().refusesFrame(nodeId, receiverNodeId, frame)) {
+            return false;
+        }
         traffic.countFrame(nodeId, receiverNodeId, frame);
         cpu.sendFrame(
                 receiverNodeId, frame.length, () -> cluster.getNetwork().sendPeerFrame(this, receiverNodeId, frame));
+        return true;
     }
 
     void startProcess() {

@@ -17,8 +17,8 @@ import java.util.function.IntConsumer;
 import org.junit.jupiter.api.Test;
 
 /**
- * A borrower repeats its waiting acquires at a fixed interval. If an acquire costs its owner more as the backlog grows,
- * then from some size on the repetitions alone saturate the owner, and the cluster stays down after the load has ended.
+ * If an acquire costs its owner more as the backlog grows, then a large backlog saturates the owner long after the load
+ * has ended.
  */
 final class ContentionCostTest {
     private static final int SMALL_CALL_COUNT = 1_000;

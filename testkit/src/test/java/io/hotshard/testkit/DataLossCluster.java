@@ -184,7 +184,7 @@ final class DataLossCluster implements AutoCloseable {
             ids.add("transactionId=" + receipt.transactionId() + " of merchantId=" + receipt.merchantId());
             ids.add("callId=" + receipt.scheduledCall().callId());
         }
-        for (PeerFrame frame : network.findSentFrames(Grant.class)) {
+        for (PeerFrame frame : network.findSentSegments(Grant.class)) {
             for (LinkMessage message : frame.messages()) {
                 if (message instanceof Grant grant) {
                     ids.add("loanId=" + grant.loanId() + " of shardId=" + frame.senderShardId());

@@ -14,6 +14,7 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.testkit.DataLossCluster.Backup;
 import io.hotshard.testkit.DataLossCluster.Conflict;
 import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -40,17 +41,25 @@ class DataLossScenarioTest {
         scenario.completePayment(HOME, OWNER, 0);
         Backup survivor = Backup.copyReplica(scenario.getLeader(OWNER));
         HeldFrames returns = scenario.network.holdMessages(Return.class);
-        // Concurrent payments would share one loan, so only one loan ID would be lost.
+        HeldFrames grants = scenario.network.holdMessages(Grant.class);
+        List<Runnable> resultChecks = new ArrayList<>();
         for (int payerIndex = 0; payerIndex < 8; payerIndex++) {
-            scenario.submitPayment(HOME, OWNER, payerIndex).get().requireResult();
+            var payment = scenario.submitPayment(HOME, OWNER, payerIndex);
+            resultChecks.add(() -> payment.get().requireResult());
+            // Simultaneous payments would share one loan, so only one loan ID would be lost.
+            int loanCount = payerIndex + 1;
+            scenario.waitUntil(
+                    () -> scenario.getLeader(OWNER).findStatus().engine().lentRowCount() == loanCount);
         }
+        grants.releaseFrames();
+        resultChecks.forEach(Runnable::run);
         scenario.cluster.runFor(100);
 
         scenario.recoverFromSurvivor(survivor);
         scenario.submitPayment(HOME, OWNER, 8).get().requireResult();
         redirectToLeader(returns, OWNER);
 
-        List<Long> loanIds = scenario.network.findSentFrames(Grant.class).stream()
+        List<Long> loanIds = scenario.network.findSentSegments(Grant.class).stream()
                 .flatMap(frame -> frame.messages().stream())
                 .filter(Grant.class::isInstance)
                 .map(message -> ((Grant) message).loanId())
@@ -86,12 +95,12 @@ class DataLossScenarioTest {
         List<Conflict> expectedConflicts = List.of(new Conflict(restoredShardId, dependentShardId));
         assertEquals(expectedConflicts, scenario.collectConflicts());
 
-        int grantCount = scenario.network.findSentFrames(Grant.class).size();
+        int grantCount = scenario.network.findSentSegments(Grant.class).size();
         assertNotNull(scenario.submitPayment(HOME, OWNER, 1).get().error());
         scenario.restartLeader(HOME);
         scenario.restartLeader(OWNER);
         assertNotNull(scenario.submitPayment(OWNER, HOME, 1).get().error());
-        assertEquals(grantCount, scenario.network.findSentFrames(Grant.class).size());
+        assertEquals(grantCount, scenario.network.findSentSegments(Grant.class).size());
         scenario.submitPayment(THIRD, restoredShardId, 2).get().requireResult();
 
         scenario.acceptDataLoss(dependentShardId);
@@ -150,7 +159,7 @@ class DataLossScenarioTest {
         scenario.submitPayment(HOME, OWNER, 1);
         scenario.waitUntil(() -> scenario.getLeader(HOME).findStatus().engine().parkedCallCount() == 1);
         scenario.network.deliverFrame(
-                scenario.network.findSentFrames(Grant.class).getFirst(), getLeaderNodeId(HOME));
+                scenario.network.findSentSegments(Grant.class).getFirst(), getLeaderNodeId(HOME));
         scenario.cluster.runFor(100);
         assertEquals(1, scenario.getLeader(HOME).findStatus().engine().parkedCallCount());
 

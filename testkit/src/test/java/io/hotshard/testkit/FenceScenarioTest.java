@@ -86,7 +86,7 @@ final class FenceScenarioTest extends EarlyGrantScenario {
         loseOwnerBatches(() -> {
             assertTrue(sendIncrement(HOME, counter).hasResult());
             responses.releaseFrames();
-            scenario.runForRoundTrip();
+            scenario.waitUntil(() -> scenario.getStatistics(HOME).unacknowledgedReturnCount() < 2);
             assertEquals(1, scenario.getStatistics(HOME).unacknowledgedReturnCount());
         });
 

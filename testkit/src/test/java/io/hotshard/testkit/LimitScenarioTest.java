@@ -15,10 +15,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Limits;
 import io.hotshard.engine.loan.LoanMessage.Acquire;
+import io.hotshard.engine.loan.LoanMessage.Grant;
 import io.hotshard.engine.loan.LoanMessage.Return;
 import io.hotshard.protocol.CallError;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -102,10 +104,15 @@ final class LimitScenarioTest {
         try (Scenario scenario = Scenario.startCluster()) {
             HeldFrames returns = scenario.network.holdMessages(Return.class);
             int rowCount = 600;
+            HeldFrames grants = scenario.network.holdMessages(Grant.class);
+            List<DirectCall> calls = new ArrayList<>();
             for (int firstKey = 0; firstKey < rowCount; firstKey += 60) {
-                scenario.sendPaddedCall(INCREMENT, HOME, scenario.getCounterIds(OWNER, firstKey, 60), LARGE_ROW_BYTES)
-                        .awaitResult();
+                calls.add(scenario.sendPaddedCall(
+                        INCREMENT, HOME, scenario.getCounterIds(OWNER, firstKey, 60), LARGE_ROW_BYTES));
             }
+            scenario.runForRoundTrip();
+            grants.releaseFrames();
+            calls.forEach(DirectCall::awaitResult);
             scenario.runForRoundTrip();
             returns.releaseFrames();
 

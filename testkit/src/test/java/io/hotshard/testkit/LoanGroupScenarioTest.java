@@ -13,9 +13,9 @@ import io.hotshard.engine.loan.LoanMessage;
 import io.hotshard.engine.loan.LoanMessage.Acquire;
 import io.hotshard.engine.loan.LoanMessage.Grant;
 import io.hotshard.engine.loan.LoanMessage.Return;
+import io.hotshard.engine.loan.LoanMessage.ReturnAck;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
-import io.hotshard.testkit.ScriptedNetwork.PeerFrame;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -56,7 +56,7 @@ final class LoanGroupScenarioTest {
         DirectCall freeCall = scenario.sendCall(INCREMENT, HOME, second);
         scenario.runForRoundTrip();
         Acquire acquire = (Acquire)
-                network.findSentFrames(Acquire.class).getLast().messages().getFirst();
+                network.findSentSegments(Acquire.class).get(1).messages().getFirst();
         assertEquals(2, acquire.keys().getKeyCount());
         assertTrue(freeCall.isAnswered());
         assertFalse(blockedCall.isAnswered());
@@ -74,10 +74,12 @@ final class LoanGroupScenarioTest {
 
     @Test
     void appliesRepeatedReturnOnceWhileItsLoanIsOpen() {
+        HeldFrames acknowledgements = network.holdMessages(ReturnAck.class);
         holdFirstRowOfLoan();
         assertEquals(2, scenario.sendCall(INCREMENT, OWNER, second).awaitCount());
-        PeerFrame frame = network.findSentFrames(Return.class).getFirst();
-        network.deliverFrame(frame, frame.receiverNodeId());
+        scenario.crashLeader(OWNER);
+        acknowledgements.dropFrames();
+        scenario.waitUntil(() -> countMessages(Return.class) == 2);
 
         assertEquals(
                 List.of(2L, 2L), scenario.sendCall(READ, OWNER, first, second).awaitCounts());
@@ -86,6 +88,8 @@ final class LoanGroupScenarioTest {
     @Test
     void sendsNoOutboxRowOfHeldRow() {
         DirectCall holdingCall = holdFirstRowOfLoan();
+
+        scenario.crashLeader(OWNER);
 
         assertEquals(List.of(2L, 1L), holdingCall.awaitCounts());
         assertEquals(2, scenario.sendCall(READ, OWNER, first).awaitCount());
@@ -124,7 +128,7 @@ final class LoanGroupScenarioTest {
     }
 
     private long countMessages(Class<? extends LoanMessage> type) {
-        return network.findSentFrames(type).stream()
+        return network.findSentSegments(type).stream()
                 .flatMap(frame -> frame.messages().stream())
                 .filter(type::isInstance)
                 .count();

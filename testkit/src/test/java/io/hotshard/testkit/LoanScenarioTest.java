@@ -20,6 +20,7 @@ import io.hotshard.engine.loan.LoanMessage;
 import io.hotshard.engine.loan.LoanMessage.Grant;
 import io.hotshard.engine.loan.LoanMessage.Recall;
 import io.hotshard.engine.loan.LoanMessage.Return;
+import io.hotshard.engine.loan.LoanMessage.ReturnAck;
 import io.hotshard.testkit.CounterApplication.Counter;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
@@ -164,10 +165,10 @@ final class LoanScenarioTest {
     @Test
     void answersNoRecallWithoutQuorum() {
         int isolatedNodeId = scenario.getLeader(HOME).getNode().getNodeId();
-        network.holdMessages(Grant.class);
-        HeldFrames recalls = network.holdMessages(Recall.class);
+        HeldFrames grants = network.holdMessages(Grant.class);
         scenario.sendCall(INCREMENT, HOME, counter);
-        recalls.waitForFrames(1);
+        grants.waitForFrames(1);
+        HeldFrames recalls = holdRecallsOfNextOwner();
         network.holdReplication(HOME);
         recalls.releaseFrames();
         scenario.runForRoundTrip();
@@ -181,6 +182,7 @@ final class LoanScenarioTest {
         HeldFrames grants = network.holdMessages(Grant.class);
         DirectCall increment = scenario.sendCall(INCREMENT, HOME, counter);
         grants.waitForFrames(1);
+        scenario.crashLeader(OWNER);
         assertEquals(1, scenario.sendCall(INCREMENT, OWNER, counter).awaitCount());
         grants.releaseFrames();
 
@@ -220,14 +222,19 @@ final class LoanScenarioTest {
 
     @Test
     void appliesRepeatedReturnOnce() {
+        HeldFrames acknowledgements = network.holdMessages(ReturnAck.class);
         scenario.sendCall(INCREMENT, HOME, counter).awaitResult();
         assertEquals(2, scenario.sendCall(INCREMENT, OWNER, counter).awaitCount());
-        repeatFirstFrame(Return.class);
-        HeldFrames returns = network.holdMessages(Return.class);
+        scenario.sendCall(READ, HOME, counter);
+        scenario.waitUntil(() -> network.findSentFrames(Grant.class).size() == 2);
+
+        // The next leader repeats the first return, while the row is in a later loan.
+        scenario.crashLeader(HOME);
+        acknowledgements.dropFrames();
+
+        assertEquals(2, readAtOwner());
         assertEquals(3, scenario.sendCall(INCREMENT, HOME, counter).awaitCount());
         repeatFirstFrame(Return.class);
-        returns.dropFrames();
-
         assertEquals(3, readAtOwner());
     }
 
@@ -257,7 +264,7 @@ final class LoanScenarioTest {
         assertEquals(
                 LongStream.rangeClosed(1, 10).boxed().toList(),
                 calls.stream().map(DirectCall::awaitCount).sorted().toList());
-        assertEquals(1, network.findSentFrames(Grant.class).size());
+        assertEquals(1, network.findSentSegments(Grant.class).size());
         assertEquals(10, readAtOwner());
     }
 
@@ -278,14 +285,15 @@ final class LoanScenarioTest {
 
     @Test
     void answersNoRecallOfOpenLoan() {
-        HeldFrames recalls = network.holdMessages(Recall.class);
         HeldFrames grants = network.holdMessages(Grant.class);
         DirectCall increment = scenario.sendCall(INCREMENT, HOME, counter);
-        recalls.waitForFrames(1);
-        scenario.getLeader(HOME).deliverInput(replica -> replica.stallExecutor(100));
+        grants.waitForFrames(1);
+        scenario.getLeader(HOME).deliverInput(replica -> replica.stallExecutor(200));
         grants.releaseFrames();
-        recalls.releaseFrames();
 
+        holdRecallsOfNextOwner().releaseFrames();
+
+        assertFalse(increment.isAnswered());
         assertEquals(1, increment.awaitCount());
         assertEquals(1, readAtOwner());
     }
@@ -303,9 +311,8 @@ final class LoanScenarioTest {
         assertEquals(List.of(1L, 1L), List.of(first.awaitCount(), second.awaitCount()));
         assertEquals(1, scenario.getStatistics(HOME).unacknowledgedReturnCount());
 
-        // The owner receives the answer to its recalls, if there is one, before any repeated return.
-        HeldFrames recalls = network.holdMessages(Recall.class);
-        recalls.waitForFrames(1);
+        // The frame with the answer to the recalls, if there is one, overtakes the repeated return.
+        HeldFrames recalls = holdRecallsOfNextOwner();
         returns.dropFrames();
         recalls.releaseFrames();
         assertEquals(
@@ -396,6 +403,14 @@ final class LoanScenarioTest {
                 scenario.cluster.getRequests().exportTable(COUNTERS).stream()
                         .map(Counter::key)
                         .toList());
+    }
+
+    private HeldFrames holdRecallsOfNextOwner() {
+        HeldFrames recalls = network.holdMessages(Recall.class);
+        scenario.crashLeader(OWNER);
+        recalls.waitForFrames(1);
+        scenario.runForRoundTrip();
+        return recalls;
     }
 
     private long readAtOwner() {

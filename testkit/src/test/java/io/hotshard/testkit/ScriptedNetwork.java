@@ -1,11 +1,14 @@
 package io.hotshard.testkit;
 
 import io.hotshard.engine.LinkFrame;
+import io.hotshard.engine.link.LinkHeader;
 import io.hotshard.engine.link.LinkMessage;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Records the frames between nodes, and holds back those that a scenario selects. */
@@ -62,6 +65,7 @@ final class ScriptedNetwork implements SimulatedNetwork.FrameFilter {
     private final SimulatedCluster cluster;
     private final List<HeldFrames> holds = new ArrayList<>();
     private final List<PeerFrame> linkFrames = new ArrayList<>();
+    private boolean hasBackpressure;
 
     ScriptedNetwork(SimulatedCluster cluster) {
         this.cluster = cluster;
@@ -86,6 +90,29 @@ final class ScriptedNetwork implements SimulatedNetwork.FrameFilter {
         return linkFrames.stream().filter(frame -> frame.hasMessage(type)).toList();
     }
 
+    /** Like {@link #findSentFrames}, but without retransmissions. */
+    List<PeerFrame> findSentSegments(Class<? extends LinkMessage> type) {
+        Set<List<?>> segmentIds = new HashSet<>();
+        return findSentFrames(type).stream()
+                .filter(frame -> segmentIds.add(identifySegment(frame.bytes())))
+                .toList();
+    }
+
+    /** Returns the modifiable record of the frames between shards, those without messages included. */
+    List<PeerFrame> getLinkFrames() {
+        return linkFrames;
+    }
+
+    /** Makes the network refuse the frames between shards, or accept them again. */
+    void setBackpressure(boolean isEnabled) {
+        hasBackpressure = isEnabled;
+    }
+
+    @Override
+    public boolean refusesFrame(int senderNodeId, int receiverNodeId, byte[] bytes) {
+        return hasBackpressure && Frames.getType(bytes) == FrameType.LOANS;
+    }
+
     void deliverFrame(PeerFrame frame, int receiverNodeId) {
         cluster.getNodes().get(receiverNodeId).receivePeerFrame(frame.senderNodeId(), frame.bytes());
     }
@@ -95,7 +122,7 @@ final class ScriptedNetwork implements SimulatedNetwork.FrameFilter {
         PeerFrame frame = Frames.getType(bytes) == FrameType.LOANS
                 ? decodeLinkFrame(senderNodeId, receiverNodeId, bytes)
                 : new PeerFrame(senderNodeId, receiverNodeId, Frames.getShardId(bytes), List.of(), bytes);
-        if (!frame.messages().isEmpty()) {
+        if (Frames.getType(bytes) == FrameType.LOANS) {
             linkFrames.add(frame);
         }
         for (HeldFrames hold : holds) {
@@ -105,6 +132,16 @@ final class ScriptedNetwork implements SimulatedNetwork.FrameFilter {
             }
         }
         return true;
+    }
+
+    private static List<?> identifySegment(byte[] bytes) {
+        LinkHeader header = LinkFrame.decodeFrame(bytes).header();
+        return List.of(
+                header.senderShardId(),
+                header.history().position().term(),
+                header.history().position().nonce(),
+                Frames.getShardId(bytes),
+                header.stream().sequence());
     }
 
     private static PeerFrame decodeLinkFrame(int senderNodeId, int receiverNodeId, byte[] bytes) {

@@ -140,8 +140,10 @@ final class InProcessCluster implements Connector, AutoCloseable {
         ShardReplica.format(files, directory.getReplicaNodeIds(shardId));
         SteppedDisk disk =
                 new SteppedDisk(files, clock, shardId == HOT_SHARD_ID ? HOT_DISK_LATENCY_MS : OWNER_DISK_LATENCY_MS);
-        PeerNetwork network =
-                (receiverNodeId, frame) -> nodes.get(receiverNodeId).queuePeerFrame(nodeId, frame);
+        PeerNetwork network = (receiverNodeId, frame) -> {
+            nodes.get(receiverNodeId).queuePeerFrame(nodeId, frame);
+            return true;
+        };
         ShardReplica replica = ShardReplica.open(
                 nodeId,
                 shardId,

@@ -146,7 +146,10 @@ final class ControlFuzzTest {
 
     private NodeAgent createAgent() throws IOException {
         ShardEnvironment environment = new ShardEnvironment(
-                (_, _) -> sentFrameCount++,
+                (_, _) -> {
+                    sentFrameCount++;
+                    return true;
+                },
                 new ManualDisk(new MemoryFileSystem(1)),
                 STOPPED_CLOCK,
                 new SplittableRandom(1));

@@ -16,6 +16,7 @@ import io.hotshard.engine.history.HistoryHeader;
 import io.hotshard.engine.history.HistoryPosition;
 import io.hotshard.engine.link.LinkHeader;
 import io.hotshard.engine.link.LinkMessage;
+import io.hotshard.engine.link.StreamHeader;
 import io.hotshard.engine.loan.LoanMessage;
 import io.hotshard.engine.loan.RowKeys;
 import io.hotshard.engine.move.Claim;
@@ -76,7 +77,12 @@ final class DecoderFuzzTest {
         byte[] frame = encodeBytes(writer -> {
             Frames.writeHeader(writer, FrameType.LOANS, 1);
             HistoryPosition position = new HistoryPosition(300, 7, 9000);
-            new LinkHeader(2, new HistoryHeader(position, position, HistoryPosition.NONE), false).encode(writer);
+            new LinkHeader(
+                            2,
+                            new HistoryHeader(position, position, HistoryPosition.NONE),
+                            new StreamHeader(3, 9, 7, 5, 1),
+                            false)
+                    .encode(writer);
             message.encode(writer);
         });
         fuzzDecoder(frame, input -> {

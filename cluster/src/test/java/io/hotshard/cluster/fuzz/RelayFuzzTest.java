@@ -87,7 +87,7 @@ final class RelayFuzzTest implements RelayHost {
         return (nodeId, frame) -> {
             assertTrue(nodeId < NODE_COUNT, "a server has no link for nodeId=" + nodeId);
             recordFrame(FrameType.RELAY, frame);
-            deliveries.add(() -> getRouter(nodeId).receivePeerFrame(nodeId == 1 ? 0 : 1, frame));
+            return deliveries.add(() -> getRouter(nodeId).receivePeerFrame(nodeId == 1 ? 0 : 1, frame));
         };
     }
 

@@ -5,33 +5,47 @@ import io.hotshard.engine.history.PeerHistory;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries messages to the leader of one other shard, and finds that leader by probing its replicas when an expected
- * reply is late. Only a serving leader sends or answers these frames.
+ * A pair of sequenced streams between this leader and the leader of one other shard. While both keep their terms, each
+ * message arrives once and in order. Only a serving leader sends or answers these frames.
  *
- * <pre>
- * header senderShardId:var historyHeader isProbe:1 message*
- * </pre>
+ * <p>Acknowledgements travel only in frames that are sent anyway. A loss is detected by the side that waits: it probes
+ * the other shard's replicas, and the probe and its answer reveal a gap in either stream, or a new leader. A segment is
+ * repeated only on request, so a slow leader receives none twice.
  */
 public final class ShardLink {
-    private static final long PROBE_INTERVAL_NS = 30_000_000;
-    static final int FULL_FRAME_BYTES = 256 * 1024;
-    private static final long NOT_WAITING = Long.MAX_VALUE;
+    static final int FULL_SEGMENT_BYTES = 256 * 1024;
+
+    /** How long a message waits for a frame to share. It is well below the receiver's background timeout. */
+    private static final long MAX_DEFERRAL_NS = 50_000_000;
+
+    private static final long NOT_DEFERRED = Long.MAX_VALUE;
+    private static final byte[] NO_MESSAGES = {};
 
     private final ShardLinks links;
     private final int shardId;
     private final PeerHistory history;
-    private final ByteWriter unsentMessages = new ByteWriter();
+    private final ByteWriter openSegment = new ByteWriter();
+    private final SendBuffer outgoing = new SendBuffer(this::transmitSegment);
+    private final RetransmissionTimer timer = new RetransmissionTimer();
+    private ReceiveBuffer incoming = new ReceiveBuffer();
     private @Nullable Runnable flushListener;
-    private boolean isFrameOpen;
+    private boolean isFlushScheduled;
     private int leaderNodeId;
-    private long term;
-    private long waitingSinceNs = NOT_WAITING;
+    private long term = StreamHeader.UNKNOWN_TERM;
+    private long deferredSinceNs = NOT_DEFERRED;
 
     /** The latest messages that wait for a commit. */
     ShardLinks.@Nullable HeldMessages heldMessages;
+
+    /** Messages that were held before the stream's last rebuild are void. */
+    int rebuildCount;
+
+    /** Whether {@link ShardLinks} calls {@link #runTimer}. */
+    boolean isActive;
 
     ShardLink(ShardLinks links, int shardId, PeerHistory history) {
         this.links = links;
@@ -50,100 +64,186 @@ public final class ShardLink {
         return term;
     }
 
+    /** Returns for how long this shard has waited for the other without progress, or 0 if it does not wait. */
+    public long getSilenceNs(long nowNs) {
+        return timer.getElapsedNs(nowNs);
+    }
+
     PeerHistory getHistory() {
         return history;
     }
 
     public void sendMessage(LinkMessage message) {
-        openFrame();
-        message.encode(unsentMessages);
+        scheduleFlush();
+        message.encode(openSegment);
         flushIfFull();
     }
 
     /** Makes the next flush run listener once, so that it can add a message whose content is still being collected. */
     public void runBeforeFlush(Runnable listener) {
         flushListener = listener;
-        openFrame();
+        scheduleFlush();
     }
 
-    void sendEncodedMessages(ByteWriter messages) {
-        openFrame();
-        unsentMessages.writeBytes(messages.getArray(), 0, messages.getLength());
+    /** Adds messages to the stream without scheduling a frame for them. */
+    void appendMessages(ByteWriter messages) {
+        links.activateLink(this);
+        openSegment.writeBytes(messages.getArray(), 0, messages.getLength());
         flushIfFull();
     }
 
-    private void flushIfFull() {
-        if (unsentMessages.getLength() >= FULL_FRAME_BYTES) {
-            flushFrame();
-        }
-    }
-
-    /** Starts probing unless a frame arrives soon. */
-    public void expectReply(long nowNs) {
-        waitingSinceNs = Math.min(waitingSinceNs, nowNs);
-    }
-
-    /**
-     * Notes a frame of the current or a later term. Returns whether earlier messages can have gone to a replica that
-     * did not lead. That includes the first frame, since even the right node may have been elected only just now.
-     */
-    boolean observeLeader(int senderNodeId, long senderTerm) {
-        boolean leaderChanged = senderNodeId != leaderNodeId || senderTerm != term;
-        leaderNodeId = senderNodeId;
-        term = senderTerm;
-        waitingSinceNs = NOT_WAITING;
-        return leaderChanged;
-    }
-
     /** Makes the next flush send a frame, even one without messages. */
-    void openFrame() {
-        if (!isFrameOpen) {
-            isFrameOpen = true;
+    void scheduleFlush() {
+        if (!isFlushScheduled) {
+            isFlushScheduled = true;
             links.scheduleFlush(this);
         }
     }
 
-    void flushFrame() {
+    void flushFrames() {
         Runnable listener = flushListener;
         if (listener != null) {
             flushListener = null;
             listener.run();
         }
-        if (isFrameOpen && leaderNodeId != Frames.NO_NODE && links.canExchangeFrames() && !history.hasConflict()) {
-            ByteWriter header = encodeHeader(false);
-            byte[] frame = Arrays.copyOf(header.getArray(), header.getLength() + unsentMessages.getLength());
-            System.arraycopy(unsentMessages.getArray(), 0, frame, header.getLength(), unsentMessages.getLength());
-            links.getNetwork().sendFrame(leaderNodeId, frame);
+        if (openSegment.getLength() > 0) {
+            outgoing.addSegment(openSegment.toByteArray());
+            clearOpenSegment();
         }
-        isFrameOpen = false;
-        unsentMessages.clear();
+        if (outgoing.hasUnsentSegments()) {
+            outgoing.transmitUnsentSegments();
+        } else if (isFlushScheduled) {
+            transmitSegment(outgoing.getFirstUnsentSequence(), NO_MESSAGES);
+        }
+        isFlushScheduled = false;
     }
 
-    void probeIfSilent(long nowNs) {
-        if (waitingSinceNs <= nowNs - PROBE_INTERVAL_NS) {
-            waitingSinceNs = nowNs;
+    /** Notes the sender of a frame that {@link PeerHistory} has accepted, and so is of the current or a later term. */
+    void observeLeader(int senderNodeId, long senderTerm, LinkUser user) {
+        long previousTerm = term;
+        leaderNodeId = senderNodeId;
+        term = senderTerm;
+        if (previousTerm == StreamHeader.UNKNOWN_TERM) {
+            // Even the right node may have been elected only after the segments arrived.
+            outgoing.markAllUnsent();
+        } else if (previousTerm != senderTerm) {
+            rebuildCount++;
+            heldMessages = null;
+            clearOpenSegment();
+            outgoing.discardSegments();
+            incoming = new ReceiveBuffer();
+            timer.stopTimer();
+            user.rebuildStream(this);
+        }
+    }
+
+    /** Applies a frame that is addressed to this leader. {@link #deliverMessages} must follow. */
+    void receiveFrame(LinkHeader header, List<LinkMessage> messages) {
+        StreamHeader stream = header.stream();
+        incoming.addFrame(stream, messages);
+        if (outgoing.acknowledgeSegments(stream.acknowledgedSequence()) && !incoming.hasGap()) {
+            timer.stopTimer();
+        }
+        if (header.isProbe()) {
+            incoming.renewRequest();
+        }
+        outgoing.retransmitSegments(stream.acknowledgedSequence(), stream.missingCount());
+        if (header.isProbe() || incoming.hasUnrequestedGap() || outgoing.hasUnsentSegments()) {
+            scheduleFlush();
+        }
+    }
+
+    void deliverMessages(LinkUser user, long nowNs) {
+        while (incoming.hasNextSegment()) {
+            if (!links.canDeliverMessages()) {
+                links.activateLink(this);
+                return;
+            }
+            for (LinkMessage message : incoming.takeNextSegment()) {
+                user.handleMessage(this, message, nowNs);
+            }
+        }
+    }
+
+    /** Continues postponed work, and probes after a timeout. Returns false once the link is idle. */
+    boolean runTimer(LinkUser user, long nowNs) {
+        if (history.hasConflict()) {
+            return false;
+        }
+        deliverMessages(user, nowNs);
+        if (openSegment.getLength() > 0) {
+            deferredSinceNs = Math.min(deferredSinceNs, nowNs);
+        }
+        if (outgoing.hasUnsentSegments() || deferredSinceNs <= nowNs - MAX_DEFERRAL_NS) {
+            scheduleFlush();
+        }
+        LinkWait wait = incoming.hasGap() ? LinkWait.URGENT : user.getWait(this);
+        if (wait == LinkWait.NONE) {
+            timer.stopTimer();
+            return isFlushScheduled || openSegment.getLength() > 0 || incoming.hasNextSegment();
+        }
+        if (timer.checkExpiry(wait == LinkWait.URGENT || term == StreamHeader.UNKNOWN_TERM, nowNs)) {
             probeReplicas();
         }
+        return true;
     }
 
     void broadcastMessage(LinkMessage message) {
-        ByteWriter frame = encodeHeader(false);
-        message.encode(frame);
-        links.getReplicaNodeIds(shardId).forEach(nodeId -> links.getNetwork().sendFrame(nodeId, frame.toByteArray()));
+        ByteWriter writer = new ByteWriter();
+        message.encode(writer);
+        sendToReplicas(encodeFrame(StreamHeader.NONE, false, writer.toByteArray()));
     }
 
     void probeReplicas() {
-        links.getReplicaNodeIds(shardId).forEach(this::probeNode);
+        sendToReplicas(encodeProbe());
     }
 
     void probeNode(int nodeId) {
-        links.getNetwork().sendFrame(nodeId, encodeHeader(true).toByteArray());
+        links.getNetwork().sendFrame(nodeId, encodeProbe());
     }
 
-    private ByteWriter encodeHeader(boolean isProbe) {
-        ByteWriter writer = new ByteWriter();
-        Frames.writeHeader(writer, FrameType.LOANS, shardId);
-        new LinkHeader(links.getLocalShardId(), history.createHeader(), isProbe).encode(writer);
-        return writer;
+    private void flushIfFull() {
+        if (openSegment.getLength() >= FULL_SEGMENT_BYTES) {
+            flushFrames();
+        }
+    }
+
+    private void clearOpenSegment() {
+        openSegment.clear();
+        deferredSinceNs = NOT_DEFERRED;
+    }
+
+    private void sendToReplicas(byte[] frame) {
+        links.getReplicaNodeIds(shardId).forEach(nodeId -> links.getNetwork().sendFrame(nodeId, frame));
+    }
+
+    private boolean transmitSegment(long sequence, byte[] segment) {
+        return leaderNodeId != Frames.NO_NODE
+                && links.canExchangeFrames()
+                && !history.hasConflict()
+                && links.getNetwork().sendFrame(leaderNodeId, encodeFrame(createHeader(sequence), false, segment));
+    }
+
+    private byte[] encodeProbe() {
+        incoming.renewRequest();
+        return encodeFrame(createHeader(outgoing.getFirstUnsentSequence()), true, NO_MESSAGES);
+    }
+
+    private StreamHeader createHeader(long sequence) {
+        return new StreamHeader(
+                term,
+                sequence,
+                outgoing.getFirstSequence(),
+                incoming.getNextSequence(),
+                incoming.requestMissingSegments());
+    }
+
+    private byte[] encodeFrame(StreamHeader stream, boolean isProbe, byte[] messages) {
+        ByteWriter header = new ByteWriter();
+        Frames.writeHeader(header, FrameType.LOANS, shardId);
+        new LinkHeader(links.getLocalShardId(), history.createHeader(), stream, isProbe).encode(header);
+        byte[] frame = Arrays.copyOf(header.getArray(), header.getLength() + messages.length);
+        System.arraycopy(messages, 0, frame, header.getLength(), messages.length);
+        return frame;
     }
 }

@@ -7,23 +7,13 @@ import io.hotshard.engine.history.PeerHistory;
 import io.hotshard.engine.history.PeerHistory.Verdict;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.PeerNetwork;
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Supplier;
 import org.agrona.collections.Int2ObjectHashMap;
-import org.jspecify.annotations.Nullable;
 
 /** A leader's links to other shards. It paces their frames, so that many messages share a packet. */
 public final class ShardLinks {
-
-    /** Learns that a link's other end has a new leader. */
-    public interface LeaderListener {
-        /** The link's term has risen, so what the other shard asked for in earlier terms is void. */
-        void handleNewTerm(ShardLink link);
-
-        /** Unanswered messages went to a replica that does not lead. */
-        void resendToNewLeader(ShardLink link);
-    }
 
     /** This many awaited rows for one shard answer a frame of a hot shard, and not a chance cluster of calls. */
     private static final int BURST_ROW_COUNT = 10;
@@ -36,7 +26,11 @@ public final class ShardLinks {
     private final Histories histories;
     private final HistoryProber historyProber;
     private final Int2ObjectHashMap<ShardLink> linksByShardId = new Int2ObjectHashMap<>();
-    private final List<ShardLink> unflushedLinks = new ArrayList<>();
+    private final ArrayDeque<ShardLink> unflushedLinks = new ArrayDeque<>();
+
+    /** The links that wait for a message or have postponed work. An idle link costs no time. */
+    private final ArrayDeque<ShardLink> activeLinks = new ArrayDeque<>();
+
     private long nextFlushNs;
 
     public ShardLinks(
@@ -73,32 +67,29 @@ public final class ShardLinks {
         return link;
     }
 
-    /** Returns the link of a frame with header, or null unless {@link PeerHistory} accepts the frame. */
-    public @Nullable ShardLink receiveHeader(
-            int senderNodeId, LinkHeader header, boolean hasMessages, LeaderListener listener) {
+    /** Passes user the messages that the frame completes, unless {@link PeerHistory} rejects it. */
+    public void receiveFrame(
+            int senderNodeId, LinkHeader header, List<LinkMessage> messages, LinkUser user, long nowNs) {
         if (!canExchangeFrames()) {
-            return null;
+            return;
         }
         ShardLink link = getLink(header.senderShardId());
-        Verdict verdict = link.getHistory().checkHeader(header.history(), hasMessages);
+        boolean isForThisTerm = header.stream().isAddressedTo(localTerm);
+        Verdict verdict = link.getHistory().checkHeader(header.history(), isForThisTerm && !messages.isEmpty());
         if (verdict == Verdict.REQUEST_CONFIRMATION) {
             link.probeNode(senderNodeId);
         }
         if (verdict != Verdict.ACCEPT) {
-            return null;
+            return;
         }
-        long senderTerm = header.history().position().term();
-        boolean termAdvanced = senderTerm > link.getTerm();
-        if (link.observeLeader(senderNodeId, senderTerm)) {
-            listener.resendToNewLeader(link);
+        link.observeLeader(senderNodeId, header.history().position().term(), user);
+        if (isForThisTerm) {
+            link.receiveFrame(header, messages);
+            link.deliverMessages(user, nowNs);
+        } else {
+            // The answer names this term, so that the sender rebuilds its stream.
+            link.scheduleFlush();
         }
-        if (termAdvanced) {
-            listener.handleNewTerm(link);
-        }
-        if (header.isProbe()) {
-            link.openFrame();
-        }
-        return link;
     }
 
     /** Sends message as soon as the open batch has committed. */
@@ -111,17 +102,17 @@ public final class ShardLinks {
      * that is 0, the message can share a later packet.
      */
     public void sendAfterCommit(ShardLink link, LinkMessage message, int awaitedRowCount) {
-        HeldMessages held = link.heldMessages;
-        if (held == null || held.batchNumber != pipeline.getOpenBatchNumber() || held.isFull()) {
-            held = new HeldMessages(link, pipeline.getOpenBatchNumber());
-            link.heldMessages = held;
-            pipeline.runAfterCommit(held);
-        }
-        message.encode(held.bytes);
+        HeldMessages held = holdMessage(link, message);
+        held.needsFrame = true;
         held.awaitedRowCount += awaitedRowCount;
         if (held.awaitedRowCount >= BURST_ROW_COUNT) {
             pipeline.closeBatchEarly();
         }
+    }
+
+    /** After the open batch has committed, adds message to the link's next frame. No call may wait for it. */
+    public void piggybackAfterCommit(ShardLink link, LinkMessage message) {
+        holdMessage(link, message);
     }
 
     /** Once the open batch has committed, sends every replica of shardId a frame of message alone, conflict or not. */
@@ -151,20 +142,25 @@ public final class ShardLinks {
         if (nowNs < nextFlushNs) {
             return nextFlushNs;
         }
-        unflushedLinks.forEach(ShardLink::flushFrame);
-        unflushedLinks.clear();
+        while (!unflushedLinks.isEmpty()) {
+            unflushedLinks.removeFirst().flushFrames();
+        }
         // A batch that commits flushes its grants, so this adds about one packet per link between two batches.
         nextFlushNs = nowNs + pipeline.getBaseIntervalNs() / 2;
         return Long.MAX_VALUE;
     }
 
-    public void sendDueProbes(long nowNs) {
+    public void runTimers(LinkUser user, long nowNs) {
         if (!canExchangeFrames()) {
             return;
         }
         historyProber.sendDueProbes(nowNs);
-        for (ShardLink link : linksByShardId.values()) {
-            link.probeIfSilent(nowNs);
+        for (int linkCount = activeLinks.size(); linkCount > 0; linkCount--) {
+            ShardLink link = activeLinks.removeFirst();
+            link.isActive = false;
+            if (link.runTimer(user, nowNs)) {
+                activateLink(link);
+            }
         }
     }
 
@@ -184,6 +180,30 @@ public final class ShardLinks {
 
     void scheduleFlush(ShardLink link) {
         unflushedLinks.add(link);
+        activateLink(link);
+    }
+
+    void activateLink(ShardLink link) {
+        if (!link.isActive) {
+            link.isActive = true;
+            activeLinks.add(link);
+        }
+    }
+
+    /** Returns and chunks add to the open batch without waiting for a turn, and must not make it exceed a frame. */
+    boolean canDeliverMessages() {
+        return !pipeline.isOpenBatchOversized();
+    }
+
+    private HeldMessages holdMessage(ShardLink link, LinkMessage message) {
+        HeldMessages held = link.heldMessages;
+        if (held == null || held.batchNumber != pipeline.getOpenBatchNumber() || held.isFull()) {
+            held = new HeldMessages(link, pipeline.getOpenBatchNumber());
+            link.heldMessages = held;
+            pipeline.runAfterCommit(held);
+        }
+        message.encode(held.bytes);
+        return held;
     }
 
     /** One batch's messages for one link. They are encoded at once, while they are still in the processor's cache. */
@@ -191,22 +211,31 @@ public final class ShardLinks {
         private final ShardLink link;
         private final long batchNumber;
         private final ByteWriter bytes = new ByteWriter(256);
+        private final int rebuildCount;
+        private boolean needsFrame;
         private int awaitedRowCount;
 
         private HeldMessages(ShardLink link, long batchNumber) {
             this.link = link;
             this.batchNumber = batchNumber;
+            this.rebuildCount = link.rebuildCount;
         }
 
         private boolean isFull() {
-            return bytes.getLength() >= ShardLink.FULL_FRAME_BYTES;
+            return bytes.getLength() >= ShardLink.FULL_SEGMENT_BYTES;
         }
 
         @Override
         public void run() {
-            link.sendEncodedMessages(bytes);
+            if (rebuildCount != link.rebuildCount) {
+                return;
+            }
+            if (needsFrame) {
+                link.scheduleFlush();
+            }
+            link.appendMessages(bytes);
             if (awaitedRowCount > 0) {
-                nextFlushNs = 0;
+                flushPromptly();
             }
         }
     }

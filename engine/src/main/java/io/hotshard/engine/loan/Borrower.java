@@ -4,6 +4,7 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.SystemTables;
+import io.hotshard.engine.link.LinkWait;
 import io.hotshard.engine.link.ShardLink;
 import io.hotshard.engine.link.ShardLinks;
 import io.hotshard.engine.loan.LoanMessage.Contention;
@@ -27,7 +28,6 @@ import org.jspecify.annotations.Nullable;
  * row is returned, with the value that the outbox holds, or unchanged if it has none.
  */
 final class Borrower {
-    private static final long RESEND_INTERVAL_NS = 250_000_000;
     private static final int MAX_UNLOGGED_BYTES = 64 * 1024;
 
     private final ShardLinks links;
@@ -47,8 +47,6 @@ final class Borrower {
     private final ByteReader valueReader = new ByteReader();
     private int changedBytes;
     private int presentRowCount;
-    private long nextSweepNs;
-    private long nowNs;
 
     /** Returns what earlier leaders left in the outbox. */
     Borrower(ShardLinks links, EffectWriter effects, ShardMetadata metadata, CallTimestamps timestamps) {
@@ -63,10 +61,6 @@ final class Borrower {
             return true;
         });
         ownerShardIds.forEachInt(this::getOwner);
-    }
-
-    void setTime(long newNowNs) {
-        nowNs = newNowNs;
     }
 
     RowWaiters getWaiters() {
@@ -108,7 +102,7 @@ final class Borrower {
         if (isAnyRowTracked(keys, LoanMessage.getMaskOfFirstRows(keys.getKeyCount()))) {
             return false;
         }
-        getOwner(ownerShardId).requestOptimistically(call, keys, nowNs);
+        getOwner(ownerShardId).requestOptimistically(call, keys);
         return true;
     }
 
@@ -165,8 +159,8 @@ final class Borrower {
             int index = Long.numberOfTrailingZeros(mask);
             BorrowedRow row = rows.findRow(keys, index);
             if (row != null && row.isPresent()) {
-                // Only an owner that has lost its history grants a present row again. It will recall that loan.
-                dropUntrackedRow(group, 1L << index);
+                // Only an owner that has lost its history grants a present row again.
+                returnUntrackedRow(group, 1L << index);
                 reservation.claimRow(row);
             } else if ((group.presentRowMask & (1L << index)) != 0) {
                 reservation.claimRow(trackGrantedRow(group, index, row));
@@ -180,8 +174,12 @@ final class Borrower {
         }
     }
 
-    private void dropUntrackedRow(RowGroup group, long rowBit) {
-        presentRowCount -= Long.bitCount(group.presentRowMask & rowBit);
+    private void returnUntrackedRow(RowGroup group, long rowBit) {
+        if ((group.presentRowMask & rowBit) != 0) {
+            presentRowCount--;
+            group.owner.recallRows(group.getLoanId(rowBit), rowBit);
+            queueFlush(group.owner);
+        }
         group.owner.removeRows(group, rowBit);
     }
 
@@ -213,7 +211,7 @@ final class Borrower {
         }
         if (row == null) {
             row = rows.addRow(keys, index);
-            getOwner(ownerShardId).requestRow(row, timestamp, nowNs);
+            getOwner(ownerShardId).requestRow(row, timestamp);
         } else if (timestamp < row.getGroup().timestamp || ownerShardId != row.getOwnerShardId()) {
             replaceRequest(row, getOwner(ownerShardId), Math.min(timestamp, row.getGroup().timestamp));
         }
@@ -360,7 +358,7 @@ final class Borrower {
     }
 
     void handleReturnAck(ShardLink link, long outboxKey) {
-        getOwner(link.getShardId()).outbox.deleteRow(outboxKey);
+        getOwner(link.getShardId()).outbox.acknowledgeRow(outboxKey);
         loanCopies.handleReturnAck(link.getShardId(), outboxKey);
     }
 
@@ -400,22 +398,16 @@ final class Borrower {
         unflushedOwners.clear();
     }
 
-    /** Repeats everything that the owner's former leader has not answered. */
-    void resendToNewLeader(ShardLink link) {
-        getOwner(link.getShardId()).resendMessages(false, nowNs);
+    void rebuildStream(ShardLink link) {
+        RemoteOwner owner = ownersByShardId.get(link.getShardId());
+        if (owner != null) {
+            owner.rebuildStream();
+        }
     }
 
-    void resendLateMessages() {
-        boolean sweepDue = nowNs >= nextSweepNs;
-        if (sweepDue) {
-            nextSweepNs = nowNs + RESEND_INTERVAL_NS;
-        }
-        for (RemoteOwner owner : ownersByShardId.values()) {
-            owner.expectGrants(nowNs);
-            if (sweepDue) {
-                owner.resendMessages(true, nowNs);
-            }
-        }
+    LinkWait getWait(ShardLink link) {
+        RemoteOwner owner = ownersByShardId.get(link.getShardId());
+        return owner == null ? LinkWait.NONE : owner.getWait();
     }
 
     private void logPresentRows() {
@@ -431,7 +423,7 @@ final class Borrower {
 
     private void replaceRequest(BorrowedRow row, RemoteOwner owner, long timestamp) {
         removeFromGroup(row);
-        owner.requestRow(row, timestamp, nowNs);
+        owner.requestRow(row, timestamp);
     }
 
     private static void removeFromGroup(BorrowedRow row) {

@@ -23,18 +23,13 @@ import java.util.TreeMap;
  * identifies the epoch, and separates its lost loans from those that are open or have ended.
  */
 final class Fences {
-    private static final long RESEND_INTERVAL_NS = 250_000_000;
-
-    private final ShardLinks links;
     private final CommitPipeline pipeline;
     private final EffectWriter effects;
     private final SortedMap<Integer, Fence> fencesByShardId = new TreeMap<>();
     private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
-    private long nextResendNs;
 
     /** metadata must still have the last logged ID. */
     Fences(ShardLinks links, CommitPipeline pipeline, ShardMetadata metadata) {
-        this.links = links;
         this.pipeline = pipeline;
         this.effects = pipeline.getEffects();
         effects.getRows()
@@ -53,6 +48,7 @@ final class Fences {
             ByteWriter value = new ByteWriter();
             value.writeVarLong(fence.lastLoggedId());
             effects.putSystemRow(SystemTables.LENDING_EPOCHS, shardId, 0, value);
+            sendFence(links.getLink(shardId));
         });
         if (isPending()) {
             metadata.raiseLastId(metadata.getLastId() + ShardMetadata.RESERVED_ID_COUNT);
@@ -83,15 +79,8 @@ final class Fences {
         }
     }
 
-    void resendLateFences(long nowNs) {
-        boolean isDue = nowNs >= nextResendNs;
-        nextResendNs = isDue ? nowNs + RESEND_INTERVAL_NS : nextResendNs;
-        for (int shardId : fencesByShardId.keySet()) {
-            links.getLink(shardId).expectReply(nowNs);
-            if (isDue) {
-                sendFence(links.getLink(shardId));
-            }
-        }
+    boolean awaitsReply(ShardLink link) {
+        return fencesByShardId.containsKey(link.getShardId());
     }
 
     /** Does nothing unless the link's shard has yet to reply. */

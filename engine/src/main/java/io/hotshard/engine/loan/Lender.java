@@ -6,6 +6,7 @@ import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.SystemTables;
+import io.hotshard.engine.link.LinkWait;
 import io.hotshard.engine.link.ShardLink;
 import io.hotshard.engine.link.ShardLinks;
 import io.hotshard.engine.loan.LoanMessage.Acquire;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
+import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -31,14 +33,13 @@ import org.slf4j.LoggerFactory;
 /**
  * The owner's side of loans. It grants the free rows of an acquire at once, as one loan. If the acquire can
  * wait, each other row goes to its oldest waiter, local or remote, when it is free. The owner never reclaims a row by itself, because the borrower may
- * have committed a change: a late loan is recalled until it is returned.
+ * have committed a change: it recalls its loans whenever either shard has a new leader.
  *
  * <p>A parked scan claims the start key of its table. No row of that table and partition is lent to a younger call
  * meanwhile, because the scan would starve if a new row left before each lent one returned.
  */
 final class Lender {
     private static final Logger LOGGER = LoggerFactory.getLogger(Lender.class);
-    private static final long RECALL_INTERVAL_NS = 250_000_000;
 
     private final ShardLinks links;
     private final Ownership ownership;
@@ -47,9 +48,9 @@ final class Lender {
     private final ShardMetadata metadata;
     private final LendingEpochs epochs;
     private final BooleanSupplier canGrow;
-    private final long lastIdOfEarlierTerms;
 
     private final Long2ObjectHashMap<Loan> loansById = new Long2ObjectHashMap<>();
+    private final Int2IntCounterMap loanCountsByShardId = new Int2IntCounterMap(0);
     private final OwnedRows ownedRows = new OwnedRows(this, loansById::get);
     private final List<OwnedRow> returnedRows = new ArrayList<>();
 
@@ -62,9 +63,7 @@ final class Lender {
     private long earlyGrantCount;
     private long restoredLoanCount;
 
-    private long nowNs;
-
-    /** Loads the loans of earlier terms. Their grants may be lost, so they are due for a recall. */
+    /** Loads the loans of earlier terms. Their grants may be lost, so it recalls them. */
     Lender(
             ShardLinks links,
             Ownership ownership,
@@ -79,22 +78,23 @@ final class Lender {
         this.metadata = metadata;
         this.epochs = epochs;
         this.canGrow = canGrow;
-        this.lastIdOfEarlierTerms = metadata.getLastId();
         rows.scanPartition(SystemTables.PARTITION_HASH, SystemTables.LOANS, 0, 0, (_, _, loanId, _, value, length) -> {
             addLoan(Loan.decode(loanId, new ByteReader(value, 0, length)));
             return true;
         });
+        loansById.values().forEach(this::recallLoan);
     }
 
     private void addLoan(Loan loan) {
         loansById.put(loan.loanId, loan);
+        loanCountsByShardId.incrementAndGet(loan.borrowerShardId);
         for (long mask = loan.rowMask; mask != 0; mask &= mask - 1) {
             ownedRows.addLentRow(loan, Long.numberOfTrailingZeros(mask));
         }
     }
 
     /**
-     * Logs a loan that an earlier leader granted early and did not commit. Only after a loss of committed entries can its
+     * Logs and recalls a loan that an earlier leader granted early and did not commit. Only after a loss of committed entries can its
      * ID be in use, or one of its rows be lent or foreign.
      */
     void restoreLoan(Loan loan) {
@@ -109,6 +109,7 @@ final class Lender {
         if (!loansById.containsKey(loan.loanId)) {
             addLoan(loan);
             logLoan(loan);
+            recallLoan(loan);
             restoredLoanCount++;
         }
     }
@@ -119,10 +120,6 @@ final class Lender {
 
     long getRestoredLoanCount() {
         return restoredLoanCount;
-    }
-
-    void setTime(long newNowNs) {
-        nowNs = newNowNs;
     }
 
     Stream<RowKey> streamLentKeys() {
@@ -220,7 +217,7 @@ final class Lender {
         returnedRows.clear();
         sendGrant();
         if (loanReturn.outboxKey() != Return.NO_OUTBOX_KEY) {
-            links.sendAfterCommit(link, new ReturnAck(loanReturn.outboxKey()), 0);
+            links.piggybackAfterCommit(link, new ReturnAck(loanReturn.outboxKey()));
         }
     }
 
@@ -313,29 +310,22 @@ final class Lender {
         }
     }
 
-    /** Recalls the loans to the link's shard that an earlier leader of either shard acquired or granted. */
-    void recallLoansOfEarlierTerms(ShardLink link) {
+    /** Recalls the loans to the link's shard, whose new leader knows only those in its outbox. */
+    void recallLoans(ShardLink link) {
         for (Loan loan : loansById.values()) {
-            if (loan.borrowerShardId == link.getShardId()
-                    && (loan.borrowerTerm < link.getTerm() || loan.loanId <= lastIdOfEarlierTerms)) {
+            if (loan.borrowerShardId == link.getShardId()) {
                 recallLoan(loan);
             }
         }
     }
 
-    void recallLateLoans() {
-        for (Loan loan : loansById.values()) {
-            if (loan.nextRecallNs <= nowNs) {
-                recallLoan(loan);
-            }
-        }
+    LinkWait getWait(ShardLink link) {
+        return loanCountsByShardId.containsKey(link.getShardId()) ? LinkWait.BACKGROUND : LinkWait.NONE;
     }
 
     private void recallLoan(Loan loan) {
         ShardLink link = links.getLink(loan.borrowerShardId);
         links.sendAfterCommit(link, new Recall(loan.loanId, loan.borrowerTerm, loan.acquireNumber, loan.rowMask));
-        link.expectReply(nowNs);
-        loan.nextRecallNs = nowNs + RECALL_INTERVAL_NS;
     }
 
     /** Adds a free row to the unsent loan, or redirects the request if this shard does not serve the row. */
@@ -351,8 +341,7 @@ final class Lender {
         if (loan == null || loan.keys != acquire.keys()) {
             sendGrant();
             loan = new Loan(metadata.allocateId(), link.getShardId(), link.getTerm(), acquireNumber, acquire.keys());
-            loan.nextRecallNs = nowNs + RECALL_INTERVAL_NS;
-            loansById.put(loan.loanId, loan);
+            addLoan(loan);
             unsentLoan = loan;
         }
         loan.rowMask |= 1L << rowIndex;
@@ -403,6 +392,7 @@ final class Lender {
     private void logLoan(Loan loan) {
         if (loan.rowMask == 0) {
             loansById.remove(loan.loanId);
+            loanCountsByShardId.decrementAndGet(loan.borrowerShardId);
             ownedRows.removeLoan(loan);
             effects.deleteSystemRow(SystemTables.LOANS, loan.loanId, 0);
         } else {

@@ -31,8 +31,6 @@ final class Loan {
     /** The rows under whose partition {@link OwnedRows} has indexed this loan. */
     long indexedRowMask;
 
-    long nextRecallNs;
-
     Loan(long loanId, int borrowerShardId, long borrowerTerm, long acquireNumber, RowKeys keys) {
         this.loanId = loanId;
         this.borrowerShardId = borrowerShardId;

@@ -5,6 +5,7 @@ import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.context.EngineContext;
+import io.hotshard.engine.link.LinkWait;
 import io.hotshard.engine.link.ShardLink;
 import io.hotshard.engine.link.ShardLinks;
 import io.hotshard.engine.move.Ownership;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>While one of the {@link Fences} is pending, every row of this shard counts as lent.
  */
-public final class Loans implements ShardLinks.LeaderListener {
+public final class Loans {
     private final Ownership ownership;
     private final CallTimestamps timestamps;
     private final Fences fences;
@@ -62,8 +63,6 @@ public final class Loans implements ShardLinks.LeaderListener {
 
     public void setTime(long newNowNs) {
         nowNs = newNowNs;
-        lender.setTime(newNowNs);
-        borrower.setTime(newNowNs);
     }
 
     public boolean isOwned(long partitionHash) {
@@ -287,15 +286,17 @@ public final class Loans implements ShardLinks.LeaderListener {
         unroutedReservations.add(reservation);
     }
 
-    @Override
-    public void handleNewTerm(ShardLink link) {
-        lender.recallLoansOfEarlierTerms(link);
+    /** Tells the new leader of the link's shard of all acquires, outbox rows and loans that involve that shard. */
+    public void rebuildStream(ShardLink link) {
+        fences.sendFence(link);
+        borrower.rebuildStream(link);
+        lender.recallLoans(link);
     }
 
-    @Override
-    public void resendToNewLeader(ShardLink link) {
-        fences.sendFence(link);
-        borrower.resendToNewLeader(link);
+    public LinkWait getWait(ShardLink link) {
+        return fences.awaitsReply(link)
+                ? LinkWait.URGENT
+                : borrower.getWait(link).combineWith(lender.getWait(link));
     }
 
     public void handleMessage(ShardLink link, LoanMessage message) {
@@ -343,7 +344,6 @@ public final class Loans implements ShardLinks.LeaderListener {
             // After a loss of data, a row can be in several of the loans. The last one has its newest value.
             reply.loans().reversed().forEach(lender::restoreLoan);
             fences.runDeferredActions();
-            lender.recallLoansOfEarlierTerms(link);
         }
     }
 
@@ -362,16 +362,13 @@ public final class Loans implements ShardLinks.LeaderListener {
         }
     }
 
-    /** Repeats late messages, and frees the rows of calls that wait for an unavailable shard. */
+    /** Retries unroutable calls, and frees the rows of calls that wait for an unavailable shard. */
     public void runTimers() {
         unroutedReservations.forEach(Reservation::endWait);
         unroutedReservations.clear();
         epochs.closeEpochs(nowNs);
-        fences.resendLateFences(nowNs);
         fences.runDeferredActions();
         borrower.requestAcknowledgements();
-        lender.recallLateLoans();
-        borrower.resendLateMessages();
         for (Reservation reservation : timedReservations) {
             reservation.isTimed = reservation.isWaitingForRows();
             if (reservation.isTimed) {

@@ -31,28 +31,31 @@ final class Outbox {
     /** The rows that have been returned since the last {@link #flushReturnedRows}. */
     private final ReturnedRows.Writer returnedRows = new ReturnedRows.Writer();
 
-    private final LongHashSet keysOfPresentRows = new LongHashSet();
+    /** The keys of all rows but those of borrowed rows that are still here. */
+    private final LongHashSet unacknowledgedKeys = new LongHashSet();
+
     private boolean hasChangedRow;
     private int contendedRowCount;
     private long lastReturnKey;
 
-    /** Rows through this key were there at the previous sweep, so their acknowledgement is late. */
-    private long lateKey;
-
-    /** The rows of earlier terms are late from the start. */
+    /** Sends the rows of earlier terms. */
     Outbox(ShardLinks links, ShardLink link, EffectWriter effects, ShardMetadata metadata) {
         this.links = links;
         this.link = link;
         this.effects = effects;
         this.metadata = metadata;
-        forEachRow((key, _) -> lateKey = key);
+        forEachRow((key, _) -> unacknowledgedKeys.add(key));
+        sendUnacknowledgedRows();
+    }
+
+    boolean awaitsAcknowledgement() {
+        return !unacknowledgedKeys.isEmpty();
     }
 
     /** Logs the value of a changed row that stays here. */
     void logPresentRow(BorrowedRow row) {
         if (row.outboxKey == Return.NO_OUTBOX_KEY) {
             row.outboxKey = allocateKey(metadata);
-            keysOfPresentRows.add(row.outboxKey);
         }
         ReturnedRows.Writer writer = new ReturnedRows.Writer();
         writer.writeRow(row);
@@ -63,7 +66,6 @@ final class Outbox {
     void returnRow(BorrowedRow row) {
         if (row.outboxKey != Return.NO_OUTBOX_KEY) {
             deleteRow(row.outboxKey);
-            keysOfPresentRows.remove(row.outboxKey);
             row.outboxKey = Return.NO_OUTBOX_KEY;
         }
         hasChangedRow |= row.isChanged;
@@ -113,6 +115,7 @@ final class Outbox {
         if (isLogged) {
             key = allocateKey(metadata);
             lastReturnKey = key;
+            unacknowledgedKeys.add(key);
             effects.putSystemRow(SystemTables.OUTBOX, link.getShardId(), key, returnedRows.bytes);
         }
         links.sendAfterCommit(link, new Return(key, returnedRows.bytes.toByteArray()), contendedRowCount);
@@ -133,20 +136,23 @@ final class Outbox {
         flushReturnedRows();
     }
 
-    void deleteRow(long key) {
-        effects.deleteSystemRow(SystemTables.OUTBOX, link.getShardId(), key);
+    /** The owner has committed the row's changes. */
+    void acknowledgeRow(long key) {
+        if (unacknowledgedKeys.remove(key)) {
+            deleteRow(key);
+        }
     }
 
-    /** Repeats the late returns, or all returns. */
-    void resendReturns(boolean onlyLateRows, long nowNs) {
-        long maxKey = onlyLateRows ? lateKey : Long.MAX_VALUE;
+    void sendUnacknowledgedRows() {
         forEachRow((key, row) -> {
-            if (key <= maxKey && !keysOfPresentRows.contains(key)) {
+            if (unacknowledgedKeys.contains(key)) {
                 links.sendAfterCommit(link, new Return(key, row), 0);
-                link.expectReply(nowNs);
             }
-            lateKey = Math.max(lateKey, key);
         });
+    }
+
+    private void deleteRow(long key) {
+        effects.deleteSystemRow(SystemTables.OUTBOX, link.getShardId(), key);
     }
 
     static long allocateKey(ShardMetadata metadata) {

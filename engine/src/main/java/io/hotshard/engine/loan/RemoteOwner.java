@@ -1,5 +1,6 @@
 package io.hotshard.engine.loan;
 
+import io.hotshard.engine.link.LinkWait;
 import io.hotshard.engine.link.ShardLink;
 import java.util.Map;
 import java.util.TreeMap;
@@ -31,10 +32,6 @@ final class RemoteOwner {
     private int lastOptimisticRowCount;
 
     private long lastAcquireNumber;
-
-    /** Groups through this number were there at the previous sweep, so their grant is late. */
-    private long lateAcquireNumber;
-
     private int pendingRowCount;
 
     RemoteOwner(ShardLink link, Outbox outbox) {
@@ -51,19 +48,19 @@ final class RemoteOwner {
         return groupsByAcquireNumber.get(acquireNumber);
     }
 
-    void requestRow(BorrowedRow row, long timestamp, long nowNs) {
+    void requestRow(BorrowedRow row, long timestamp) {
         RowGroup group = unsentGroup;
         if (group == null || !group.hasCapacity(1) || group.timestamp != timestamp) {
             sendUnsentGroup(group);
             group = new RowGroup(this, ++lastAcquireNumber, timestamp, 1);
             unsentGroup = group;
-            addGroup(group, nowNs);
+            addGroup(group);
         }
         group.addPendingRow(row);
         pendingRowCount++;
     }
 
-    void requestOptimistically(RowWaiter call, RowKeys keys, long nowNs) {
+    void requestOptimistically(RowWaiter call, RowKeys keys) {
         OptimisticGroup group = unsentOptimisticGroup;
         if (group == null || !group.hasCapacity(keys.getKeyCount())) {
             sendUnsentGroup(group);
@@ -72,7 +69,7 @@ final class RemoteOwner {
                     ++lastAcquireNumber,
                     Math.clamp(4L * lastOptimisticRowCount, keys.getKeyCount(), LoanMessage.MAX_ROW_COUNT));
             unsentOptimisticGroup = group;
-            addGroup(group, nowNs);
+            addGroup(group);
         }
         group.addCall(call, keys);
         lastOptimisticRowCount = group.keys.getKeyCount();
@@ -117,25 +114,21 @@ final class RemoteOwner {
         }
     }
 
-    void expectGrants(long nowNs) {
+    LinkWait getWait() {
         if (pendingRowCount > 0) {
-            link.expectReply(nowNs);
+            return LinkWait.URGENT;
         }
+        return outbox.awaitsAcknowledgement() ? LinkWait.BACKGROUND : LinkWait.NONE;
     }
 
-    /** Repeats the acquires and returns that were unanswered at the previous call too, or else all unanswered ones. */
-    void resendMessages(boolean onlyLateMessages, long nowNs) {
-        outbox.resendReturns(onlyLateMessages, nowNs);
+    /** Repeats the returns and acquires that the owner's previous leader has not answered. */
+    void rebuildStream() {
+        outbox.sendUnacknowledgedRows();
         for (RowGroup group : groupsByAcquireNumber.values()) {
-            if (group.pendingRowMask != 0
-                    && group != unsentGroup
-                    && group != unsentOptimisticGroup
-                    && (!onlyLateMessages || group.acquireNumber <= lateAcquireNumber)) {
+            if (group.pendingRowMask != 0 && group != unsentGroup && group != unsentOptimisticGroup) {
                 link.sendMessage(group.createAcquire());
-                link.expectReply(nowNs);
             }
         }
-        lateAcquireNumber = lastAcquireNumber;
     }
 
     private void exemptPresentRows(RowGroup group) {
@@ -145,10 +138,9 @@ final class RemoteOwner {
         }
     }
 
-    private void addGroup(RowGroup group, long nowNs) {
+    private void addGroup(RowGroup group) {
         groupsByAcquireNumber.put(group.acquireNumber, group);
         link.runBeforeFlush(unsentGroupSender);
-        link.expectReply(nowNs);
     }
 
     private void sendUnsentGroups() {

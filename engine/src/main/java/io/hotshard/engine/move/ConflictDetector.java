@@ -75,7 +75,7 @@ final class ConflictDetector {
     void handleReport(int senderShardId, ClaimReport report) {
         ownership.visitSupersededClaims(report.claims(), (local, remote) -> {
             if (local.getShardId() == shardId && remote.getShardId() != shardId) {
-                source.stopCopy();
+                source.abortCopy();
                 ownership.storeClaim(remote);
                 addConflict(senderShardId, remote);
             } else if (remote.getShardId() == shardId

@@ -1,6 +1,7 @@
 package io.hotshard.engine.move;
 
 import io.hotshard.engine.batch.BatchFormat;
+import io.hotshard.engine.link.LinkWait;
 import io.hotshard.engine.link.ShardLink;
 import io.hotshard.engine.link.ShardLinks;
 import io.hotshard.engine.move.MoveMessage.Activate;
@@ -13,26 +14,32 @@ import io.hotshard.engine.move.MoveTable.Incoming;
 import io.hotshard.engine.move.MoveTable.LastMove;
 import io.hotshard.engine.move.MoveTable.Unscanned;
 import io.hotshard.protocol.ShardRange;
+import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Receives ranges, one at a time, as ordinary batches of this shard. It never gives up on a move by itself, because
- * the source may have logged the handoff: it asks until the source activates or aborts it.
+ * the source may have logged the handoff: it asks each new leader of the source, until one activates or aborts it.
  */
 final class MoveDestination {
-    private static final long QUERY_INTERVAL_NS = 200_000_000;
+    private static final int MAX_BYTES_PER_STEP = 1024 * 1024;
+
+    /** The chunks of the incoming move that wait until this shard can grow. The source bounds their size. */
+    private final ArrayDeque<Chunk> parkedChunks = new ArrayDeque<>();
 
     private final MoveContext context;
     private final ShardLinks links;
     private final RangeCleaner cleaner;
     private @Nullable Incoming incoming;
-    private long nextQueryNs;
 
     MoveDestination(MoveContext context, RangeCleaner cleaner) {
         this.context = context;
         this.links = context.links();
         this.cleaner = cleaner;
         this.incoming = context.table().readRecord(Incoming.class);
+        if (incoming != null) {
+            rebuildStream(links.getLink(incoming.range().shardId()));
+        }
     }
 
     @Nullable
@@ -51,13 +58,15 @@ final class MoveDestination {
         return incoming != null && incoming.moveId() == moveId;
     }
 
-    void querySource(long nowNs) {
-        if (incoming != null && nowNs >= nextQueryNs) {
-            nextQueryNs = nowNs + QUERY_INTERVAL_NS;
-            ShardLink link = links.getLink(incoming.range().shardId());
-            link.sendMessage(new Query(incoming.moveId()));
-            link.expectReply(nowNs);
+    void rebuildStream(ShardLink link) {
+        long moveId = getMoveId(link.getShardId());
+        if (moveId != MoveMessage.NO_MOVE) {
+            link.sendMessage(new Query(moveId));
         }
+    }
+
+    LinkWait getWait(ShardLink link) {
+        return getMoveId(link.getShardId()) == MoveMessage.NO_MOVE ? LinkWait.NONE : LinkWait.BACKGROUND;
     }
 
     void handleBegin(ShardLink link, Begin begin) {
@@ -73,16 +82,32 @@ final class MoveDestination {
     }
 
     void handleChunk(ShardLink link, Chunk chunk) {
-        Incoming move = findIncoming(link, chunk.moveId());
-        if (move != null
-                && chunk.sequence() == move.nextSequence()
+        if (findIncoming(link, chunk.moveId()) != null) {
+            parkedChunks.add(chunk);
+            applyParkedChunks();
+        }
+    }
+
+    void applyParkedChunks() {
+        int appliedBytes = 0;
+        while (incoming != null
+                && !parkedChunks.isEmpty()
+                && appliedBytes < MAX_BYTES_PER_STEP
                 && context.canGrow().getAsBoolean()) {
+            Chunk chunk = parkedChunks.removeFirst();
+            appliedBytes += chunk.effects().length;
+            applyChunk(incoming, chunk);
+        }
+    }
+
+    private void applyChunk(Incoming move, Chunk chunk) {
+        if (chunk.sequence() == move.nextSequence()) {
             BatchFormat.applyBatch(
                     chunk.effects(), context.ownership().getResultEpochs().createImportSink(context.effects()));
             setIncoming(new Incoming(move.moveId(), move.range(), move.nextSequence() + 1));
             setUnscannedRange(chunk.unscannedRange());
         }
-        reportProgress(link, chunk.moveId());
+        reportProgress(links.getLink(move.range().shardId()), chunk.moveId());
     }
 
     void handleActivate(ShardLink link, Activate activate) {
@@ -128,6 +153,7 @@ final class MoveDestination {
     }
 
     private void endMove() {
+        parkedChunks.clear();
         setIncoming(null);
         setUnscannedRange(null);
     }

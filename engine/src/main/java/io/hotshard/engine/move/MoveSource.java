@@ -1,6 +1,7 @@
 package io.hotshard.engine.move;
 
 import io.hotshard.engine.batch.ShardMetadata;
+import io.hotshard.engine.link.LinkWait;
 import io.hotshard.engine.link.ShardLink;
 import io.hotshard.engine.link.ShardLinks;
 import io.hotshard.engine.move.MoveMessage.Abort;
@@ -17,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * Gives ranges away, one at a time: copy, freeze, hand off.
  *
  * <p>The logged handoff is the move's only commit point. Before it, the move is this leader's private attempt and ends
- * with its term. After it, every leader of this shard repeats the activation until the destination confirms it.
+ * with its term. After it, every leader of this shard sends the activation until the destination has confirmed it.
  */
 final class MoveSource {
     private static final Logger LOGGER = LoggerFactory.getLogger(MoveSource.class);
@@ -27,7 +28,6 @@ final class MoveSource {
 
     private static final long FREEZE_RETRY_INTERVAL_NS = 1_000_000_000;
     private static final int MAX_FREEZE_ATTEMPTS = 8;
-    private static final long ACTIVATION_RESEND_INTERVAL_NS = 30_000_000;
 
     private final MoveTable table;
     private final Ownership ownership;
@@ -38,10 +38,11 @@ final class MoveSource {
     private final Predicate<ShardRange> hasLentRows;
     private @Nullable RangeCopy copy;
     private @Nullable Handoff handoff;
+    private boolean isActivationSent;
     private boolean frozen;
     private int freezeAttemptCount;
     private long freezeStartNs;
-    /** When a freeze ends if frozen, when the next may start if copying, and otherwise when to resend. */
+    /** When a freeze ends if frozen, and otherwise when the next may start. */
     private long deadlineNs;
 
     MoveSource(MoveContext context, RangeCleaner cleaner) {
@@ -84,18 +85,33 @@ final class MoveSource {
         if (copy != null) {
             continueCopy(copy, nowNs);
         }
-        if (handoff != null && nowNs >= deadlineNs) {
-            deadlineNs = nowNs + ACTIVATION_RESEND_INTERVAL_NS;
-            ShardLink link = links.getLink(handoff.range().shardId());
+        if (handoff != null && !isActivationSent) {
+            isActivationSent = true;
             links.sendAfterCommit(
-                    link,
+                    links.getLink(handoff.range().shardId()),
                     new Activate(
                             handoff.moveId(),
                             metadata.observeTimeMs(),
                             metadata.getExpiryFloorMs(),
                             metadata.allocateLoggedId()));
-            link.expectReply(nowNs);
         }
+    }
+
+    void rebuildStream(ShardLink link) {
+        if (isDestination(link)) {
+            isActivationSent = false;
+            if (copy != null) {
+                copy.resendChunks();
+            }
+        }
+    }
+
+    /** The range's calls wait from its freeze until its activation. */
+    LinkWait getWait(ShardLink link) {
+        if (!isDestination(link)) {
+            return LinkWait.NONE;
+        }
+        return frozen || handoff != null ? LinkWait.URGENT : LinkWait.BACKGROUND;
     }
 
     void handleProgress(MoveMessage.Progress progress, long nowNs) {
@@ -124,7 +140,7 @@ final class MoveSource {
         }
     }
 
-    /** Ends the copy, if there is one. The destination finds out by asking. */
+    /** Ends the copy, if there is one, without telling the destination. */
     void stopCopy() {
         if (copy != null) {
             copy.close();
@@ -133,10 +149,22 @@ final class MoveSource {
         }
     }
 
-    void stopCopyTo(int shardId) {
-        if (copy != null && copy.range.shardId() == shardId) {
+    void abortCopy() {
+        if (copy != null) {
+            links.sendAfterCommit(links.getLink(copy.range.shardId()), new Abort(copy.moveId));
             stopCopy();
         }
+    }
+
+    void stopCopyTo(int shardId) {
+        if (copy != null && copy.range.shardId() == shardId) {
+            abortCopy();
+        }
+    }
+
+    private boolean isDestination(ShardLink link) {
+        ShardRange range = getRange();
+        return range != null && range.shardId() == link.getShardId();
     }
 
     private void continueCopy(RangeCopy current, long nowNs) {
@@ -144,7 +172,7 @@ final class MoveSource {
         if (frozen && current.isComplete() && !hasLentRows.test(current.range)) {
             handOff(current);
         } else if (current.hasFailed(nowNs) || (!frozen && freezeAttemptCount == MAX_FREEZE_ATTEMPTS)) {
-            stopCopy();
+            abortCopy();
         } else if (frozen && nowNs >= deadlineNs) {
             setFrozenRange(null);
             deadlineNs = nowNs + FREEZE_RETRY_INTERVAL_NS;
@@ -162,7 +190,7 @@ final class MoveSource {
         handoff = new Handoff(current.moveId, current.range);
         table.writeRecord(Handoff.class, handoff);
         cleaner.addRange(current.range);
-        deadlineNs = 0;
+        isActivationSent = false;
     }
 
     private void setFrozenRange(@Nullable ShardRange range) {

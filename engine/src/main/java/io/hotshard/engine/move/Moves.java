@@ -1,13 +1,20 @@
 package io.hotshard.engine.move;
 
+import io.hotshard.engine.link.LinkWait;
 import io.hotshard.engine.link.ShardLink;
 import io.hotshard.protocol.ShardRange;
+import java.util.ArrayDeque;
 import java.util.List;
 
 /** Moves hash ranges between shards, with their rows, request results and scheduled calls, while they are served. */
 public final class Moves {
     /** Each step handles about a thousand rows, so this limits a move's share of the executor. */
     private static final long STEP_INTERVAL_NS = 1_000_000;
+
+    private record ParkedMessage(ShardLink link, MoveMessage message) {}
+
+    /** The activations that arrived during this shard's recovery. */
+    private final ArrayDeque<ParkedMessage> parkedMessages = new ArrayDeque<>();
 
     private final Ownership ownership;
     private final RangeCleaner cleaner;
@@ -40,12 +47,23 @@ public final class Moves {
             case MoveMessage.Activated activated -> source.handleActivated(activated.moveId(), nowNs);
             case MoveMessage.Query query -> source.handleQuery(link, query.moveId());
             case MoveMessage.Begin _ when !canStartMove() -> {}
-            case MoveMessage.Chunk _, MoveMessage.Activate _, MoveMessage.Abort _ when ownership.isRecovering() -> {}
+            case MoveMessage.Chunk _, MoveMessage.Abort _ when ownership.isRecovering() -> {}
+            case MoveMessage.Activate _
+            when ownership.isRecovering() -> parkedMessages.add(new ParkedMessage(link, message));
             case MoveMessage.Begin begin -> destination.handleBegin(link, begin);
             case MoveMessage.Chunk chunk -> destination.handleChunk(link, chunk);
             case MoveMessage.Activate activate -> destination.handleActivate(link, activate);
             case MoveMessage.Abort abort -> destination.handleAbort(link, abort.moveId());
         }
+    }
+
+    public void rebuildStream(ShardLink link) {
+        source.rebuildStream(link);
+        destination.rebuildStream(link);
+    }
+
+    public LinkWait getWait(ShardLink link) {
+        return source.getWait(link).combineWith(destination.getWait(link));
     }
 
     public void handleClaimReport(int senderShardId, MoveMessage.ClaimReport report) {
@@ -73,11 +91,15 @@ public final class Moves {
     public void runStep(long nowNs) {
         nextStepNs = nowNs + STEP_INTERVAL_NS;
         source.continueMove(nowNs);
-        destination.querySource(nowNs);
+        destination.applyParkedChunks();
         if (ownership.isRecovering()) {
             recovery.continueRecovery();
         } else {
             conflicts.requestDueReports(nowNs);
+        }
+        while (!parkedMessages.isEmpty() && !ownership.isRecovering()) {
+            ParkedMessage parked = parkedMessages.removeFirst();
+            handleMessage(parked.link(), parked.message(), nowNs);
         }
         exchange.sendRequests(nowNs);
         if (!cleaner.isIdle()) {

@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class RangeCopy {
     private static final long MAX_SCAN_AHEAD_BYTES = 1024 * 1024;
     private static final long MAX_UNACKNOWLEDGED_BYTES = 64 * 1024 * 1024;
-    private static final long RESEND_INTERVAL_NS = 100_000_000;
+
+    /** A destination ignores Begin while it is busy with another range. */
+    private static final long BEGIN_RETRY_INTERVAL_NS = 100_000_000;
+
     private static final long PROGRESS_TIMEOUT_NS = 5_000_000_000L;
 
     final long moveId;
@@ -38,7 +41,7 @@ final class RangeCopy {
     private long unacknowledgedBytes;
     private long nextSequence;
     private long lastProgressNs;
-    private long nextResendNs;
+    private long nextBeginNs;
 
     RangeCopy(long moveId, ShardRange range, MoveContext context, long nowNs) {
         this.moveId = moveId;
@@ -60,7 +63,7 @@ final class RangeCopy {
         while (!unacknowledgedChunks.isEmpty()
                 && unacknowledgedChunks.getFirst().sequence() < acknowledgedSequence) {
             unacknowledgedBytes -= unacknowledgedChunks.removeFirst().effects().length;
-            noteProgress(nowNs);
+            lastProgressNs = nowNs;
         }
     }
 
@@ -68,18 +71,21 @@ final class RangeCopy {
     void continueCopy(long nowNs) {
         if (resultScan != null) {
             if (unacknowledgedChunks.isEmpty()) {
-                noteProgress(nowNs);
+                lastProgressNs = nowNs;
             }
             if (unacknowledgedBytes < MAX_SCAN_AHEAD_BYTES) {
                 scanNext(resultScan);
             }
             sendChunk();
+        } else if (nowNs >= nextBeginNs) {
+            nextBeginNs = nowNs + BEGIN_RETRY_INTERVAL_NS;
+            links.sendAfterCommit(link, new Begin(moveId, range));
         }
-        if (nowNs >= nextResendNs) {
-            nextResendNs = nowNs + RESEND_INTERVAL_NS;
-            resendMessages();
-            link.expectReply(nowNs);
-        }
+    }
+
+    /** Sends the destination's new leader the chunks that may not have committed. */
+    void resendChunks() {
+        unacknowledgedChunks.forEach(chunk -> links.sendAfterCommit(link, chunk));
     }
 
     boolean hasFailed(long nowNs) {
@@ -128,24 +134,5 @@ final class RangeCopy {
             unacknowledgedBytes += chunk.effects().length;
             links.sendAfterCommit(link, chunk);
         }
-    }
-
-    private void resendMessages() {
-        if (resultScan == null) {
-            links.sendAfterCommit(link, new Begin(moveId, range));
-        }
-        long resentBytes = 0;
-        for (Chunk chunk : unacknowledgedChunks) {
-            links.sendAfterCommit(link, chunk);
-            resentBytes += chunk.effects().length;
-            if (resentBytes >= MAX_SCAN_AHEAD_BYTES) {
-                return;
-            }
-        }
-    }
-
-    private void noteProgress(long nowNs) {
-        lastProgressNs = nowNs;
-        nextResendNs = nowNs + RESEND_INTERVAL_NS;
     }
 }

@@ -41,6 +41,7 @@ final class FrameRouter {
 
     private final int nodeId;
     private final AtomicLong queuedControlBytes = new AtomicLong();
+    private final DroppedFrames droppedFrames = new DroppedFrames();
     private final ControlReceiver control;
     private volatile long directoryVersion;
     private volatile byte[] directoryFrame = {};
@@ -57,6 +58,10 @@ final class FrameRouter {
     void setDirectory(Directory directory) {
         directoryFrame = directory.encodeFrame();
         directoryVersion = directory.getVersion();
+    }
+
+    DroppedFrames getDroppedFrames() {
+        return droppedFrames;
     }
 
     byte[] getDirectoryFrame() {
@@ -106,15 +111,16 @@ final class FrameRouter {
     void routePeerFrame(int senderNodeId, @Nullable Connection source, byte[] frame) {
         Route route = findRoute(Frames.getShardId(frame));
         if (route == null) {
-            if (Frames.getType(frame) == FrameType.CONTROL
-                    && reserveBytes(queuedControlBytes, frame, MAX_QUEUED_PEER_BYTES)) {
+            if (Frames.getType(frame) != FrameType.CONTROL) {
+                droppedFrames.countFrames(DroppedFrames.Reason.NO_REPLICA, 1);
+            } else if (reservePeerBytes(queuedControlBytes, frame)) {
                 control.receiveControlFrame(senderNodeId, frame, () -> releaseBytes(queuedControlBytes, frame));
             }
             return;
         }
         if (source != null && route.replica().isOnCurrentThread()) {
             deliverPeerFrame(route.replica(), senderNodeId, source, frame);
-        } else if (reserveBytes(route.queuedPeerBytes(), frame, MAX_QUEUED_PEER_BYTES)) {
+        } else if (reservePeerBytes(route.queuedPeerBytes(), frame)) {
             route.replica().execute(() -> {
                 releaseBytes(route.queuedPeerBytes(), frame);
                 deliverPeerFrame(route.replica(), senderNodeId, source, frame);
@@ -183,6 +189,14 @@ final class FrameRouter {
                 .sorted(Comparator.comparingInt(ReplicaHost::getShardId))
                 .toList();
         routesByShardId = routes;
+    }
+
+    private boolean reservePeerBytes(AtomicLong queuedBytes, byte[] frame) {
+        boolean isReserved = reserveBytes(queuedBytes, frame, MAX_QUEUED_PEER_BYTES);
+        if (!isReserved) {
+            droppedFrames.countFrames(DroppedFrames.Reason.RECEIVE_QUEUE_FULL, 1);
+        }
+        return isReserved;
     }
 
     private static boolean reserveBytes(AtomicLong queuedBytes, byte[] frame, long maxBytes) {

@@ -152,6 +152,10 @@ public final class Node implements AutoCloseable {
         return agent.getFaults();
     }
 
+    public DroppedFrames getDroppedFrames() {
+        return router.getDroppedFrames();
+    }
+
     public boolean isDraining() {
         return draining;
     }

@@ -3,11 +3,13 @@ package io.hotshard.server.node;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.protocol.Hello;
 import io.hotshard.server.config.NodeAddress;
+import io.hotshard.server.node.DroppedFrames.Reason;
 import io.hotshard.transport.relay.RelayRouter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,9 +39,9 @@ final class PeerLink {
     /** The process at the other end of both connections. */
     private long peerProcessId = Hello.NO_PROCESS;
 
-    private long pendingBytes;
-    private @Nullable Connection dialed;
-    private @Nullable Connection accepted;
+    private final AtomicLong pendingBytes = new AtomicLong();
+    private volatile @Nullable Connection dialed;
+    private volatile @Nullable Connection accepted;
     /** Whether a dial is in progress, or waits for its backoff. */
     private boolean dialing;
 
@@ -92,19 +94,23 @@ final class PeerLink {
         return faults.isPartitioned();
     }
 
-    /** Drops frame if too many bytes already wait for the peer. */
-    void sendFrame(byte[] frame) {
-        if (isPartitioned()) {
-            return;
-        }
+    /** Returns whether so many bytes wait for the peer that a frame would be dropped. Any thread. */
+    boolean isCongested() {
         Connection connection = findActiveConnection();
-        if (connection == null) {
-            if (pendingBytes < MAX_PENDING_BYTES) {
-                pendingFrames.add(frame);
-                pendingBytes += frame.length;
-            }
+        return connection == null ? pendingBytes.get() >= MAX_PENDING_BYTES : !connection.isWritable();
+    }
+
+    void sendFrame(byte[] frame) {
+        Connection connection = findActiveConnection();
+        if (isPartitioned()) {
+            router.getDroppedFrames().countFrames(Reason.NO_CONNECTION, 1);
+        } else if (isCongested()) {
+            router.getDroppedFrames().countFrames(Reason.SEND_QUEUE_FULL, 1);
+        } else if (connection == null) {
+            pendingFrames.add(frame);
+            pendingBytes.addAndGet(frame.length);
             dialIfNeeded();
-        } else if (connection.isWritable()) {
+        } else {
             connection.sendFrame(frame);
         }
     }
@@ -155,6 +161,7 @@ final class PeerLink {
 
     private void handleDialFailure(String reason) {
         if (findActiveConnection() == null) {
+            router.getDroppedFrames().countFrames(Reason.NO_CONNECTION, pendingFrames.size());
             clearPendingFrames();
             reportFailure(reason);
         }
@@ -219,7 +226,7 @@ final class PeerLink {
 
     private void clearPendingFrames() {
         pendingFrames.clear();
-        pendingBytes = 0;
+        pendingBytes.set(0);
     }
 
     private @Nullable Connection findActiveConnection() {

@@ -21,6 +21,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -49,8 +50,8 @@ final class PeerLinks implements PeerNetwork {
     private final RelayRouter relay;
     private final InjectedFaults faults;
     private final Logger logger;
-    /** Indexed by node ID, and filled on demand. Peer loop only. */
-    private final @Nullable PeerLink[] links = new PeerLink[NodeRecord.MAX_COUNT];
+    /** Indexed by node ID, and filled on demand by the peer loop. */
+    private final AtomicReferenceArray<@Nullable PeerLink> links = new AtomicReferenceArray<>(NodeRecord.MAX_COUNT);
     /** Completes on the peer loop once the links have their addresses. */
     private final CompletableFuture<@Nullable Void> configured = new CompletableFuture<>();
 
@@ -142,15 +143,21 @@ final class PeerLinks implements PeerNetwork {
     }
 
     @Override
-    public void sendFrame(int peerNodeId, byte[] frame) {
+    public boolean sendFrame(int peerNodeId, byte[] frame) {
         if (peerNodeId == nodeId) {
             router.routePeerFrame(nodeId, null, frame);
-        } else if (Frames.getType(frame) != FrameType.LOANS || !relay.offerLinkFrame(peerNodeId, frame)) {
-            sendDirectly(peerNodeId, frame);
+            return true;
         }
+        return (Frames.getType(frame) == FrameType.LOANS && relay.offerLinkFrame(peerNodeId, frame))
+                || sendDirectly(peerNodeId, frame);
     }
 
-    private void sendDirectly(int peerNodeId, byte[] frame) {
+    private boolean sendDirectly(int peerNodeId, byte[] frame) {
+        PeerLink link = links.get(peerNodeId);
+        if (link != null && link.isCongested()) {
+            router.getDroppedFrames().countFrames(DroppedFrames.Reason.SEND_QUEUE_FULL, 1);
+            return false;
+        }
         if (peerNodeId == nodeId) {
             loop.execute(() -> relay.receivePeerFrame(nodeId, frame));
         } else if (loop.isCurrentThread()) {
@@ -158,11 +165,12 @@ final class PeerLinks implements PeerNetwork {
         } else {
             loop.execute(() -> getLink(peerNodeId).sendFrame(frame));
         }
+        return true;
     }
 
     /** A peer can be newer than the cached directory, and be the only node that can update it. */
     boolean isPeerNodeId(int candidateId) {
-        return candidateId >= 0 && candidateId < links.length && candidateId != nodeId;
+        return candidateId >= 0 && candidateId < links.length() && candidateId != nodeId;
     }
 
     /**
@@ -181,10 +189,10 @@ final class PeerLinks implements PeerNetwork {
     }
 
     private PeerLink getLink(int peerNodeId) {
-        PeerLink link = links[peerNodeId];
+        PeerLink link = links.get(peerNodeId);
         if (link == null) {
             link = new PeerLink(nodeId, peerNodeId, loop, dialer, router, relay, faults, logger);
-            links[peerNodeId] = link;
+            links.set(peerNodeId, link);
         }
         return link;
     }

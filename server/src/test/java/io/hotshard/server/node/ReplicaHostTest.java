@@ -128,7 +128,7 @@ final class ReplicaHostTest {
                 Placement.createDirectory(List.of("localhost:1"), 1, 1),
                 new Catalog(new TicketingApplication()),
                 ShardOptions.createDefault(System.currentTimeMillis(), Long.MAX_VALUE),
-                new ShardEnvironment((_, _) -> {}, newDisk, SystemClock.INSTANCE, new SplittableRandom()));
+                new ShardEnvironment((_, _) -> true, newDisk, SystemClock.INSTANCE, new SplittableRandom()));
     }
 
     private void waitUntilServing(int expectedOpenCount) throws InterruptedException {

@@ -1,0 +1,35 @@
+package io.hotshard.engine;
+
+import io.hotshard.engine.execution.Executor;
+import io.hotshard.engine.link.LinkMessage;
+import io.hotshard.engine.link.LinkUser;
+import io.hotshard.engine.link.LinkWait;
+import io.hotshard.engine.link.ShardLink;
+import io.hotshard.engine.loan.LoanMessage;
+import io.hotshard.engine.loan.Loans;
+import io.hotshard.engine.move.MoveMessage;
+import io.hotshard.engine.move.Moves;
+
+/** Shares a leader's links between loans and range moves. */
+record LinkDispatcher(Loans loans, Moves moves, Executor executor) implements LinkUser {
+    @Override
+    public void handleMessage(ShardLink link, LinkMessage message, long nowNs) {
+        if (message instanceof LoanMessage loanMessage) {
+            loans.handleMessage(link, loanMessage);
+        } else {
+            executor.flushWrites();
+            moves.handleMessage(link, (MoveMessage) message, nowNs);
+        }
+    }
+
+    @Override
+    public void rebuildStream(ShardLink link) {
+        loans.rebuildStream(link);
+        moves.rebuildStream(link);
+    }
+
+    @Override
+    public LinkWait getWait(ShardLink link) {
+        return loans.getWait(link).combineWith(moves.getWait(link));
+    }
+}
