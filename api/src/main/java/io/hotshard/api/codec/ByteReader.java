@@ -91,20 +91,39 @@ public final class ByteReader {
 
     /** Loads one word, because the exit of a loop over the bytes is unpredictable. */
     private long readMultiByteVarLong() {
-        if (position > array.length - Long.BYTES) {
-            return readVarLongByByte();
+        int offset = position;
+        if (offset <= array.length - Integer.BYTES) {
+            int word = (int) ByteWriter.INT.get(array, offset);
+            int endBits = ~word & ByteWriter.CONTINUATION_BITS;
+            int lastOffset = offset + (Integer.numberOfTrailingZeros(endBits) >>> 3);
+            if (endBits != 0 && lastOffset < limit) {
+                position = lastOffset + 1;
+                return joinGroups(word & (endBits ^ (endBits - 1)));
+            }
         }
-        long word = (long) ByteWriter.LONG.get(array, position);
-        long endBits = ~word & ByteWriter.CONTINUATION_BITS;
-        int end = position + Long.numberOfTrailingZeros(endBits) / Byte.SIZE + 1;
-        if (endBits == 0 || end > limit) {
-            return readVarLongByByte();
+        return readWideVarLong();
+    }
+
+    private long readWideVarLong() {
+        int offset = position;
+        if (offset <= array.length - Long.BYTES) {
+            long word = (long) ByteWriter.LONG.get(array, offset);
+            long endBits = ~word & 0x8080808080808080L;
+            int lastOffset = offset + (Long.numberOfTrailingZeros(endBits) >>> 3);
+            if (endBits != 0 && lastOffset < limit) {
+                position = lastOffset + 1;
+                long groups = word & (endBits ^ (endBits - 1));
+                return joinGroups((int) groups)
+                        | (long) joinGroups((int) (groups >>> Integer.SIZE)) << ByteWriter.VAR_BITS_PER_INT;
+            }
         }
-        position = end;
-        long groups = word & (endBits ^ (endBits - 1));
-        groups = (groups & 0x007F007F007F007FL) | ((groups & 0x7F007F007F007F00L) >>> 1);
-        groups = (groups & 0x00003FFF00003FFFL) | ((groups & 0x3FFF00003FFF0000L) >>> 2);
-        return (groups & 0xFFFFFFFL) | ((groups & 0x0FFFFFFF00000000L) >>> 4);
+        return readVarLongByByte();
+    }
+
+    /** Concatenates the low 7 bits of each byte. */
+    private static int joinGroups(int word) {
+        int pairs = (word & 0x007F007F) | ((word & 0x7F007F00) >>> 1);
+        return (pairs & 0x3FFF) | ((pairs & 0x3FFF0000) >>> 2);
     }
 
     private long readVarLongByByte() {

@@ -11,8 +11,12 @@ public final class ByteWriter {
     static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     static final int MAX_VAR_LONG_BYTES = 10;
-    static final int VAR_BITS_PER_WORD = 7 * Long.BYTES;
-    static final long CONTINUATION_BITS = 0x8080808080808080L;
+
+    /** The capacity that storing a variable-width integer needs, because it stores whole 32-bit words. */
+    static final int VAR_LONG_CAPACITY = 3 * Integer.BYTES;
+
+    static final int VAR_BITS_PER_INT = 7 * Integer.BYTES;
+    static final int CONTINUATION_BITS = 0x80808080;
 
     /** A shorter range is copied as if it had this length, because System.arraycopy branches unpredictably on the length. */
     private static final int SHORT_COPY_BYTES = 32;
@@ -37,7 +41,7 @@ public final class ByteWriter {
         return length;
     }
 
-    /** Discards the bytes from newLength on. */
+    /** Discards the bytes from newLength on, or the capacity that {@link #ensureCapacity} provided from there on. */
     public void truncate(int newLength) {
         length = newLength;
     }
@@ -92,33 +96,53 @@ public final class ByteWriter {
         if ((value & ~0x7FL) == 0) {
             writeByte((int) value);
         } else {
-            writeMultiByteVarLong(value);
+            length = putMultiByteVarLong(ensureCapacity(VAR_LONG_CAPACITY), length, value);
         }
     }
 
-    /** Stores one word, because the exit of a loop over the bytes is unpredictable. */
-    private void writeMultiByteVarLong(long value) {
-        ensureCapacity(MAX_VAR_LONG_BYTES);
-        long groups = (value & 0xFFFFFFFL) | ((value << 4) & 0x0FFFFFFF00000000L);
-        groups = (groups & 0x00003FFF00003FFFL) | ((groups << 2) & 0x3FFF00003FFF0000L);
-        groups = (groups & 0x007F007F007F007FL) | ((groups << 1) & 0x7F007F007F007F00L);
-        if (value >>> VAR_BITS_PER_WORD == 0) {
-            int unusedBits = Long.numberOfLeadingZeros(groups) & -Byte.SIZE;
-            LONG.set(array, length, groups | (CONTINUATION_BITS >>> Byte.SIZE >>> unusedBits));
-            length += Long.BYTES - unusedBits / Byte.SIZE;
-        } else {
-            writeLong(groups | CONTINUATION_BITS);
-            // The value's highest bit doubles as this byte's continuation bit.
-            writeByte((int) (value >>> VAR_BITS_PER_WORD));
-            if (value < 0) {
-                writeByte(1);
-            }
+    /**
+     * Stores at offset what {@link #writeSignedVarLong} appends, and returns the next offset. It can overwrite 12 bytes. A
+     * series of these needs one {@link #ensureCapacity} before it and one {@link #truncate} after it.
+     */
+    public static int putSignedVarLong(byte[] target, int offset, long value) {
+        long zigzag = encodeZigzag(value);
+        if ((zigzag & ~0x7FL) != 0) {
+            return putMultiByteVarLong(target, offset, zigzag);
         }
+        target[offset] = (byte) zigzag;
+        return offset + 1;
+    }
+
+    /** Stores one word, because the exit of a loop over the bytes is unpredictable. */
+    private static int putMultiByteVarLong(byte[] target, int offset, long value) {
+        if (value >>> VAR_BITS_PER_INT != 0) {
+            return putWideVarLong(target, offset, value);
+        }
+        int groups = spreadGroups((int) value);
+        int unusedBytes = Integer.numberOfLeadingZeros(groups) >>> 3;
+        INT.set(target, offset, groups | (CONTINUATION_BITS >>> Byte.SIZE >>> (unusedBytes * Byte.SIZE)));
+        return offset + Integer.BYTES - unusedBytes;
+    }
+
+    private static int putWideVarLong(byte[] target, int offset, long value) {
+        INT.set(target, offset, spreadGroups((int) value & ((1 << VAR_BITS_PER_INT) - 1)) | CONTINUATION_BITS);
+        return putMultiByteVarLong(target, offset + Integer.BYTES, value >>> VAR_BITS_PER_INT);
+    }
+
+    /** Moves each of four 7-bit groups into its own byte. Adding the higher groups to themselves shifts them by one bit. */
+    private static int spreadGroups(int bits) {
+        bits += bits & ~0x7F;
+        bits += bits & ~0x7FFF;
+        return bits + (bits & ~0x7FFFFF);
+    }
+
+    private static long encodeZigzag(long value) {
+        return (value << 1) ^ (value >> 63);
     }
 
     /** Writes value in zigzag form, so that a small negative value is short too. */
     public void writeSignedVarLong(long value) {
-        writeVarLong((value << 1) ^ (value >> 63));
+        writeVarLong(encodeZigzag(value));
     }
 
     public void writeSignedVarInt(int value) {
@@ -161,10 +185,12 @@ public final class ByteWriter {
         writeSizedBytes(value.getBytes(StandardCharsets.UTF_8));
     }
 
-    private void ensureCapacity(int byteCount) {
+    /** Returns the backing array, which has room for byteCount more bytes. */
+    public byte[] ensureCapacity(int byteCount) {
         if (byteCount > array.length - length) {
             growArray(byteCount);
         }
+        return array;
     }
 
     /** Separate, so that the compiler does not copy it into every write. */

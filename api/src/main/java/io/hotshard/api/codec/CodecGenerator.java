@@ -5,6 +5,7 @@ import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.ARETURN;
+import static org.objectweb.asm.Opcodes.ASTORE;
 import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.GETFIELD;
@@ -12,11 +13,13 @@ import static org.objectweb.asm.Opcodes.GETSTATIC;
 import static org.objectweb.asm.Opcodes.I2L;
 import static org.objectweb.asm.Opcodes.IAND;
 import static org.objectweb.asm.Opcodes.ICONST_1;
+import static org.objectweb.asm.Opcodes.ILOAD;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
 import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 import static org.objectweb.asm.Opcodes.IRETURN;
+import static org.objectweb.asm.Opcodes.ISTORE;
 import static org.objectweb.asm.Opcodes.L2I;
 import static org.objectweb.asm.Opcodes.LADD;
 import static org.objectweb.asm.Opcodes.LASTORE;
@@ -32,6 +35,7 @@ import io.hotshard.api.codec.GeneratedCodec.Mode;
 import io.hotshard.api.codec.RecordSchema.Component;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Constructor;
+import java.util.ArrayList;
 import java.util.List;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.MethodVisitor;
@@ -43,6 +47,7 @@ import org.objectweb.asm.Type;
  */
 final class CodecGenerator {
     private static final List<String> KEY_GETTER_NAMES = List.of("getPartitionId", "getFirstKey", "getSecondKey");
+    private static final int WRITER_SLOT = 2;
     private static final String CODEC_DESCRIPTOR = Type.getDescriptor(Codec.class);
 
     private final RecordSchema schema;
@@ -103,13 +108,7 @@ final class CodecGenerator {
                 classWriter.visitField(ACC_STATIC | ACC_FINAL, component.getName(), CODEC_DESCRIPTOR, null, null);
                 code.visitLdcInsn(Type.getObjectType(recordName));
                 code.visitLdcInsn(index);
-                code.visitMethodInsn(
-                        INVOKESTATIC,
-                        Type.getInternalName(GeneratedCodec.class),
-                        "createComponentCodec",
-                        MethodType.methodType(Codec.class, Class.class, int.class)
-                                .toMethodDescriptorString(),
-                        false);
+                emitStaticCall(code, GeneratedCodec.class, "createComponentCodec", Codec.class, Class.class, int.class);
                 code.visitFieldInsn(PUTSTATIC, codecName, component.getName(), CODEC_DESCRIPTOR);
             }
         }
@@ -195,7 +194,7 @@ final class CodecGenerator {
         MethodVisitor code = beginMethod("copyIntegers", int.class, Object.class, long[].class);
         int integerCount = 0;
         for (Component component : schema.components()) {
-            if (component.type().javaType() == long.class || component.type().javaType() == int.class) {
+            if (isInteger(component)) {
                 code.visitVarInsn(ALOAD, outputSlot);
                 code.visitLdcInsn(integerCount++);
                 emitFieldReadAsLong(code, component);
@@ -215,26 +214,65 @@ final class CodecGenerator {
 
     private void generateEncoder(String methodName) {
         MethodVisitor code = beginMethod(methodName, void.class, Object.class, ByteWriter.class);
+        List<Component> integers = new ArrayList<>();
         for (int index = 0; index < schema.components().size(); index++) {
-            if (findKeyIndex(index) < 0) {
+            Component component = schema.components().get(index);
+            if (findKeyIndex(index) >= 0) {
+                continue;
+            }
+            if (isInteger(component)) {
+                integers.add(component);
+            } else {
+                emitIntegerWrites(code, integers);
+                integers.clear();
                 emitComponentWrite(code, index);
             }
         }
+        emitIntegerWrites(code, integers);
         endMethod(code, RETURN);
     }
 
+    /** Consecutive integers share one check of the writer's capacity, and keep its array and length in registers. */
+    private void emitIntegerWrites(MethodVisitor code, List<Component> integers) {
+        if (integers.isEmpty()) {
+            return;
+        }
+        int arraySlot = WRITER_SLOT + 1;
+        int offsetSlot = WRITER_SLOT + 2;
+        code.visitVarInsn(ALOAD, WRITER_SLOT);
+        code.visitLdcInsn(integers.size() * ByteWriter.VAR_LONG_CAPACITY);
+        emitCall(code, ByteWriter.class, "ensureCapacity", byte[].class, int.class);
+        code.visitVarInsn(ASTORE, arraySlot);
+        code.visitVarInsn(ALOAD, WRITER_SLOT);
+        emitCall(code, ByteWriter.class, "getLength", int.class);
+        code.visitVarInsn(ISTORE, offsetSlot);
+        for (Component component : integers) {
+            code.visitVarInsn(ALOAD, arraySlot);
+            code.visitVarInsn(ILOAD, offsetSlot);
+            emitFieldReadAsLong(code, component);
+            emitStaticCall(code, ByteWriter.class, "putSignedVarLong", int.class, byte[].class, int.class, long.class);
+            code.visitVarInsn(ISTORE, offsetSlot);
+        }
+        code.visitVarInsn(ALOAD, WRITER_SLOT);
+        code.visitVarInsn(ILOAD, offsetSlot);
+        emitCall(code, ByteWriter.class, "truncate", void.class, int.class);
+    }
+
+    private static boolean isInteger(Component component) {
+        return component.type().javaType() == long.class || component.type().javaType() == int.class;
+    }
+
     private void emitComponentWrite(MethodVisitor code, int index) {
-        int writerSlot = 2;
         Component component = schema.components().get(index);
         Class<?> javaType = component.type().javaType();
         if (javaType.isPrimitive()) {
-            code.visitVarInsn(ALOAD, writerSlot);
+            code.visitVarInsn(ALOAD, WRITER_SLOT);
             emitFieldRead(code, component);
             emitCall(code, ByteWriter.class, "write".concat(getEncodingName(component)), void.class, javaType);
             return;
         }
         emitCodecAndValue(code, index);
-        code.visitVarInsn(ALOAD, writerSlot);
+        code.visitVarInsn(ALOAD, WRITER_SLOT);
         emitCall(code, Codec.class, "encode", void.class, Object.class, ByteWriter.class);
     }
 
@@ -317,6 +355,12 @@ final class CodecGenerator {
         int opcode = name.equals("<init>") ? INVOKESPECIAL : owner.isInterface() ? INVOKEINTERFACE : INVOKEVIRTUAL;
         String descriptor = MethodType.methodType(returnType, parameterTypes).toMethodDescriptorString();
         code.visitMethodInsn(opcode, Type.getInternalName(owner), name, descriptor, owner.isInterface());
+    }
+
+    private static void emitStaticCall(
+            MethodVisitor code, Class<?> owner, String name, Class<?> returnType, Class<?>... parameterTypes) {
+        String descriptor = MethodType.methodType(returnType, parameterTypes).toMethodDescriptorString();
+        code.visitMethodInsn(INVOKESTATIC, Type.getInternalName(owner), name, descriptor, false);
     }
 
     private MethodVisitor beginMethod(String name, Class<?> returnType, Class<?>... parameterTypes) {

@@ -125,9 +125,12 @@ final class ValueCodecs {
         @Override
         public void encode(int[] values, ByteWriter writer) {
             writer.writeVarLong(values.length);
+            byte[] target = writer.ensureCapacity(Math.multiplyExact(values.length, MAX_VAR_INT_BYTES) + Long.BYTES);
+            int offset = writer.getLength();
             for (int value : values) {
-                writer.writeSignedVarInt(value);
+                offset = ByteWriter.putSignedVarLong(target, offset, value);
             }
+            writer.truncate(offset);
         }
 
         @Override
