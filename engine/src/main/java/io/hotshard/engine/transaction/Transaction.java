@@ -16,7 +16,6 @@ import io.hotshard.engine.call.FunctionCall;
 import io.hotshard.engine.loan.Loans;
 import io.hotshard.engine.transaction.WriteSet.Write;
 import io.hotshard.storage.rows.RowStore;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -36,14 +35,10 @@ public final class Transaction extends AbstractTransactionContext {
     private final ByteWriter storedValue = new ByteWriter();
     private final ByteReader valueReader = new ByteReader();
 
-    private final @Nullable TableCursor[] cursorsByTableId = new TableCursor[Table.MAX_ID + 1];
-
-    private long executionNumber = TableCursor.NO_EXECUTION;
     private @Nullable Catalog catalog;
     private @Nullable FunctionCall call;
     private long homeHash;
     private boolean readOnly;
-    private boolean bulk;
     private int scannedRowCount;
 
     public Transaction(
@@ -62,14 +57,10 @@ public final class Transaction extends AbstractTransactionContext {
         if (catalog != newCall.catalog || rowCache.isFull()) {
             catalog = newCall.catalog;
             rowCache.clear();
-            Arrays.fill(cursorsByTableId, null);
-            catalog.getTables().forEach(table -> cursorsByTableId[table.getId()] = new TableCursor(table));
         }
-        executionNumber++;
         call = newCall;
         homeHash = newCall.partitionHash;
         readOnly = newCall.function.isReadOnly();
-        bulk = newCall.function.isBulk();
         writeSet.clear();
         unknownFields.clear();
         coldAccesses.clear();
@@ -125,12 +116,13 @@ public final class Transaction extends AbstractTransactionContext {
 
     private <R extends Record> @Nullable R readEncodedRow(
             Table<R> table, long partitionId, long firstKey, long secondKey) {
-        TableCursor cursor = seekRow(table, partitionId, firstKey, secondKey);
-        if (cursor.write != null) {
-            return readWrite(table, partitionId, cursor.write);
+        long partitionHash = resolvePartition(table, partitionId);
+        int accessIndex = accessIfLendable(table, partitionHash, firstKey, secondKey);
+        Write write = writeSet.findWrite(partitionHash, table.getId(), firstKey, secondKey);
+        if (write != null) {
+            return readWrite(table, partitionId, write);
         }
-        long partitionHash = cursor.partitionHash;
-        ByteReader value = readValue(cursor.accessIndex, partitionHash, table.getId(), firstKey, secondKey);
+        ByteReader value = readValue(accessIndex, partitionHash, table.getId(), firstKey, secondKey);
         if (partitionHash != homeHash) {
             coldAccesses.recordForeignPartition(table.getId(), partitionId);
         } else if (table.getKeyCount() > 0) {
@@ -148,37 +140,35 @@ public final class Transaction extends AbstractTransactionContext {
 
     private <R extends Record> void putEncodedRow(
             Table<R> table, long partitionId, long firstKey, long secondKey, R row) {
-        requireWritingCall();
-        TableCursor cursor = seekRow(table, partitionId, firstKey, secondKey);
+        long partitionHash = resolveWrittenPartition(table, partitionId);
         ByteWriter values = writeSet.getValues();
         int offset = values.getLength();
         table.getRowCodec().encodeValue(row, values);
         if (!unknownFields.isEmpty()) {
-            unknownFields.appendFields(createKey(table, partitionId, firstKey, secondKey), values);
+            unknownFields.appendFields(new RowKey(partitionHash, table.getId(), firstKey, secondKey), values);
         }
         int length = values.getLength() - offset;
         if (length > Limits.MAX_ROW_BYTES) {
             throw WriteSet.createLimitError(
                     "a row of table " + table + " has " + length + " bytes; the limit is " + Limits.MAX_ROW_BYTES);
         }
-        writeRow(cursor, offset, length);
+        writeRow(table, partitionHash, firstKey, secondKey, offset, length);
     }
 
     @Override
     protected void deleteRow(Table<?> table, long partitionId, long firstKey, long secondKey) {
-        requireWritingCall();
-        TableCursor cursor = seekRow(table, partitionId, firstKey, secondKey);
-        writeRow(cursor, 0, WriteSet.DELETED);
+        long partitionHash = resolveWrittenPartition(table, partitionId);
+        writeRow(table, partitionHash, firstKey, secondKey, 0, WriteSet.DELETED);
         invalidateCacheEntry(rowCache.findEntry(table, partitionId, firstKey, secondKey));
         if (!unknownFields.isEmpty()) {
-            unknownFields.removeFields(createKey(table, partitionId, firstKey, secondKey));
+            unknownFields.removeFields(new RowKey(partitionHash, table.getId(), firstKey, secondKey));
         }
     }
 
     @Override
     protected <R extends Record> List<R> scanRows(
             Table<R> table, long partitionId, long firstKey, long secondKey, int limit) {
-        long partitionHash = resolvePartition(getCursor(table).table, partitionId);
+        long partitionHash = resolvePartition(table, partitionId);
         requireHome(table, partitionHash, partitionId);
         if (limit < 1) {
             throw new IllegalArgumentException("limit=" + limit + " of a scan is not positive");
@@ -218,7 +208,7 @@ public final class Transaction extends AbstractTransactionContext {
 
     @Override
     protected void prefetchRow(Table<?> table, long partitionId, long firstKey, long secondKey) {
-        seekRow(table, partitionId, firstKey, secondKey);
+        accessIfLendable(table, resolvePartition(table, partitionId), firstKey, secondKey);
     }
 
     @Override
@@ -257,12 +247,14 @@ public final class Transaction extends AbstractTransactionContext {
     @Override
     public void cancel(ScheduledCall scheduled) {
         requireWritingCall();
-        Write write = findScheduledCallWrite(scheduled);
+        long systemHash = SystemTables.PARTITION_HASH;
+        Write write =
+                writeSet.findWrite(systemHash, SystemTables.SCHEDULED_CALLS, scheduled.timeMs(), scheduled.callId());
         ByteReader value = write != null
                 ? readWrittenValue(write)
                 : readValue(
                         LendableAccesses.NO_ACCESS,
-                        SystemTables.PARTITION_HASH,
+                        systemHash,
                         SystemTables.SCHEDULED_CALLS,
                         scheduled.timeMs(),
                         scheduled.callId());
@@ -271,14 +263,8 @@ public final class Transaction extends AbstractTransactionContext {
         }
     }
 
-    private @Nullable Write findScheduledCallWrite(ScheduledCall scheduled) {
-        return writeSet.findWrite(
-                SystemTables.PARTITION_HASH, SystemTables.SCHEDULED_CALLS, scheduled.timeMs(), scheduled.callId());
-    }
-
     private void writeScheduledCall(ScheduledCall scheduled, int offset, int length) {
         writeSet.addWrite(
-                findScheduledCallWrite(scheduled),
                 SystemTables.PARTITION_HASH,
                 SystemTables.SCHEDULED_CALLS,
                 scheduled.timeMs(),
@@ -287,49 +273,10 @@ public final class Transaction extends AbstractTransactionContext {
                 length);
     }
 
-    /** Checks that the function may access the row, and returns the cursor of table at that row. */
-    private TableCursor seekRow(Table<?> table, long partitionId, long firstKey, long secondKey) {
-        TableCursor cursor = getCursor(table);
-        if (cursor.executionNumber != executionNumber || !cursor.isAt(partitionId, firstKey, secondKey)) {
-            moveCursor(cursor, partitionId, firstKey, secondKey);
-        }
-        return cursor;
-    }
-
-    /** It assigns nothing before its last call, because a function can catch what a call throws. */
-    private void moveCursor(TableCursor cursor, long partitionId, long firstKey, long secondKey) {
-        long partitionHash = resolvePartition(cursor.table, partitionId);
-        int accessIndex = accessIfLendable(cursor.table, partitionHash, firstKey, secondKey);
-        cursor.write = writeSet.findWrite(partitionHash, cursor.table.getId(), firstKey, secondKey);
-        cursor.accessIndex = accessIndex;
-        cursor.partitionId = partitionId;
-        cursor.partitionHash = partitionHash;
-        cursor.firstKey = firstKey;
-        cursor.secondKey = secondKey;
-        cursor.executionNumber = executionNumber;
-    }
-
-    @SuppressWarnings("ReferenceEquality")
-    private TableCursor getCursor(Table<?> table) {
-        TableCursor cursor = cursorsByTableId[table.getId()];
-        if (cursor == null || cursor.table != table) {
-            throw new IllegalArgumentException("table " + table + " is not one of the application's tables");
-        }
-        return cursor;
-    }
-
-    private void writeRow(TableCursor cursor, int offset, int length) {
-        boolean isBorrowed = lendableAccesses.isBorrowed(cursor.accessIndex);
-        Write write = writeSet.addWrite(
-                cursor.write,
-                cursor.partitionHash,
-                cursor.table.getId(),
-                cursor.firstKey,
-                cursor.secondKey,
-                offset,
-                length);
-        write.borrowedIndex = isBorrowed ? cursor.accessIndex : LendableAccesses.NO_ACCESS;
-        cursor.write = write;
+    private void writeRow(Table<?> table, long partitionHash, long firstKey, long secondKey, int offset, int length) {
+        int accessIndex = accessIfLendable(table, partitionHash, firstKey, secondKey);
+        Write write = writeSet.addWrite(partitionHash, table.getId(), firstKey, secondKey, offset, length);
+        write.borrowedIndex = lendableAccesses.isBorrowed(accessIndex) ? accessIndex : LendableAccesses.NO_ACCESS;
     }
 
     private <R extends Record> @Nullable R readWrite(Table<R> table, long partitionId, Write write) {
@@ -373,8 +320,16 @@ public final class Transaction extends AbstractTransactionContext {
         return rows.get(partitionHash, tableId, firstKey, secondKey, storedValue);
     }
 
+    private long resolveWrittenPartition(Table<?> table, long partitionId) {
+        requireWritingCall();
+        return resolvePartition(table, partitionId);
+    }
+
     /** Returns the partition's hash. The rule is the same wherever the partition is placed. */
     private long resolvePartition(Table<?> table, long partitionId) {
+        if (getCall().catalog.findTable(table.getId()) != table) {
+            throw new IllegalArgumentException("table " + table + " is not one of the application's tables");
+        }
         long partitionHash = table.getPartitionKind().hashPartition(partitionId);
         if (partitionHash != homeHash) {
             checkForeignAccess(table, partitionHash, partitionId);
@@ -383,7 +338,7 @@ public final class Transaction extends AbstractTransactionContext {
     }
 
     private void checkForeignAccess(Table<?> table, long partitionHash, long partitionId) {
-        if (bulk) {
+        if (getCall().function.isBulk()) {
             if (!loans.isOwned(partitionHash)) {
                 throw WriteSet.createLimitError(
                         table.getPartitionKind() + ":" + partitionId + " is not on the home partition's shard");
@@ -404,7 +359,8 @@ public final class Transaction extends AbstractTransactionContext {
     private int accessIfLendable(Table<?> table, long partitionHash, long firstKey, long secondKey) {
         // A bulk function waits only for the rows that are lent, so only those count toward MAX_LENDABLE_ROWS.
         boolean isTracked = table.isLendable()
-                && (!bulk || !loans.tryAccessOwnedRow(partitionHash, table.getId(), firstKey, secondKey));
+                && (!getCall().function.isBulk()
+                        || !loans.tryAccessOwnedRow(partitionHash, table.getId(), firstKey, secondKey));
         return isTracked
                 ? lendableAccesses.accessRow(partitionHash, table.getId(), firstKey, secondKey)
                 : LendableAccesses.NO_ACCESS;

@@ -87,21 +87,17 @@ final class WriteSet {
         return null;
     }
 
-    /** Returns the row's write. previousWrite is the result of {@link #findWrite} for that row. */
-    Write addWrite(
-            @Nullable Write previousWrite,
-            long partitionHash,
-            int tableId,
-            long firstKey,
-            long secondKey,
-            int offset,
-            int length) {
+    Write addWrite(long partitionHash, int tableId, long firstKey, long secondKey, int offset, int length) {
         if (values.getLength() > Limits.MAX_WRITE_SET_BYTES) {
             throw createLimitError("the write set exceeds " + Limits.MAX_WRITE_SET_BYTES + " bytes");
         }
-        Write write = previousWrite != null ? previousWrite : appendWrite(partitionHash, tableId, firstKey, secondKey);
+        Write write = findWrite(partitionHash, tableId, firstKey, secondKey);
+        if (write == null) {
+            write = appendWrite(partitionHash, tableId, firstKey, secondKey);
+        }
         write.offset = offset;
         write.length = length;
+
         return write;
     }
 
