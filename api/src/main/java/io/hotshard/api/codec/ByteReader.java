@@ -92,38 +92,23 @@ public final class ByteReader {
     /** Loads one word, because the exit of a loop over the bytes is unpredictable. */
     private long readMultiByteVarLong() {
         int offset = position;
-        if (offset <= array.length - Integer.BYTES) {
-            int word = (int) ByteWriter.INT.get(array, offset);
-            int endBits = ~word & ByteWriter.CONTINUATION_BITS;
-            int lastOffset = offset + (Integer.numberOfTrailingZeros(endBits) >>> 3);
-            if (endBits != 0 && lastOffset < limit) {
-                position = lastOffset + 1;
-                return joinGroups(word & (endBits ^ (endBits - 1)));
-            }
-        }
-        return readWideVarLong();
-    }
-
-    private long readWideVarLong() {
-        int offset = position;
         if (offset <= array.length - Long.BYTES) {
             long word = (long) ByteWriter.LONG.get(array, offset);
-            long endBits = ~word & 0x8080808080808080L;
+            long endBits = ~word & ByteWriter.CONTINUATION_BITS;
             int lastOffset = offset + (Long.numberOfTrailingZeros(endBits) >>> 3);
             if (endBits != 0 && lastOffset < limit) {
                 position = lastOffset + 1;
-                long groups = word & (endBits ^ (endBits - 1));
-                return joinGroups((int) groups)
-                        | (long) joinGroups((int) (groups >>> Integer.SIZE)) << ByteWriter.VAR_BITS_PER_INT;
+                return joinGroups(word & (endBits ^ (endBits - 1)));
             }
         }
         return readVarLongByByte();
     }
 
     /** Concatenates the low 7 bits of each byte. */
-    private static int joinGroups(int word) {
-        int pairs = (word & 0x007F007F) | ((word & 0x7F007F00) >>> 1);
-        return (pairs & 0x3FFF) | ((pairs & 0x3FFF0000) >>> 2);
+    private static long joinGroups(long word) {
+        long groups = (word & 0x007F007F007F007FL) | ((word >>> 1) & 0x3F803F803F803F80L);
+        groups -= 3 * ((groups >>> 2) & 0x0FFFC0000FFFC000L);
+        return (groups & 0xFFFFFFFFL) | (groups >>> Integer.SIZE << 28);
     }
 
     private long readVarLongByByte() {

@@ -11,12 +11,8 @@ public final class ByteWriter {
     static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     static final int MAX_VAR_LONG_BYTES = 10;
-
-    /** The capacity that storing a variable-width integer needs, because it stores whole 32-bit words. */
-    static final int VAR_LONG_CAPACITY = 3 * Integer.BYTES;
-
-    static final int VAR_BITS_PER_INT = 7 * Integer.BYTES;
-    static final int CONTINUATION_BITS = 0x80808080;
+    static final int VAR_BITS_PER_WORD = 7 * Long.BYTES;
+    static final long CONTINUATION_BITS = 0x8080808080808080L;
 
     /** A shorter range is copied as if it had this length, because System.arraycopy branches unpredictably on the length. */
     private static final int SHORT_COPY_BYTES = 32;
@@ -96,12 +92,12 @@ public final class ByteWriter {
         if ((value & ~0x7FL) == 0) {
             writeByte((int) value);
         } else {
-            length = putMultiByteVarLong(ensureCapacity(VAR_LONG_CAPACITY), length, value);
+            length = putMultiByteVarLong(ensureCapacity(MAX_VAR_LONG_BYTES), length, value);
         }
     }
 
     /**
-     * Stores at offset what {@link #writeSignedVarLong} appends, and returns the next offset. It can overwrite 12 bytes. A
+     * Stores at offset what {@link #writeSignedVarLong} appends, and returns the next offset. It can overwrite 10 bytes. A
      * series of these needs one {@link #ensureCapacity} before it and one {@link #truncate} after it.
      */
     public static int putSignedVarLong(byte[] target, int offset, long value) {
@@ -115,25 +111,28 @@ public final class ByteWriter {
 
     /** Stores one word, because the exit of a loop over the bytes is unpredictable. */
     private static int putMultiByteVarLong(byte[] target, int offset, long value) {
-        if (value >>> VAR_BITS_PER_INT != 0) {
+        if (value >>> VAR_BITS_PER_WORD != 0) {
             return putWideVarLong(target, offset, value);
         }
-        int groups = spreadGroups((int) value);
-        int unusedBytes = Integer.numberOfLeadingZeros(groups) >>> 3;
-        INT.set(target, offset, groups | (CONTINUATION_BITS >>> Byte.SIZE >>> (unusedBytes * Byte.SIZE)));
-        return offset + Integer.BYTES - unusedBytes;
+        long groups = spreadGroups(value);
+        int unusedBytes = Long.numberOfLeadingZeros(groups) >>> 3;
+        LONG.set(target, offset, groups | (CONTINUATION_BITS >>> Byte.SIZE >>> (unusedBytes * Byte.SIZE)));
+        return offset + Long.BYTES - unusedBytes;
     }
 
     private static int putWideVarLong(byte[] target, int offset, long value) {
-        INT.set(target, offset, spreadGroups((int) value & ((1 << VAR_BITS_PER_INT) - 1)) | CONTINUATION_BITS);
-        return putMultiByteVarLong(target, offset + Integer.BYTES, value >>> VAR_BITS_PER_INT);
+        LONG.set(target, offset, spreadGroups(value & ((1L << VAR_BITS_PER_WORD) - 1)) | CONTINUATION_BITS);
+        // The value's highest bit doubles as this byte's continuation bit.
+        target[offset + Long.BYTES] = (byte) (value >>> VAR_BITS_PER_WORD);
+        target[offset + Long.BYTES + 1] = 1;
+        return offset + Long.BYTES + 1 + (int) (value >>> (Long.SIZE - 1));
     }
 
-    /** Moves each of four 7-bit groups into its own byte. Adding the higher groups to themselves shifts them by one bit. */
-    private static int spreadGroups(int bits) {
-        bits += bits & ~0x7F;
-        bits += bits & ~0x7FFF;
-        return bits + (bits & ~0x7FFFFF);
+    /** Moves each of eight 7-bit groups into its own byte. Adding 2^n - 1 times some bits shifts them left by n. */
+    private static long spreadGroups(long bits) {
+        bits += 15 * (bits & ~0xFFFFFFFL);
+        bits += 3 * (bits & 0x0FFFC0000FFFC000L);
+        return bits + (bits & 0x3F803F803F803F80L);
     }
 
     private static long encodeZigzag(long value) {

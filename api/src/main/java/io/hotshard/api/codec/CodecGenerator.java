@@ -240,7 +240,7 @@ final class CodecGenerator {
         int arraySlot = WRITER_SLOT + 1;
         int offsetSlot = WRITER_SLOT + 2;
         code.visitVarInsn(ALOAD, WRITER_SLOT);
-        code.visitLdcInsn(integers.size() * ByteWriter.VAR_LONG_CAPACITY);
+        code.visitLdcInsn(integers.size() * ByteWriter.MAX_VAR_LONG_BYTES);
         emitCall(code, ByteWriter.class, "ensureCapacity", byte[].class, int.class);
         code.visitVarInsn(ASTORE, arraySlot);
         code.visitVarInsn(ALOAD, WRITER_SLOT);

@@ -125,7 +125,8 @@ final class ValueCodecs {
         @Override
         public void encode(int[] values, ByteWriter writer) {
             writer.writeVarLong(values.length);
-            byte[] target = writer.ensureCapacity(Math.multiplyExact(values.length, MAX_VAR_INT_BYTES) + Long.BYTES);
+            byte[] target = writer.ensureCapacity(
+                    Math.multiplyExact(values.length, MAX_VAR_INT_BYTES) + ByteWriter.MAX_VAR_LONG_BYTES);
             int offset = writer.getLength();
             for (int value : values) {
                 offset = ByteWriter.putSignedVarLong(target, offset, value);
