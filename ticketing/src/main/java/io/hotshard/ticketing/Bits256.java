@@ -16,6 +16,10 @@ public record Bits256(long word0, long word1, long word2, long word3) {
         return selectBits(-(wordIndex >> 1), selectBits(isOdd, word3, word2), selectBits(isOdd, word1, word0));
     }
 
+    int countSetBits() {
+        return Long.bitCount(word0) + Long.bitCount(word1) + Long.bitCount(word2) + Long.bitCount(word3);
+    }
+
     boolean isZero() {
         return (word0 | word1 | word2 | word3) == 0;
     }
@@ -48,10 +52,10 @@ public record Bits256(long word0, long word1, long word2, long word3) {
      */
     int findClearBit(int fromBit, int minLength) {
         long needsPair = (1L - minLength) >> (Long.SIZE - 1);
-        int count0 = countSetBits(word0 | (shiftRight(word0, word1) & needsPair), fromBit);
-        int count1 = countSetBits(word1 | (shiftRight(word1, word2) & needsPair), fromBit - Long.SIZE);
-        int count2 = countSetBits(word2 | (shiftRight(word2, word3) & needsPair), fromBit - 2 * Long.SIZE);
-        int count3 = countSetBits(word3 | (shiftRight(word3, 0) & needsPair), fromBit - 3 * Long.SIZE);
+        int count0 = countTrailingOnes(word0 | (shiftRight(word0, word1) & needsPair), fromBit);
+        int count1 = countTrailingOnes(word1 | (shiftRight(word1, word2) & needsPair), fromBit - Long.SIZE);
+        int count2 = countTrailingOnes(word2 | (shiftRight(word2, word3) & needsPair), fromBit - 2 * Long.SIZE);
+        int count3 = countTrailingOnes(word3 | (shiftRight(word3, 0) & needsPair), fromBit - 3 * Long.SIZE);
         return joinCounts(count0, joinCounts(count1, joinCounts(count2, count3)));
     }
 
@@ -79,7 +83,7 @@ public record Bits256(long word0, long word1, long word2, long word3) {
     }
 
     /** Counts the trailing ones of word, in which the bits below fromBit count as ones. */
-    private static int countSetBits(long word, int fromBit) {
+    private static int countTrailingOnes(long word, int fromBit) {
         long isWithinWord = ((long) fromBit - Long.SIZE) >> (Long.SIZE - 1);
         return Long.numberOfTrailingZeros(~word & (isWithinWord << Math.max(fromBit, 0)));
     }

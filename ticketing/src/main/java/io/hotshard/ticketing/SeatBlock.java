@@ -66,7 +66,7 @@ public record SeatBlock(
     }
 
     boolean isFull() {
-        return findCandidateSeat(getFirstSeat(), 1) == NO_SEAT;
+        return takenBitmap.countSetBits() == getEndSeat() - getFirstSeat();
     }
 
     /** Returns the first seat of this block, from fromSeat on, that starts quantity adjacent free seats, or NO_SEAT. */

@@ -101,9 +101,10 @@ public final class RowCache {
             return null;
         }
         // Only the first probe is compiled into the functions.
-        Entry entry = slots[hashKey(table, partitionId, firstKey, secondKey) & (slots.length - 1)];
+        int firstSlot = hashKey(table, partitionId, firstKey, secondKey) & (SLOT_COUNT - 1);
+        Entry entry = slots[firstSlot];
         if (entry != null && !entry.hasKey(table, partitionId, firstKey, secondKey)) {
-            entry = slots[findSlot(table, partitionId, firstKey, secondKey)];
+            entry = moveEntryToFront(firstSlot, table, partitionId, firstKey, secondKey);
         }
         return entry == null || entry.row == null ? null : entry;
     }
@@ -271,6 +272,18 @@ public final class RowCache {
             cachedBytes += addedBytes;
             dirtyBytes += entry.dirty ? addedBytes : 0;
         }
+    }
+
+    /** Returns the row's entry, or null. The entry that it displaces only moves along its own sequence of probes. */
+    private @Nullable Entry moveEntryToFront(
+            int firstSlot, Table<?> table, long partitionId, long firstKey, long secondKey) {
+        int slot = findSlot(table, partitionId, firstKey, secondKey);
+        Entry entry = slots[slot];
+        if (entry != null) {
+            slots[slot] = slots[firstSlot];
+            slots[firstSlot] = entry;
+        }
+        return entry;
     }
 
     /** Returns the slot of the row's entry, or the empty slot in which it belongs. */
