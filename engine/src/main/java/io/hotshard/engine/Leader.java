@@ -36,11 +36,7 @@ import java.util.function.Supplier;
 
 /** One term of leadership. It holds all state that is not replicated, so stepping down drops it in one piece. */
 final class Leader {
-    /**
-     * After this long the executor yields its thread to the network and to other shards. It must exceed the time that
-     * one pass over the sockets takes, or a backlog would get ever less of the thread.
-     */
-    private static final long TIME_SLICE_NS = 2_000_000;
+
     /** Bounds a slice where time stands still, as it does in a simulation. */
     private static final int MAX_ROUNDS_PER_SLICE = 64;
 
@@ -65,6 +61,7 @@ final class Leader {
     private final Executor executor;
     private final LinkUser linkUser;
     private final CallHandler<ClientConnection> callHandler = this::startCall;
+    private final SliceTimer sliceTimer = new SliceTimer();
     private long catalogVersion;
     private long nextTimerNs;
     private boolean hasCurrentTime;
@@ -174,7 +171,7 @@ final class Leader {
     /** Releases committed batches, executes calls for one slice, and closes the open batch if it is due. */
     void runSlice(boolean canExecute) {
         long nowNs = clock.getMonotonicNs();
-        pipeline.releaseBatches(replica.getCommitIndex(), replica.getConfirmedRound(), nowNs);
+        boolean released = pipeline.releaseBatches(replica.getCommitIndex(), replica.getConfirmedRound(), nowNs);
         long quorumTimeMs = replica.getQuorumTimeMs();
         hasCurrentTime = quorumTimeMs != Replica.UNKNOWN_TIME;
         metadata.advanceTime(quorumTimeMs, nowNs);
@@ -192,7 +189,7 @@ final class Leader {
         links.flushLinks(nowNs);
         queue.poll(nowNs);
         executor.beginSlice();
-        long sliceEndNs = nowNs + TIME_SLICE_NS;
+        long sliceEndNs = sliceTimer.startSlice(released, nowNs);
         for (int round = 0;
                 canExecute && round < MAX_ROUNDS_PER_SLICE && nowNs < sliceEndNs && hasWork(nowNs);
                 round++) {
@@ -200,6 +197,7 @@ final class Leader {
             nowNs = clock.getMonotonicNs();
         }
         executor.endSlice();
+        sliceTimer.endSlice(canExecute && hasWork(nowNs), nowNs);
         if (pipeline.isOpenBatchEmpty()) {
             // A recall or a timeout can return a loan without any call.
             executor.flushWrites();

@@ -25,6 +25,7 @@ final class Applier {
     private LogPosition checkpointEndPosition;
     private long commitIndex;
     private long commitIndexAtLastSlice;
+    private long durableIndexAtLastSlice;
     /** Whether the state machine leads. It then executes ahead of commit, and appliedPosition is the log's end. */
     private boolean leading;
 
@@ -96,8 +97,14 @@ final class Applier {
         long backlog = commitIndex - appliedPosition.index();
         long newlyCommittedCount = commitIndex - commitIndexAtLastSlice;
         commitIndexAtLastSlice = commitIndex;
+        boolean hasNewDurableEntries = log.getDurableIndex() > durableIndexAtLastSlice;
+        durableIndexAtLastSlice = log.getDurableIndex();
         if (backlog <= 0 || shouldAcknowledgeFirst(backlog)) {
             return false;
+        }
+        if (backlog == 1 && hasNewDurableEntries) {
+            // Their acknowledgement leaves only when this poll has returned.
+            return true;
         }
         long minIndex = appliedPosition.index() + (backlog > MAX_BACKLOG_ENTRIES ? newlyCommittedCount : 0) + 1;
         long deadlineNs = clock.getMonotonicNs() + SLICE_NS;

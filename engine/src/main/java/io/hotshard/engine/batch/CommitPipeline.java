@@ -174,8 +174,9 @@ public final class CommitPipeline {
         streams.setIntervalNs(pacer.getBaseIntervalNs());
     }
 
-    /** Releases the outputs of committed batches, in order. */
-    public void releaseBatches(long commitIndex, long confirmedRound, long nowNs) {
+    /** Releases the outputs of committed batches, in order. Returns whether there were any. */
+    public boolean releaseBatches(long commitIndex, long confirmedRound, long nowNs) {
+        int batchCount = batchesInFlight.size();
         while (!batchesInFlight.isEmpty() && isReleasable(batchesInFlight.getFirst(), commitIndex, confirmedRound)) {
             Batch batch = batchesInFlight.removeFirst();
             if (batch.logged) {
@@ -193,6 +194,7 @@ public final class CommitPipeline {
                 pacer.markIdle();
             }
         }
+        return batchesInFlight.size() < batchCount;
     }
 
     private boolean isReleasable(Batch batch, long commitIndex, long confirmedRound) {
