@@ -11,8 +11,11 @@ import java.util.function.Consumer;
  * <p>Deletion runs on the BACKGROUND queue, so tasks that were submitted to that queue earlier need no reference.
  */
 public final class SharedFile {
-    /** Freeing extents holds the file system's journal, on which the log's fsyncs wait; this bounds each hold. */
-    private static final long TRUNCATION_STEP_BYTES = 32L << 20;
+    /**
+     * The fsyncs of all logs wait while extents are freed, for the file system's journal or for the device's discards.
+     * This keeps each wait below 1 ms. See journal/latency.md.
+     */
+    private static final long TRUNCATION_STEP_BYTES = 2L << 20;
 
     private final Disk disk;
     private final String name;

@@ -3,6 +3,7 @@ package io.hotshard.storage.log;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.disk.FileSystem.OpenFile;
+import io.hotshard.storage.files.SharedFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -28,6 +29,12 @@ final class SpareFiles {
     /** With larger groups the log is limited by bandwidth, which prewriting would halve. */
     private static final int MAX_GROUP_BYTES_FOR_PREWRITING = 32 * 1024;
 
+    /**
+     * The zeros that each logged byte permits. Logs of equal rates need new files at the same time, and would otherwise
+     * saturate their disk together.
+     */
+    private static final int PREWRITE_RATE_FACTOR = 2;
+
     private static final int GROUP_AVERAGE_WEIGHT = 16;
     private static final ByteBuffer ZEROS = ByteBuffer.allocateDirect(WRITE_BYTES);
     private static final Comparator<SegmentFile> MOST_WRITTEN_FIRST =
@@ -41,6 +48,7 @@ final class SpareFiles {
 
     private long nextFileNumber;
     private long averageGroupBytes;
+    private long prewriteCreditBytes;
     private boolean stepRunning;
     private boolean diskNearlyFull;
 
@@ -48,6 +56,7 @@ final class SpareFiles {
         this.disk = disk;
         this.segmentBytes = segmentBytes;
         this.nextFileNumber = nextFileNumber;
+        this.prewriteCreditBytes = (long) MIN_FILE_COUNT * segmentBytes;
     }
 
     /** Returns a fully prewritten file, if the disk has room. Blocks. */
@@ -77,15 +86,14 @@ final class SpareFiles {
     }
 
     private void deleteFile(SegmentFile file) {
-        Disk.Task<Boolean> deletion = files -> {
-            files.deleteFile(file.name());
-            return true;
-        };
-        disk.submit(Disk.Queue.BACKGROUND, deletion, _ -> {});
+        SharedFile.adoptFile(disk, file.name()).release();
     }
 
     void recordGroupBytes(long groupBytes) {
         averageGroupBytes += (groupBytes - averageGroupBytes) / GROUP_AVERAGE_WEIGHT;
+        if (prewriteCreditBytes < STEP_BYTES) {
+            prewriteCreditBytes += PREWRITE_RATE_FACTOR * groupBytes;
+        }
     }
 
     /** Starts the next background step, if one is needed. Each completed step starts its successor. */
@@ -95,11 +103,13 @@ final class SpareFiles {
         }
         if (spareFiles.size() < MIN_FILE_COUNT) {
             submitStep(allocateName(), 0);
-        } else if (averageGroupBytes <= MAX_GROUP_BYTES_FOR_PREWRITING) {
+        } else if (prewriteCreditBytes > 0 && averageGroupBytes <= MAX_GROUP_BYTES_FOR_PREWRITING) {
             for (int index = 0; index < MIN_FILE_COUNT; index++) {
                 int writtenBytes = spareFiles.get(index).writtenBytes();
                 if (writtenBytes < segmentBytes) {
-                    submitStep(spareFiles.remove(index), Math.min(segmentBytes, writtenBytes + STEP_BYTES));
+                    int stepBytes = Math.min(segmentBytes - writtenBytes, STEP_BYTES);
+                    prewriteCreditBytes -= stepBytes;
+                    submitStep(spareFiles.remove(index), writtenBytes + stepBytes);
                     return;
                 }
             }

@@ -98,6 +98,25 @@ class SegmentedLogTest {
     }
 
     @Test
+    void prewritesSpareFileGraduallyWhileTheLogGrows() throws IOException {
+        int segmentBytes = 2 << 20;
+        SegmentedLog log = SegmentedLog.open(disk, segmentBytes, SECRET);
+
+        appendUntil(log, segmentBytes + segmentBytes / 5);
+        assertEquals(segmentBytes / 2, files.copyFiles().get(LogFiles.formatSegmentName(4)).length);
+
+        appendUntil(log, segmentBytes + segmentBytes / 2);
+        assertEquals(segmentBytes, files.copyFiles().get(LogFiles.formatSegmentName(4)).length);
+    }
+
+    private void appendUntil(SegmentedLog log, int logBytes) {
+        while (log.getBytesAfter(0) < logBytes) {
+            appendAndFlush(log, 30_000);
+            disk.runUntilIdle();
+        }
+    }
+
+    @Test
     void rejectsAnUnknownFormatVersion() {
         LogRecord record = new SegmentHeader(1, 1, LogPosition.ORIGIN, 0).toRecord();
         record.payload().putInt(0, 9);
