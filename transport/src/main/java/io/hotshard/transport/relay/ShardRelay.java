@@ -35,6 +35,8 @@ final class ShardRelay {
     /** Limits a relay to 5,000 round trips a second with its clients, which a two-core machine serves without stalls. */
     private static final long INTERVAL_PER_CLIENT_NS = 200_000;
 
+    /** A short interval at the leader shows that packets are cheap. Each then has room for this many clients. */
+    private static final int CLIENTS_PER_LEADER_INTERVAL = 16;
     /** The receiver lets any more clients take turns. */
     private static final int MAX_CLIENTS_PER_INTERVAL = 64;
 
@@ -64,7 +66,7 @@ final class ShardRelay {
     /** The leader's last frame, or the start of the wait for one. */
     private long lastContactNs;
 
-    private long minAnswerIntervalNs;
+    private int clientsPerInterval;
     private long nextReviewNs = Long.MIN_VALUE;
     private long nextSweepNs = Long.MIN_VALUE;
     private int sweepCallIdLimit;
@@ -128,7 +130,8 @@ final class ShardRelay {
             if (replies.getStatus().ackedSequence() != 0) {
                 receiver.setLeaderOverloaded(replies.getStatus().overloaded());
                 reviewClients(frame.crowdLoad(), nowNs);
-                receiver.setIntervalNs(Math.max(replies.getStatus().intervalUs() * 1000L, minAnswerIntervalNs));
+                receiver.setIntervalNs(
+                        computeAnswerIntervalNs(replies.getStatus().intervalUs() * 1000L));
             }
         }
         receiver.releaseAnswers();
@@ -174,13 +177,18 @@ final class ShardRelay {
         return !receiver.isEmpty() || !forwardedCalls.isEmpty();
     }
 
+    private long computeAnswerIntervalNs(long leaderIntervalNs) {
+        long intervalPerClientNs = Math.min(INTERVAL_PER_CLIENT_NS, leaderIntervalNs / CLIENTS_PER_LEADER_INTERVAL);
+        return Math.max(leaderIntervalNs, clientsPerInterval * intervalPerClientNs);
+    }
+
     /** Periodically adapts the answer interval to the number of clients, and dismisses them if relaying no longer helps. */
     private void reviewClients(int leaderLoad, long nowNs) {
         if (nowNs < nextReviewNs) {
             return;
         }
         nextReviewNs = nowNs + REVIEW_INTERVAL_NS;
-        minAnswerIntervalNs = Math.min(recentClients.size(), MAX_CLIENTS_PER_INTERVAL) * INTERVAL_PER_CLIENT_NS;
+        clientsPerInterval = Math.min(recentClients.size(), MAX_CLIENTS_PER_INTERVAL);
         byte[] notice = leaderLoad == 0
                 ? RelayFrame.encodeNotice(RelayFrame.Kind.RELEASE, shardId, 0)
                 : context.findDecline(shardId, leaderLoad, nowNs);
