@@ -91,7 +91,7 @@ final class SpareFiles {
 
     void recordGroupBytes(long groupBytes) {
         averageGroupBytes += (groupBytes - averageGroupBytes) / GROUP_AVERAGE_WEIGHT;
-        if (prewriteCreditBytes < STEP_BYTES) {
+        if (prewriteCreditBytes <= 0) {
             prewriteCreditBytes += PREWRITE_RATE_FACTOR * groupBytes;
         }
     }
