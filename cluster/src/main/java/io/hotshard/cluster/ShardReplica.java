@@ -2,6 +2,8 @@ package io.hotshard.cluster;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.cluster.backup.BackupMessage;
+import io.hotshard.cluster.backup.BackupService;
 import io.hotshard.engine.ShardEngine;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.context.ClientConnection;
@@ -22,6 +24,7 @@ import io.hotshard.storage.log.SegmentedLog;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -34,7 +37,7 @@ import org.slf4j.LoggerFactory;
 public final class ShardReplica implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardReplica.class);
 
-    /** The log that a leader keeps for a lagging follower, in checkpoint intervals. */
+    /** The log that a leader keeps for a lagging follower, and any replica for a backup, in checkpoint intervals. */
     private static final int RETAINED_CHECKPOINT_INTERVALS = 8;
     /** What a learner is sent besides twice the log's own rate: at most one 1 MiB frame per 31 ms on an idle shard. */
     private static final long LEARNER_BYTES_PER_SECOND = 32L << 20;
@@ -49,6 +52,7 @@ public final class ShardReplica implements AutoCloseable {
     private final CheckpointScheduler checkpoints;
     private final LeaderLoad load = new LeaderLoad();
     private final LeadershipPolicy leadership;
+    private final BackupService backups;
 
     private ShardReplica(
             int nodeId,
@@ -106,6 +110,13 @@ public final class ShardReplica implements AutoCloseable {
                 environment.random().nextDouble(1, 1.5),
                 environment.checkpointPermit(),
                 resources);
+        this.backups = new BackupService(
+                engine,
+                log,
+                store,
+                resources,
+                load::getCompetingCallsPerSecond,
+                RETAINED_CHECKPOINT_INTERVALS * options.minCheckpointIntervalBytes());
         this.leadership = new LeadershipPolicy(engine, resources, load);
     }
 
@@ -172,6 +183,11 @@ public final class ShardReplica implements AutoCloseable {
         engine.receiveClientFrame(connection, frame);
     }
 
+    /** Handles a request of a backup or a restore. onReply runs on the replica's thread, unless the replica closes. */
+    public void receiveBackupRequest(BackupMessage request, Consumer<BackupMessage> onReply) {
+        backups.submitRequest(request, onReply);
+    }
+
     /** Reports that the connection to nodeId closed. */
     public void handlePeerDisconnect(int nodeId) {
         replica.handleDisconnect(nodeId);
@@ -187,7 +203,10 @@ public final class ShardReplica implements AutoCloseable {
         resources.checkNodeBudgets(context.nodeId(), replica);
         leadership.poll(nowNs);
         long deadlineNs = engine.poll();
-        return engine.isBetweenBatches() ? Math.min(deadlineNs, checkpoints.poll(nowNs)) : deadlineNs;
+        if (engine.isBetweenBatches()) {
+            deadlineNs = Math.min(deadlineNs, Math.min(checkpoints.poll(nowNs), backups.poll(nowNs)));
+        }
+        return deadlineNs;
     }
 
     /** Replaces the cached directory, which only tells the replica where to send messages. */

@@ -33,6 +33,7 @@ import io.hotshard.replication.Replica;
 import io.hotshard.transport.CallHandler;
 import io.hotshard.transport.StreamReceiver;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One term of leadership. It holds all state that is not replicated, so stepping down drops it in one piece. */
 final class Leader {
@@ -125,6 +126,16 @@ final class Leader {
     boolean startMove(ShardRange range) {
         executor.flushWrites();
         return metadata.canAllocateIds() && moves.startMove(range, clock.getMonotonicNs());
+    }
+
+    @Nullable
+    LeaderAccess openAccess() {
+        if (pipeline.isOpenBatchOversized() || !metadata.canAllocateIds()) {
+            return null;
+        }
+        executor.flushWrites();
+        return new LeaderAccess(
+                moves.getRestore(), ownership.getClaims(), metadata.getIdOriginMs(), pipeline::runAfterCommit);
     }
 
     RangeStatus getRangeStatus() {

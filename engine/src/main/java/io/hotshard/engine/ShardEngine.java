@@ -32,6 +32,7 @@ import io.hotshard.storage.results.ResultStore;
 import io.hotshard.transport.StreamReceiver;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -55,6 +56,7 @@ public final class ShardEngine implements StateMachine {
     private Directory directory;
     private Catalog catalog;
     private @Nullable Leader leader;
+    private LongConsumer stepDownListener = _ -> {};
     private long stalledUntilNs;
 
     public ShardEngine(EngineContext context, Function<StateMachine, Replica> replicaFactory) {
@@ -139,6 +141,16 @@ public final class ShardEngine implements StateMachine {
         return leader == null ? null : leader.getRangeStatus();
     }
 
+    /** Returns null unless this replica is serving, and its open batch can take the effects of one more request. */
+    public @Nullable LeaderAccess openLeaderAccess() {
+        return leader == null ? null : leader.openAccess();
+    }
+
+    /** Passes listener the commit index whenever a leader has stepped down and undone its later batches. */
+    public void setStepDownListener(LongConsumer listener) {
+        stepDownListener = listener;
+    }
+
     public HistoryStatus getHistoryStatus() {
         return leader == null ? HistoryStatus.NONE : leader.getHistories().getStatus();
     }
@@ -214,6 +226,7 @@ public final class ShardEngine implements StateMachine {
             LOGGER.info("shardId={} is no longer led by this node; commitIndex={}", context.shardId(), commitIndex);
             leader.stepDown(commitIndex, createNotLeaderError());
             leader = null;
+            stepDownListener.accept(commitIndex);
         }
     }
 

@@ -1,5 +1,6 @@
 package io.hotshard.replication;
 
+import io.hotshard.storage.log.LogEntry;
 import io.hotshard.storage.log.LogPosition;
 import java.util.List;
 
@@ -9,6 +10,11 @@ import java.util.List;
  */
 public interface Replica {
     long UNKNOWN_TIME = Long.MIN_VALUE;
+
+    /** Returns whether entry holds a batch of the state machine. */
+    static boolean isBatch(LogEntry entry) {
+        return entry.type() == RaftLog.BATCH;
+    }
 
     /** Handles a REPLICATION frame. A malformed frame throws MalformedDataException and changes nothing. */
     void receiveFrame(int senderNodeId, byte[] frame);

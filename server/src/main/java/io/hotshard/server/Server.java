@@ -5,6 +5,7 @@ import io.hotshard.protocol.NodeIdentity;
 import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.server.admin.NodeStatus;
 import io.hotshard.server.application.QuarantineExchange;
+import io.hotshard.server.backup.BackupRoute;
 import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.config.Credentials;
 import io.hotshard.server.config.NodeConfig;
@@ -140,6 +141,7 @@ public final class Server implements AutoCloseable {
         new FunctionRoutes(applications::getFrontEndCatalogs, forwardingClients::getCurrentLoopClient).addTo(router);
         applications.addRoutes(router);
         quarantines.addRoutes(router);
+        new BackupRoute(node).addTo(router);
         new OperatorRoutes(node, certificateExpiry).addTo(router);
         console.addTo(router);
         node.bindHttpPort(pipeline -> HttpPipeline.installHandlers(pipeline, router));

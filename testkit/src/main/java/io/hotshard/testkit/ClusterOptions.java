@@ -54,9 +54,13 @@ public record ClusterOptions(
 
     /** Draws settings so small that a few hundred requests cause rollovers, checkpoints, result files and refusals. */
     public static ClusterOptions drawOptions(RandomGenerator random, boolean allowsShortRetention) {
+        return drawOptions(random, allowsShortRetention, EventQueue.START_WALL_TIME_MS);
+    }
+
+    static ClusterOptions drawOptions(RandomGenerator random, boolean allowsShortRetention, long creationTimeMs) {
         int replicaCount = random.nextInt(4) == 0 ? 5 : 3;
         ShardOptions shardOptions = new ShardOptions(
-                EventQueue.START_WALL_TIME_MS,
+                creationTimeMs,
                 allowsShortRetention && random.nextInt(5) == 0 ? random.nextLong(3000, 10_000) : DAY_MS,
                 1024L * KIB * KIB,
                 (4L * KIB) << random.nextInt(6),

@@ -28,13 +28,15 @@ final class EventQueue implements Clock {
 
     private final PriorityQueue<Event> events = new PriorityQueue<>();
     private final RandomGenerator random;
+    private final long startWallTimeMs;
     private OptionalLong frozenWallTimeMs = OptionalLong.empty();
     private long nowNs;
     private long eventCount;
     private long digest;
 
-    EventQueue(RandomGenerator random) {
+    EventQueue(RandomGenerator random, long startWallTimeMs) {
         this.random = random;
+        this.startWallTimeMs = startWallTimeMs;
     }
 
     @Override
@@ -44,7 +46,7 @@ final class EventQueue implements Clock {
 
     @Override
     public long getWallTimeMs() {
-        return frozenWallTimeMs.orElse(START_WALL_TIME_MS + nowNs / MS);
+        return frozenWallTimeMs.orElse(startWallTimeMs + nowNs / MS);
     }
 
     void freezeWallTime(long timeMs) {

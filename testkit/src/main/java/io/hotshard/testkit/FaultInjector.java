@@ -18,7 +18,7 @@ final class FaultInjector {
     private static final int MAX_FAULT_DURATION_MS = 2000;
     private static final int MAX_FULL_DISK_SPARE_BYTES = 48 * 1024;
     private static final long MAX_LARGE_CLOCK_JUMP_MS = 48 * 3_600_000L;
-    private static final long MAX_SMALL_CLOCK_JUMP_MS = 1000;
+    static final long MAX_SMALL_CLOCK_JUMP_MS = 1000;
 
     private final SimulatedCluster cluster;
     private final EventQueue events;

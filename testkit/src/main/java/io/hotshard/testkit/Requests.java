@@ -17,11 +17,13 @@ import io.hotshard.client.core.ExportCall.Cursor;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a workload's requests as a web tier would: through any client, with retries that keep the request ID. */
@@ -40,6 +42,7 @@ public final class Requests {
     private final boolean firstClientReadOnly;
 
     private final List<Runnable> actionsAfterNextResult = new ArrayList<>();
+    private final List<Request<?, ?>> answeredWrites = new ArrayList<>();
     private int pendingCallCount;
     private int resultCount;
 
@@ -99,6 +102,23 @@ public final class Requests {
         return future.join();
     }
 
+    /**
+     * Repeats on another cluster the writes that were answered before endNs. Each must get the same answer, or be expired
+     * if its ID is older than expiryFloorMs.
+     */
+    void retryAnsweredWrites(Requests otherCluster, long endNs, long expiryFloorMs) {
+        List<Request<?, ?>> writes = answeredWrites.stream()
+                .filter(write -> write.answeredNs < endNs)
+                .toList();
+        // Groups keep the small queues of a simulated cluster from overflowing.
+        writes.stream()
+                .gather(Gatherers.windowFixed(16))
+                .forEach(group -> group.stream()
+                        .map(write -> write.startRetry(otherCluster, expiryFloorMs))
+                        .toList()
+                        .forEach(Runnable::run));
+    }
+
     void runAfterNextResult(Runnable action) {
         actionsAfterNextResult.add(action);
     }
@@ -149,6 +169,7 @@ public final class Requests {
         private final Consumer<CallOutcome<V>> listener;
         private final @Nullable RequestId requestId;
         private @Nullable Object firstAnswer;
+        private long answeredNs;
         private boolean mayBeApplied;
 
         Request(TransactionFunction<A, V> function, A arguments, Consumer<CallOutcome<V>> listener) {
@@ -162,6 +183,22 @@ public final class Requests {
             pendingCallCount++;
             long timeoutNs = events.drawDurationNs(20, MAX_TIMEOUT_MS);
             events.schedule(delayNs, () -> startCall(function, arguments, requestId, timeoutNs, this::handleOutcome));
+        }
+
+        /** Returns an action that waits for the answer and checks it. */
+        Runnable startRetry(Requests otherCluster, long expiryFloorMs) {
+            Supplier<CallOutcome<V>> call = otherCluster.submitCall(function, arguments, requestId);
+            boolean isExpired = Objects.requireNonNull(requestId).getTimestampMs() < expiryFloorMs;
+            return () -> {
+                CallOutcome<V> outcome = call.get();
+                Object answer = outcome.error() == null
+                        ? encodeResult(outcome.requireResult())
+                        : outcome.error().getErrorCode();
+                if (!answer.equals(isExpired ? ErrorCode.REQUEST_EXPIRED : firstAnswer)) {
+                    throw new AssertionError(
+                            "the retry of " + function + " with isExpired=" + isExpired + " got " + outcome);
+                }
+            };
         }
 
         private void handleOutcome(CallOutcome<V> outcome) {
@@ -186,6 +223,10 @@ public final class Requests {
         private void checkAnswer(Object answer) {
             if (firstAnswer != null && !firstAnswer.equals(answer)) {
                 throw new AssertionError("requestId=" + requestId + " of " + function + " got two different results");
+            }
+            if (firstAnswer == null && requestId != null) {
+                answeredNs = events.getMonotonicNs();
+                answeredWrites.add(this);
             }
             firstAnswer = answer;
         }

@@ -45,7 +45,7 @@ public final class SimulatedCluster implements AutoCloseable {
         random = new SplittableRandom(seed);
         this.options = options;
         this.catalog = catalog;
-        events = new EventQueue(random.split());
+        events = new EventQueue(random.split(), options.shardOptions().clusterCreationTimeMs());
         ClusterOptions.ControlPlane controlPlane = options.controlPlane();
         int foundingNodeCount = controlPlane == null ? options.nodeCount() : controlPlane.foundingNodeCount();
         int zoneCount = controlPlane == null ? foundingNodeCount : controlPlane.zoneCount();

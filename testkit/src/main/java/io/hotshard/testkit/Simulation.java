@@ -19,9 +19,10 @@ public final class Simulation {
     /** How far ahead a workload may schedule calls that it expects to have run. */
     public static final int SCHEDULED_CALL_HORIZON_MS = 500;
 
+    static final int SETTLE_TIME_MS = 2500;
+
     private static final int RECOVERY_TIMEOUT_MS = 30_000;
     private static final int CHECK_INTERVAL_MS = 100;
-    private static final int SETTLE_TIME_MS = 2500;
     private static final int RELAY_SWITCH_OFF_DELAY_MS = 10_000;
     private static final int MAX_PENDING_CALLS = 200;
 
@@ -37,6 +38,7 @@ public final class Simulation {
             long eventCount,
             int resultCount,
             int faultCount,
+            int backupCount,
             long directoryVersion,
             int relayedCallFrameCount,
             int relayedLinkFrameCount,
@@ -49,6 +51,7 @@ public final class Simulation {
     private final EventQueue events;
     private final Requests requests;
     private final @Nullable SimulatedOperator operator;
+    private @Nullable BackupChecker backups;
     private boolean trafficEnabled = true;
     private int faultCount;
 
@@ -80,7 +83,12 @@ public final class Simulation {
         }
         Catalog catalog = new Catalog(workload.getApplication(), 0, workload.getMonitor());
         try (SimulatedCluster cluster = new SimulatedCluster(random.nextLong(), catalog, options)) {
-            return new Simulation(random, workload, cluster).runPhases();
+            Simulation simulation = new Simulation(random, workload, cluster);
+            SplittableRandom backupRandom = new SplittableRandom(~seed);
+            if (workload.checksBackups() && backupRandom.nextInt(4) == 0) {
+                simulation.backups = new BackupChecker(cluster, workload, backupRandom);
+            }
+            return simulation.runPhases();
         }
     }
 
@@ -103,11 +111,15 @@ public final class Simulation {
             operator.stopActions();
         }
         runLivenessPhase();
+        if (backups != null) {
+            backups.checkBackups();
+        }
         return new Summary(
                 events.getDigest(),
                 events.getEventCount(),
                 requests.getResultCount(),
                 faultCount,
+                backups == null ? 0 : backups.getBackupCount(),
                 cluster.getLatestState().getVersion(),
                 cluster.getRelayCounts().callFrameCount,
                 cluster.getRelayCounts().linkFrameCount,
@@ -156,7 +168,7 @@ public final class Simulation {
 
     /** Injects some of the kinds of fault that pass filter for durationMs, and then ends all faults. */
     void runWithFaults(Predicate<Fault> filter, int durationMs) {
-        runWithFaults(filter, () -> runWithChecks(durationMs));
+        runWithFaults(filter, () -> runWithBackups(durationMs));
     }
 
     private void runWithFaults(Predicate<Fault> filter, Runnable safetyPhase) {
@@ -192,13 +204,28 @@ public final class Simulation {
     private void runWithChecks(int durationMs) {
         for (int elapsedMs = 0; elapsedMs < durationMs; elapsedMs += CHECK_INTERVAL_MS) {
             events.runFor(CHECK_INTERVAL_MS);
-            cluster.getShards().forEach(SimulatedShard::checkSingleLeaderPerTerm);
-            cluster.getShards().forEach(SimulatedShard::sampleEarlyGrants);
-            cluster.getShards().forEach(SimulatedShard::checkSingleTimeline);
-            cluster.getShards().forEach(SimulatedShard::checkCaughtUpFollowers);
-            if (events.isTracing()) {
-                events.trace("status:{}", cluster.describeShards());
-            }
+            checkShards();
+        }
+    }
+
+    private void runWithBackups(int durationMs) {
+        if (backups == null) {
+            runWithChecks(durationMs);
+            return;
+        }
+        for (int delayMs = CHECK_INTERVAL_MS; delayMs <= durationMs; delayMs += CHECK_INTERVAL_MS) {
+            events.schedule(delayMs * EventQueue.MS, this::checkShards);
+        }
+        backups.takeBackups(durationMs);
+    }
+
+    private void checkShards() {
+        cluster.getShards().forEach(SimulatedShard::checkSingleLeaderPerTerm);
+        cluster.getShards().forEach(SimulatedShard::sampleEarlyGrants);
+        cluster.getShards().forEach(SimulatedShard::checkSingleTimeline);
+        cluster.getShards().forEach(SimulatedShard::checkCaughtUpFollowers);
+        if (events.isTracing()) {
+            events.trace("status:{}", cluster.describeShards());
         }
     }
 

@@ -27,4 +27,15 @@ public interface Workload {
      * calls scheduled up to {@link Simulation#SCHEDULED_CALL_HORIZON_MS} ahead have run.
      */
     void checkInvariants(Requests requests);
+
+    /** Returns whether some seeds should take backups, for {@link #checkBackup}. */
+    default boolean checksBackups() {
+        return false;
+    }
+
+    /**
+     * Throws AssertionError unless content is consistent, and has every write that was acknowledged before its start. It
+     * runs after {@link #checkInvariants}.
+     */
+    default void checkBackup(BackupContent content) {}
 }

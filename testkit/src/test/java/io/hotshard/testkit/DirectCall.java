@@ -55,6 +55,11 @@ final class DirectCall implements ClientConnection {
         return attempt;
     }
 
+    /** Returns the same request, not yet sent, for another cluster. */
+    DirectCall copyTo(SimulatedCluster otherCluster) {
+        return new DirectCall(otherCluster, function, command, requestId);
+    }
+
     RequestId getRequestId() {
         return requestId;
     }

@@ -129,13 +129,14 @@ class SimulationTest {
         }
         System.out.printf(
                 "%s: %d seeds passed, with %d results, %d faults, %d early grants, %d restored loans,"
-                        + " %d changed directories and %d relayed frames%n",
+                        + " %d backups, %d changed directories and %d relayed frames%n",
                 workloadName,
                 results.size(),
                 sumSummaries(results, Summary::resultCount),
                 sumSummaries(results, Summary::faultCount),
                 sumSummaries(results, Summary::earlyGrantCount),
                 sumSummaries(results, Summary::restoredLoanCount),
+                sumSummaries(results, Summary::backupCount),
                 sumSummaries(results, summary -> summary.directoryVersion() > ClusterState.FOUNDING_VERSION ? 1 : 0),
                 sumSummaries(results, Summary::relayedCallFrameCount)
                         + sumSummaries(results, Summary::relayedLinkFrameCount));

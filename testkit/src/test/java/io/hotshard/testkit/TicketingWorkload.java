@@ -7,11 +7,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.hotshard.api.Application;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
+import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.ticketing.Availability;
 import io.hotshard.ticketing.CreateEventRequest;
 import io.hotshard.ticketing.DepositRequest;
+import io.hotshard.ticketing.Event;
 import io.hotshard.ticketing.EventRequest;
+import io.hotshard.ticketing.FanOrder;
 import io.hotshard.ticketing.Functions;
 import io.hotshard.ticketing.HoldRequest;
 import io.hotshard.ticketing.ListOrdersRequest;
@@ -23,9 +26,11 @@ import io.hotshard.ticketing.SeatMapRequest;
 import io.hotshard.ticketing.SeatRequest;
 import io.hotshard.ticketing.SeatState;
 import io.hotshard.ticketing.SectionSpec;
+import io.hotshard.ticketing.Tables;
 import io.hotshard.ticketing.TicketingApplication;
 import io.hotshard.ticketing.TransferFundsRequest;
 import io.hotshard.ticketing.TransferOrderRequest;
+import io.hotshard.ticketing.Wallet;
 import io.hotshard.ticketing.WalletRequest;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -33,6 +38,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import java.util.random.RandomGenerator;
 
 /** Sells small events to fans with little money, and checks that the final state is exactly what the replies imply. */
@@ -43,7 +49,8 @@ final class TicketingWorkload implements Workload {
     private static final long PRICE_CENTS = 100;
 
     /** An acknowledged order. Replies arrive in any order, so each fan's transfers in and out are only counted. */
-    private static final class ExpectedOrder {
+    private final class ExpectedOrder {
+        final long acknowledgedNs = lastAcknowledgedNs;
         final OrderRequest key;
         final int payerFanId;
         final Purchase purchase;
@@ -68,6 +75,8 @@ final class TicketingWorkload implements Workload {
     private final List<ExpectedOrder> orders = new ArrayList<>();
     private final Set<Long> cancelledEventIds = new HashSet<>();
     private final Set<RequestId> acknowledgedRequestIds = new HashSet<>();
+
+    private long lastAcknowledgedNs;
 
     TicketingWorkload(RandomGenerator random) {
         this.random = random;
@@ -136,6 +145,33 @@ final class TicketingWorkload implements Workload {
         }
     }
 
+    @Override
+    public boolean checksBackups() {
+        return true;
+    }
+
+    @Override
+    public void checkBackup(BackupContent content) {
+        List<Order> storedOrders = content.tables().exportTable(Tables.ORDERS);
+        Set<OrderRequest> storedKeys = new HashSet<>();
+        storedOrders.forEach(order -> storedKeys.add(new OrderRequest(order.eventId(), order.orderId())));
+        for (ExpectedOrder order : orders) {
+            assertTrue(
+                    order.acknowledgedNs >= content.startNs() || storedKeys.contains(order.key),
+                    "the backup lacks " + order.key);
+        }
+        List<Order> liveOrders =
+                storedOrders.stream().filter(order -> !order.refunded()).toList();
+        long paidCents = liveOrders.stream().mapToLong(Order::totalCents).sum();
+        assertEquals(paidCents, sumColumn(content, Tables.EVENTS, Event::revenueCents), "the revenue");
+        assertEquals(paidCents, sumColumn(content, Tables.WALLETS, Wallet::refundableCents), "the wallets' payments");
+        assertEquals(paidCents, sumColumn(content, Tables.FAN_ORDERS, FanOrder::totalCents), "the fans' orders");
+    }
+
+    private static <R extends Record> long sumColumn(BackupContent content, Table<R> table, ToLongFunction<R> column) {
+        return content.tables().exportTable(table).stream().mapToLong(column).sum();
+    }
+
     private SeatRequest drawSeatRequest(int eventId, int fanId) {
         return random.nextBoolean()
                 ? SeatRequest.ofQuantity(eventId, fanId, random.nextInt(1, 4))
@@ -199,6 +235,7 @@ final class TicketingWorkload implements Workload {
         requests.submitRequest(function, arguments, outcome -> {
             Result<V> result = outcome.result();
             if (result != null && result.isOk() && acknowledgedRequestIds.add(outcome.requestId())) {
+                lastAcknowledgedNs = outcome.endNs();
                 onAcknowledged.accept(result.getValue());
             }
         });

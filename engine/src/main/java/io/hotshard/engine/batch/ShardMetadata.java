@@ -23,12 +23,15 @@ public final class ShardMetadata {
 
     private static final int CATALOG_VERSION_OFFSET = 3 * Long.BYTES;
 
-    private final long clusterCreationTimeMs;
+    /** The first key of the row that holds idOriginMs, which only the shards of a restored cluster have. */
+    private static final long ID_ORIGIN_KEY = 2;
+
     private final long retentionMs;
     private final ByteWriter encoded = new ByteWriter();
     private long timeMs;
     private long expiryFloorMs;
     private long lastId;
+    private long idOriginMs;
     private long catalogVersion;
     private long loggedTimeMs;
     private long loggedFloorMs;
@@ -37,8 +40,12 @@ public final class ShardMetadata {
     private boolean hasSkippedIds;
 
     public ShardMetadata(RowStore rows, long clusterCreationTimeMs, long retentionMs, long nowNs) {
-        this.clusterCreationTimeMs = clusterCreationTimeMs;
         this.retentionMs = retentionMs;
+        idOriginMs = rows.get(SystemTables.PARTITION_HASH, SystemTables.METADATA, ID_ORIGIN_KEY, 0, encoded)
+                        == RowStore.ABSENT
+                ? clusterCreationTimeMs
+                : new ByteReader(encoded.getArray()).readLong();
+        encoded.clear();
         if (rows.get(SystemTables.PARTITION_HASH, SystemTables.METADATA, 0, 0, encoded) == RowStore.ABSENT) {
             expiryFloorMs = clusterCreationTimeMs - retentionMs;
             timeMs = clusterCreationTimeMs;
@@ -70,6 +77,16 @@ public final class ShardMetadata {
                 : new ByteReader(scratch.getArray(), CATALOG_VERSION_OFFSET, Long.BYTES).readLong();
     }
 
+    /** Returns the counters in rows, which must include a batch. */
+    public static ShardCounters readCounters(RowStore rows, long idOriginMs) {
+        ShardMetadata stored = new ShardMetadata(rows, idOriginMs, 0, 0);
+        return new ShardCounters(stored.timeMs, stored.expiryFloorMs, stored.lastId, stored.idOriginMs);
+    }
+
+    public static long readLastId(RowStore rows) {
+        return readCounters(rows, 0).lastId();
+    }
+
     public long getCatalogVersion() {
         return catalogVersion;
     }
@@ -89,7 +106,7 @@ public final class ShardMetadata {
     public void advanceTime(long quorumTimeMs, long nowNs) {
         if (!hasSkippedIds && quorumTimeMs != Replica.UNKNOWN_TIME) {
             hasSkippedIds = true;
-            raiseLastId((quorumTimeMs - clusterCreationTimeMs) * MAX_IDS_PER_MILLI);
+            raiseLastId((quorumTimeMs - idOriginMs) * MAX_IDS_PER_MILLI);
         }
         timeMs = Math.max(timeMs, quorumTimeMs);
         long nowMs = nowNs / NANOS_PER_MILLI;
@@ -150,6 +167,22 @@ public final class ShardMetadata {
         timeMs = Math.max(timeMs, otherTimeMs);
         expiryFloorMs = Math.max(expiryFloorMs, otherExpiryFloorMs);
         raiseLastId(otherLastId);
+    }
+
+    /** Returns the creation time of this cluster, or of the first one from whose backup it descends. */
+    public long getIdOriginMs() {
+        return idOriginMs;
+    }
+
+    /** Skips, now and in every later term, the IDs that a cluster created at originMs can have allocated. */
+    public void lowerIdOrigin(long originMs, EffectWriter effects) {
+        if (originMs < idOriginMs) {
+            idOriginMs = originMs;
+            raiseLastId((timeMs - originMs) * MAX_IDS_PER_MILLI);
+            encoded.clear();
+            encoded.writeLong(originMs);
+            effects.putSystemRow(SystemTables.METADATA, ID_ORIGIN_KEY, 0, encoded);
+        }
     }
 
     /** Returns whether the floor needs a batch of its own. Replicas delete results only below a committed floor. */

@@ -275,7 +275,9 @@ public final class Executor {
         return new CallError(
                 ErrorCode.UNAVAILABLE,
                 Outcome.NOT_APPLIED,
-                "the partition is moving or has moved",
+                ownership.isRestoring()
+                        ? "the cluster is being restored from a backup"
+                        : "the partition is moving or has moved",
                 REDIRECT_DELAY_MS,
                 Frames.NO_NODE,
                 directory.get().getVersion(),

@@ -3,8 +3,10 @@ package io.hotshard.engine.history;
 import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.history.HistoryTable.RowKind;
+import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
@@ -30,6 +32,11 @@ public final class Histories {
         this.localHistory = new LocalHistory(new HistoryPosition(term, nonce, 0), table, pipeline, metadata);
         table.listShardIds(RowKind.DEPENDENCY).forEach(this::getPeer);
         table.listShardIds(RowKind.CONFLICT).forEach(this::getPeer);
+    }
+
+    /** Returns, by shard ID, the positions of other shards on which a shard with these system rows depends. */
+    public static Map<Integer, HistoryPosition> readDependencies(RowStore systemRows) {
+        return HistoryTable.readPositionsByShardId(systemRows, RowKind.DEPENDENCY);
     }
 
     /** Returns whether this term has a committed position and can allocate IDs. Until then, it exchanges no frames. */

@@ -5,8 +5,9 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.SystemTables;
 import io.hotshard.storage.rows.RowStore;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** The HISTORY system table. Each row holds one {@link HistoryPosition}. */
 final class HistoryTable {
@@ -39,6 +40,22 @@ final class HistoryTable {
                 : HistoryPosition.decode(new ByteReader(scratch.getArray(), 0, length));
     }
 
+    static Map<Integer, HistoryPosition> readPositionsByShardId(RowStore rows, RowKind kind) {
+        Map<Integer, HistoryPosition> positions = new TreeMap<>();
+        rows.scanPartition(
+                SystemTables.PARTITION_HASH,
+                SystemTables.HISTORY,
+                kind.ordinal(),
+                0,
+                (_, _, ordinal, shardId, value, length) -> {
+                    if (ordinal == kind.ordinal()) {
+                        positions.put((int) shardId, HistoryPosition.decode(new ByteReader(value, 0, length)));
+                    }
+                    return ordinal == kind.ordinal();
+                });
+        return positions;
+    }
+
     void writePosition(RowKind kind, long key, HistoryPosition position) {
         scratch.clear();
         position.encode(scratch);
@@ -50,14 +67,6 @@ final class HistoryTable {
     }
 
     List<Integer> listShardIds(RowKind kind) {
-        List<Integer> shardIds = new ArrayList<>();
-        effects.getRows()
-                .scanPartition(
-                        SystemTables.PARTITION_HASH,
-                        SystemTables.HISTORY,
-                        kind.ordinal(),
-                        0,
-                        (_, _, ordinal, shardId, _, _) -> ordinal == kind.ordinal() && shardIds.add((int) shardId));
-        return shardIds;
+        return List.copyOf(readPositionsByShardId(effects.getRows(), kind).keySet());
     }
 }

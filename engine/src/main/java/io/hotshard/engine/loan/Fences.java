@@ -10,6 +10,7 @@ import io.hotshard.engine.link.ShardLink;
 import io.hotshard.engine.link.ShardLinks;
 import io.hotshard.engine.loan.LoanMessage.Fence;
 import io.hotshard.engine.loan.LoanMessage.FenceReply;
+import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.SortedMap;
@@ -53,6 +54,17 @@ final class Fences {
         if (isPending()) {
             metadata.raiseLastId(metadata.getLastId() + ShardMetadata.RESERVED_ID_COUNT);
         }
+    }
+
+    /** Returns the ID above which an owner with these rows can lack the records of loans to borrowerShardId. */
+    static long readLastLoggedId(RowStore ownerRows, int borrowerShardId) {
+        ByteWriter value = new ByteWriter();
+        return switch (ownerRows.get(
+                SystemTables.PARTITION_HASH, SystemTables.LENDING_EPOCHS, borrowerShardId, 0, value)) {
+            case RowStore.ABSENT -> Long.MAX_VALUE;
+            case 0 -> ShardMetadata.readLastId(ownerRows);
+            default -> new ByteReader(value.getArray()).readVarLong();
+        };
     }
 
     boolean isPending() {

@@ -2,7 +2,7 @@ package io.hotshard.engine.loan;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
-import io.hotshard.engine.batch.EffectWriter;
+import io.hotshard.engine.batch.EffectSink;
 
 /**
  * Writes and iterates the content of an outbox row or a return.
@@ -137,7 +137,7 @@ final class ReturnedRows {
     }
 
     /** Writes the entry's value, if it has one, to the row with the key at index. */
-    void applyChange(RowKeys keys, int index, EffectWriter effects) {
+    void applyChange(RowKeys keys, int index, EffectSink effects) {
         if (!isChanged) {
             return;
         }

@@ -114,6 +114,7 @@ final class MoveDestination {
         Incoming move = findIncoming(link, activate.moveId());
         if (move != null) {
             context.metadata().raiseTo(activate.timeMs(), activate.expiryFloorMs(), activate.lastId());
+            context.metadata().lowerIdOrigin(activate.idOriginMs(), context.effects());
             context.ownership().addPartner(link.getShardId());
             context.ownership().storeClaim(new Claim(move.range().withShardId(links.getLocalShardId()), move.moveId()));
             endMove();

@@ -31,8 +31,9 @@ public sealed interface MoveMessage extends LinkMessage {
     /** Destination to source: the chunks below nextSequence are committed. */
     record Progress(long moveId, long nextSequence) implements MoveMessage {}
 
-    /** Source to destination: the range is yours; let none of these values be lower on your shard. */
-    record Activate(long moveId, long timeMs, long expiryFloorMs, long lastId) implements MoveMessage {}
+    /** Source to destination: the range is yours; let none of your counters be behind these. */
+    record Activate(long moveId, long timeMs, long expiryFloorMs, long lastId, long idOriginMs)
+            implements MoveMessage {}
 
     /** Destination to source: the range is served. */
     record Activated(long moveId) implements MoveMessage {}

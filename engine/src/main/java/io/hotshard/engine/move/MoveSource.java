@@ -93,7 +93,8 @@ final class MoveSource {
                             handoff.moveId(),
                             metadata.observeTimeMs(),
                             metadata.getExpiryFloorMs(),
-                            metadata.allocateLoggedId()));
+                            metadata.allocateLoggedId(),
+                            metadata.getIdOriginMs()));
         }
     }
 

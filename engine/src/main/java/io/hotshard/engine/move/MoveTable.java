@@ -45,6 +45,12 @@ public final class MoveTable {
     /** The last recovery epoch in which {@link RangeRecovery} finished. */
     record Recovered(long recoveryEpoch) {}
 
+    /** The backup that this shard loads or has loaded. See {@link ShardRestore}. */
+    record Restore(long backupId, boolean hasChunks, boolean isFinished) {}
+
+    /** How much this shard has loaded from one shard of that backup. */
+    record LoadedChunks(long chunkCount) {}
+
     /** A record type's index is its row's first key. */
     private static final List<Class<?>> RECORD_TYPES = List.of(
             Ranges.class,
@@ -57,7 +63,9 @@ public final class MoveTable {
             Partners.class,
             Conflicts.class,
             Recovered.class,
-            Unscanned.class);
+            Unscanned.class,
+            Restore.class,
+            LoadedChunks.class);
 
     private final EffectWriter effects;
 
@@ -70,9 +78,13 @@ public final class MoveTable {
     }
 
     <R extends Record> @Nullable R readRecord(Class<R> type, int shardId) {
+        return readRecord(effects.getRows(), type, shardId);
+    }
+
+    static <R extends Record> @Nullable R readRecord(RowStore rows, Class<R> type, int shardId) {
         ByteWriter value = new ByteWriter();
-        int length = effects.getRows()
-                .get(SystemTables.PARTITION_HASH, SystemTables.MOVES, RECORD_TYPES.indexOf(type), shardId, value);
+        int length =
+                rows.get(SystemTables.PARTITION_HASH, SystemTables.MOVES, RECORD_TYPES.indexOf(type), shardId, value);
         return length == RowStore.ABSENT ? null : Codecs.getCodec(type).decode(new ByteReader(value.toByteArray()));
     }
 

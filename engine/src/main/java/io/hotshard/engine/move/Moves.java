@@ -23,6 +23,7 @@ public final class Moves {
     private final ClaimExchange exchange;
     private final ConflictDetector conflicts;
     private final RangeRecovery recovery;
+    private final ShardRestore restore;
     private long nextStepNs;
 
     public Moves(MoveContext context) {
@@ -33,6 +34,11 @@ public final class Moves {
         exchange = new ClaimExchange(context, source, destination);
         conflicts = new ConflictDetector(context, exchange, source, destination);
         recovery = new RangeRecovery(context, exchange, destination, cleaner);
+        restore = new ShardRestore(context, source, destination, cleaner);
+    }
+
+    public ShardRestore getRestore() {
+        return restore;
     }
 
     /** Starts moving range to range.shardId. Returns whether that move is now in progress. */
@@ -120,11 +126,12 @@ public final class Moves {
                 destination.getRange(),
                 !cleaner.isIdle(),
                 recovering,
+                ownership.isRestoring(),
                 recovering ? exchange.getAwaitedShardIds() : List.of(),
                 conflicts.getConflictingShardIds());
     }
 
     private boolean canStartMove() {
-        return !ownership.isRecovering() && !conflicts.hasConflict();
+        return !ownership.isRestoring() && !ownership.isRecovering() && !conflicts.hasConflict();
     }
 }

@@ -6,6 +6,7 @@ import io.hotshard.engine.move.MoveTable.Handoff;
 import io.hotshard.engine.move.MoveTable.Partners;
 import io.hotshard.engine.move.MoveTable.Ranges;
 import io.hotshard.engine.move.MoveTable.Recovered;
+import io.hotshard.engine.move.MoveTable.Restore;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RangeMap;
@@ -23,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * state, so a stale directory causes a redirect and never a wrong answer.
  */
 public final class Ownership {
+    static final ShardRange ALL_HASHES = RangeMap.UNASSIGNED.findRange(0);
+
     private final int shardId;
     private final MoveTable table;
     private final ResultEpochs resultEpochs;
@@ -30,6 +33,7 @@ public final class Ownership {
     private final SortedSet<Integer> partnerShardIds = new TreeSet<>();
     private final long recoveryEpoch;
     private boolean recovering;
+    private boolean restoring;
     private Directory directory;
 
     /** The shards of the claims. */
@@ -55,7 +59,8 @@ public final class Ownership {
         if (partners != null) {
             partnerShardIds.addAll(partners.shardIds());
         }
-        frozenRange = recovering ? RangeMap.UNASSIGNED.findRange(0) : null;
+        restoring = hasUnfinishedRestore();
+        frozenRange = recovering || restoring ? ALL_HASHES : null;
     }
 
     public ResultEpochs getResultEpochs() {
@@ -99,7 +104,7 @@ public final class Ownership {
      * one, to this one again while it is frozen or recovering, or to NO_SHARD if this shard never owned it.
      */
     public ShardRange findRedirect(long partitionHash) {
-        if (recovering) {
+        if (recovering || restoring) {
             // A wider range would overwrite the sender's routes to other shards.
             return new ShardRange(partitionHash, partitionHash, shardId);
         }
@@ -129,8 +134,24 @@ public final class Ownership {
 
     /** Stops serving range for the last step of its move, or with null, resumes. */
     void setFrozenRange(@Nullable ShardRange range) {
-        frozenRange = range;
+        frozenRange = restoring ? ALL_HASHES : range;
         epoch++;
+    }
+
+    /** Returns whether the shard serves nothing, because {@link ShardRestore} has yet to finish. */
+    public boolean isRestoring() {
+        return restoring;
+    }
+
+    /** Stops or resumes serving, after a change of the {@link Restore} record. */
+    void observeRestore() {
+        restoring = hasUnfinishedRestore();
+        setFrozenRange(recovering ? ALL_HASHES : null);
+    }
+
+    private boolean hasUnfinishedRestore() {
+        Restore restore = table.readRecord(Restore.class);
+        return restore != null && !restore.isFinished();
     }
 
     Directory getDirectory() {
@@ -178,7 +199,7 @@ public final class Ownership {
         setFrozenRange(null);
     }
 
-    List<Claim> getClaims() {
+    public List<Claim> getClaims() {
         return claims.getClaims();
     }
 

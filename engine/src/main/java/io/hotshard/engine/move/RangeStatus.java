@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param incoming the range being received, with its source
  * @param cleaning whether rows of ranges that the shard does not own are still being deleted
  * @param recovering whether the shard serves nothing, because it has yet to determine its ranges after a recovery
+ * @param restoring whether the shard serves nothing, because a restore from a backup has begun and not finished
  * @param awaitedShardIds the shards for whose answer the recovery waits
  * @param conflictingShardIds the shards that know of a move that this one has lost; only a recovery clears them
  */
@@ -21,5 +22,6 @@ public record RangeStatus(
         @Nullable ShardRange incoming,
         boolean cleaning,
         boolean recovering,
+        boolean restoring,
         List<Integer> awaitedShardIds,
         List<Integer> conflictingShardIds) {}

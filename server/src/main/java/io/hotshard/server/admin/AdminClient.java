@@ -60,6 +60,11 @@ public final class AdminClient {
         return surveyor.surveyCluster();
     }
 
+    /** Returns a node of the cluster file, or of a cluster state that was fetched before. */
+    public ClusterFile.Node getNode(int nodeId) {
+        return surveyor.getNode(nodeId);
+    }
+
     public NodeStatus getNodeStatus(int nodeId) throws IOException {
         return surveyor.getNodeStatus(nodeId);
     }

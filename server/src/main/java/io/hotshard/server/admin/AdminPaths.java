@@ -14,5 +14,8 @@ public final class AdminPaths {
     public static final String ADOPT_VOTERS = "/v1/admin/adopt-voters";
     public static final String ACCEPT_DATA_LOSS = "/v1/admin/accept-data-loss";
 
+    /** Followed by a shard ID. */
+    public static final String BACKUP = "/v1/admin/backup/";
+
     private AdminPaths() {}
 }

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** A command that writes through picocli's streams, which a test can replace. */
@@ -22,6 +23,10 @@ abstract class BaseCommand implements Callable<Integer> {
 
     final PrintWriter getErrorOutput() {
         return spec.commandLine().getErr();
+    }
+
+    final ParameterException createUsageError(String message) {
+        return new ParameterException(spec.commandLine(), message);
     }
 
     final void printJson(Record value) throws IOException {

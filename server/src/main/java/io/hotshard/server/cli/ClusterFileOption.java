@@ -8,12 +8,16 @@ import picocli.CommandLine.Option;
 /** The option of every command that talks to a running cluster. */
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
 public final class ClusterFileOption {
+    static final String DEFAULT_PATH = "${env:HOTSHARD_CLUSTER}";
+    static final String DESCRIPTION =
+            "The cluster.json of 'local start' or 'init'. Default: the variable HOTSHARD_CLUSTER.";
+
     @Option(
             names = "--cluster",
             paramLabel = "FILE",
             required = true,
-            defaultValue = "${env:HOTSHARD_CLUSTER}",
-            description = "The cluster.json of 'local start' or 'init'. Default: the variable HOTSHARD_CLUSTER.")
+            defaultValue = DEFAULT_PATH,
+            description = DESCRIPTION)
     private Path path;
 
     Path getPath() {

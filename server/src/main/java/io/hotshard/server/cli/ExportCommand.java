@@ -3,9 +3,14 @@ package io.hotshard.server.cli;
 import io.hotshard.api.Table;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.client.HotshardClient;
+import io.hotshard.cluster.backup.Backup;
+import io.hotshard.cluster.backup.Progress;
 import io.hotshard.protocol.json.RecordJson;
+import io.hotshard.server.backup.ParallelTaskRunner;
+import io.hotshard.server.deploy.ApplicationArchive;
 import io.hotshard.server.deploy.TableResolver;
 import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -17,9 +22,11 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-@Command(name = "export", description = "Streams a table as JSON Lines. Requires the admin token.")
+@Command(
+        name = "export",
+        description = "Streams a table as JSON Lines, from a backup or, with the admin token, from a cluster.")
 @SuppressWarnings("NullAway.Init") // picocli injects the fields.
-final class ExportCommand extends ClusterCommand {
+final class ExportCommand extends BaseCommand {
     private static final int BUFFER_BYTES = 64 * 1024;
 
     @Parameters(paramLabel = "TABLE", description = "The table's name.")
@@ -31,17 +38,63 @@ final class ExportCommand extends ClusterCommand {
             description = "The cluster's application. Default: the last deployed jar, or ticketing.")
     private @Nullable Path applicationJar;
 
+    @Option(
+            names = "--cluster",
+            paramLabel = "FILE",
+            defaultValue = ClusterFileOption.DEFAULT_PATH,
+            description = ClusterFileOption.DESCRIPTION)
+    private @Nullable Path clusterPath;
+
+    @Option(
+            names = "--backup",
+            paramLabel = "DIR",
+            description = "Reads this backup instead of a cluster, so that all tables are of one moment.")
+    private @Nullable Path backupDirectory;
+
     @Override
     public Integer call() throws IOException {
-        ClusterFile cluster = readClusterFile();
-        Table<?> table = TableResolver.resolveTable(cluster, tableName, applicationJar);
         // Unlike System.out, this stream reports a full disk or a closed pipe.
         OutputStream output = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), BUFFER_BYTES);
-        try (HotshardClient client = HotshardClient.connect(cluster)) {
-            client.exportTable(table, row -> writeRow(output, row));
+        if (backupDirectory != null) {
+            exportBackup(RestoreCommand.openBackup(backupDirectory, Progress.NONE), output);
+        } else if (clusterPath != null) {
+            exportCluster(ClusterFile.readFile(clusterPath), output);
+        } else {
+            throw createUsageError("Missing required option: '--cluster=FILE' or '--backup=DIR'");
         }
         output.flush();
         return SUCCESS;
+    }
+
+    private void exportCluster(ClusterFile cluster, OutputStream output) throws IOException {
+        Table<?> table = TableResolver.resolveTable(cluster, tableName, applicationJar);
+        try (HotshardClient client = HotshardClient.connect(cluster)) {
+            client.exportTable(table, row -> writeRow(output, row));
+        }
+    }
+
+    /** The shards are read in parallel. Each passes output whole lines, in one call. */
+    private void exportBackup(Backup backup, OutputStream output) throws IOException {
+        Table<?> table = new ApplicationArchive(backup).resolveTable(tableName, applicationJar);
+        new ParallelTaskRunner().runTasks(backup.getManifest().shards(), shard -> {
+            ByteArrayOutputStream lines = new ByteArrayOutputStream();
+            backup.exportShard(shard, table, row -> {
+                writeRow(lines, row);
+                if (lines.size() >= BUFFER_BYTES) {
+                    moveLines(lines, output);
+                }
+            });
+            moveLines(lines, output);
+        });
+    }
+
+    private synchronized void moveLines(ByteArrayOutputStream lines, OutputStream output) {
+        try {
+            lines.writeTo(output);
+            lines.reset();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static void writeRow(OutputStream output, Record row) {

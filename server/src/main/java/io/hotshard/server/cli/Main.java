@@ -33,6 +33,8 @@ public final class Main {
             LocateCommand.class,
             CallCommand.class,
             ExportCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             DeployCommand.class,
             IsolateCommand.class,
             AddNodeCommand.class,

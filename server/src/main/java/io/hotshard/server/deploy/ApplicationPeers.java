@@ -67,7 +67,11 @@ final class ApplicationPeers {
     }
 
     void announceVersions(VersionHistory history) throws IOException {
-        postToSample(ApplicationRoutes.ANNOUNCEMENT_PATH, history.encodeJson());
+        postToSample(SAMPLE_SIZE, ApplicationRoutes.ANNOUNCEMENT_PATH, history.encodeJson());
+    }
+
+    void announceVersionsToAll(VersionHistory history) throws IOException {
+        postToSample(Integer.MAX_VALUE, ApplicationRoutes.ANNOUNCEMENT_PATH, history.encodeJson());
     }
 
     byte[] fetchPart(String digest) throws IOException {
@@ -75,21 +79,27 @@ final class ApplicationPeers {
     }
 
     void uploadPart(byte[] part) throws IOException {
-        postToSample(ApplicationRoutes.UPLOAD_PATH, part);
+        postToSample(SAMPLE_SIZE, ApplicationRoutes.UPLOAD_PATH, part);
     }
 
-    private void postToSample(String path, byte[] body) throws IOException {
-        askSample(node -> http.sendPost(node, path, Map.of(), ApplicationRoutes.PART_CONTENT_TYPE, body)
-                .requireOk());
+    private void postToSample(int sampleSize, String path, byte[] body) throws IOException {
+        askSample(
+                sampleSize,
+                node -> http.sendPost(node, path, Map.of(), ApplicationRoutes.PART_CONTENT_TYPE, body)
+                        .requireOk());
+    }
+
+    private <T> List<T> askSample(Request<T> request) throws IOException {
+        return askSample(SAMPLE_SIZE, request);
     }
 
     /** Asks some nodes at once, and returns the answers, of which there is at least one. */
-    private <T> List<T> askSample(Request<T> request) throws IOException {
+    private <T> List<T> askSample(int sampleSize, Request<T> request) throws IOException {
         Queue<T> answers = new ConcurrentLinkedQueue<>();
         Queue<IOException> failures = new ConcurrentLinkedQueue<>();
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             shuffleNodes().stream()
-                    .limit(SAMPLE_SIZE)
+                    .limit(sampleSize)
                     .forEach(node -> executor.execute(() -> {
                         try {
                             answers.add(request.sendTo(node));

@@ -54,8 +54,18 @@ public final class Deployer {
         if (!history.contains(schema)) {
             history.add(schema);
         }
+        return switchRelease(deployment, uploadContent(jar), history, history.indexOf(schema));
+    }
+
+    /** Deploys an uploaded jar without any check, and replaces the schema history. The cluster must have no data. */
+    void installJar(Blob jar, List<Schema> history, int schemaIndex) throws IOException {
+        switchRelease(fetchDeployment(), jar, history, schemaIndex);
+    }
+
+    private long switchRelease(Deployment deployment, Blob jar, List<Schema> history, int schemaIndex)
+            throws IOException {
         Blob newHistory = uploadContent(Deployment.MAPPER.writeValueAsBytes(new SchemaHistory(history)));
-        Release release = new Release(deployment.staged().version() + 1, uploadContent(jar), history.indexOf(schema));
+        Release release = new Release(deployment.staged().version() + 1, jar, schemaIndex);
         deployment = runStep("Staging version " + release.version(), deployment.stageRelease(release));
         deployment = runStep("Switching the shards", deployment.switchEngines(newHistory));
         runStep("Switching the HTTP front ends", deployment.switchFrontEnds());

@@ -22,17 +22,26 @@ public final class TableResolver {
             throws IOException {
         ApplicationPeers nodes = new ApplicationPeers(cluster);
         Deployment deployment = nodes.fetchDeployment();
-        List<TableSchema> clusterTables = nodes.fetchSchemaHistory(deployment).stream()
-                .flatMap(schema -> schema.tables().stream())
-                .toList();
+        return resolveTable(
+                nodes.fetchSchemaHistory(deployment), deployment.engines().jar(), nodes::fetchPart, tableName, jarFile);
+    }
+
+    static Table<?> resolveTable(
+            List<Schema> schemas,
+            @Nullable Blob deployedJar,
+            Blob.PartReader parts,
+            String tableName,
+            @Nullable Path jarFile)
+            throws IOException {
+        List<TableSchema> clusterTables =
+                schemas.stream().flatMap(schema -> schema.tables().stream()).toList();
         List<String> tableNames =
                 clusterTables.stream().map(TableSchema::name).distinct().toList();
         if (!tableNames.contains(tableName)) {
             throw new ConfigurationException("table '" + tableName + "' is not one of " + tableNames);
         }
-        Blob deployedJar = deployment.engines().jar();
         LoadedApplication application = jarFile == null && deployedJar != null
-                ? LoadedApplication.loadJar(deployedJar.readContent(nodes::fetchPart), 0)
+                ? LoadedApplication.loadJar(deployedJar.readContent(parts), 0)
                 : LoadedApplication.loadFile(jarFile);
         Table<?> table = application.catalog().findTable(tableName);
         if (table == null || !clusterTables.contains(Schema.describeTable(table))) {

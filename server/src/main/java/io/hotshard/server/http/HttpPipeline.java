@@ -1,5 +1,7 @@
 package io.hotshard.server.http;
 
+import io.hotshard.api.Limits;
+import io.hotshard.server.admin.AdminPaths;
 import io.netty.channel.ChannelPipeline;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
@@ -8,6 +10,9 @@ import java.time.Duration;
 /** Serves a router on HTTP/1.1 connections. */
 public final class HttpPipeline {
     static final int MAX_BODY_BYTES = 1024 * 1024;
+    /** A chunk of a restore can end in a request result of the largest size. */
+    private static final int MAX_RESTORE_BODY_BYTES = MAX_BODY_BYTES + Limits.MAX_RESULT_BYTES;
+
     /** The time that a peer has to send a complete request, or to read a response. */
     static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);
     /** The shorter time for the first request, so that silent peers do not use up the connection limit. */
@@ -24,7 +29,8 @@ public final class HttpPipeline {
                 new HttpResponseEncoder(),
                 new RequestValidator(),
                 new BodyLimiter(router),
-                new RequestAggregator(),
+                new RequestAggregator(AdminPaths.BACKUP, MAX_RESTORE_BODY_BYTES),
+                new RequestAggregator("", MAX_BODY_BYTES),
                 new HttpConnectionHandler(router));
     }
 }

@@ -6,6 +6,7 @@ import io.netty.handler.codec.DecoderResult;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpMessage;
+import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpUtil;
@@ -22,8 +23,17 @@ final class RequestAggregator extends HttpObjectAggregator {
         CONTINUE
     }
 
-    RequestAggregator() {
-        super(HttpPipeline.MAX_BODY_BYTES);
+    private final String uriPrefix;
+
+    /** It passes on the requests whose URI does not start with uriPrefix. */
+    RequestAggregator(String uriPrefix, int maxBodyBytes) {
+        super(maxBodyBytes);
+        this.uriPrefix = uriPrefix;
+    }
+
+    @Override
+    protected boolean isStartMessage(HttpObject message) {
+        return message instanceof HttpRequest request && request.uri().startsWith(uriPrefix);
     }
 
     @Override
@@ -39,7 +49,7 @@ final class RequestAggregator extends HttpObjectAggregator {
         HttpRequest head = (HttpRequest) oversized;
         FullHttpRequest failedRequest = new DefaultFullHttpRequest(head.protocolVersion(), head.method(), head.uri());
         failedRequest.setDecoderResult(DecoderResult.failure(new TooLongHttpContentException(
-                "the request body exceeds the limit of " + HttpPipeline.MAX_BODY_BYTES + " bytes")));
+                "the request body exceeds the limit of " + maxContentLength() + " bytes")));
         context.fireChannelRead(failedRequest);
     }
 }

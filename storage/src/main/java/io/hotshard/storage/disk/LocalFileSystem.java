@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileAttribute;
@@ -24,9 +25,20 @@ public final class LocalFileSystem implements FileSystem {
             PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------"));
 
     private final Path directory;
+    private final Set<OpenOption> openOptions;
 
     public LocalFileSystem(Path directory) {
+        this(directory, Set.of(READ, WRITE));
+    }
+
+    private LocalFileSystem(Path directory, Set<OpenOption> openOptions) {
         this.directory = directory;
+        this.openOptions = openOptions;
+    }
+
+    /** Returns a file system whose {@link #openFile} needs no write permission. */
+    public static LocalFileSystem openForReading(Path directory) {
+        return new LocalFileSystem(directory, Set.of(READ));
     }
 
     @Override
@@ -45,7 +57,7 @@ public final class LocalFileSystem implements FileSystem {
     @Override
     public OpenFile openFile(String name) throws IOException {
         Path path = directory.resolve(name);
-        return new LocalFile(path, FileChannel.open(path, READ, WRITE));
+        return new LocalFile(path, FileChannel.open(path, openOptions));
     }
 
     @Override

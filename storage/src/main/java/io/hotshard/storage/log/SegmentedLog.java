@@ -47,6 +47,8 @@ public final class SegmentedLog implements Log, AutoCloseable {
     /** The cache holds exactly the entries after this index. */
     private long evictedIndex;
 
+    private long maxCompactionIndex = Long.MAX_VALUE;
+
     private List<Write> queuedWrites = new ArrayList<>();
     private List<Runnable> queuedCallbacks = new ArrayList<>();
     private long queuedBytes;
@@ -233,11 +235,17 @@ public final class SegmentedLog implements Log, AutoCloseable {
 
     @Override
     public void compactPrefix(long entryIndex) {
-        List<Segment> removed = index.removeSegmentsThrough(Math.min(entryIndex, durableIndex));
+        List<Segment> removed =
+                index.removeSegmentsThrough(Math.min(entryIndex, Math.min(durableIndex, maxCompactionIndex)));
         if (!removed.isEmpty()) {
             releaseCache(getStartPosition().index());
             retireSegments(removed);
         }
+    }
+
+    /** Keeps {@link #compactPrefix} from removing the entries after entryIndex, until the next call. */
+    public void retainEntriesAfter(long entryIndex) {
+        maxCompactionIndex = entryIndex;
     }
 
     /** Deletes the compacted segments that are kept for reuse, except those for the next two segments. */

@@ -2,16 +2,23 @@ package io.hotshard.testkit.listappend;
 
 import io.hotshard.api.Application;
 import io.hotshard.api.Result;
+import io.hotshard.api.Table;
+import io.hotshard.testkit.BackupContent;
 import io.hotshard.testkit.CallOutcome;
 import io.hotshard.testkit.Requests;
 import io.hotshard.testkit.Workload;
 import io.hotshard.testkit.history.Attempt;
 import io.hotshard.testkit.history.Attempt.Status;
+import io.hotshard.testkit.history.CutChecker;
 import io.hotshard.testkit.history.HistoryChecker;
+import io.hotshard.testkit.history.ListKey;
 import io.hotshard.testkit.history.Transaction;
+import io.hotshard.testkit.listappend.ListAppendApplication.ListRow;
 import io.hotshard.testkit.listappend.ListAppendApplication.Observations;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
 
@@ -51,6 +58,27 @@ public final class ListAppendWorkload implements Workload {
         }
         List<String> violations = new ArrayList<>(HistoryChecker.findViolations(history));
         violations.addAll(HistoryChecker.findLostScheduledCalls(history));
+        requireNoViolations(violations);
+    }
+
+    @Override
+    public boolean checksBackups() {
+        return true;
+    }
+
+    @Override
+    public void checkBackup(BackupContent content) {
+        Map<ListKey, List<Long>> lists = new LinkedHashMap<>();
+        for (Table<ListRow> table : List.of(ListAppendApplication.LENDABLE_LISTS, ListAppendApplication.HOME_LISTS)) {
+            for (ListRow row : content.tables().exportTable(table)) {
+                ListKey list = new ListKey(table.isLendable(), row.partitionId(), row.key());
+                lists.computeIfAbsent(list, _ -> new ArrayList<>()).addAll(row.elements());
+            }
+        }
+        requireNoViolations(CutChecker.findViolations(history, lists, content.startNs(), content.isRestored()));
+    }
+
+    private static void requireNoViolations(List<String> violations) {
         if (!violations.isEmpty()) {
             throw new AssertionError(violations.size() + " violations; the first: " + violations.getFirst());
         }

@@ -1,0 +1,73 @@
+package io.hotshard.cluster.backup;
+
+import io.hotshard.api.codec.Codecs;
+import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.api.codec.UnsupportedFormatException;
+import io.hotshard.engine.batch.ShardCounters;
+import io.hotshard.protocol.ShardRange;
+import io.hotshard.storage.disk.FileSystem;
+import io.hotshard.storage.files.DamagedFileException;
+import io.hotshard.storage.files.FileAppender;
+import io.hotshard.storage.files.FileDigest;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Describes a complete backup. It is written last, so a directory without one holds no backup.
+ *
+ * @param owners the shard whose files hold each range; its effects on other ranges are void
+ * @param attachments files that the backup only stores
+ */
+public record BackupManifest(
+        long backupId,
+        ShardCounters counters,
+        List<ShardRange> owners,
+        List<ShardFiles> shards,
+        List<FileEntry> attachments) {
+    private static final String FILE_NAME = "manifest";
+    private static final String TEMPORARY_FILE_NAME = "manifest.tmp";
+    private static final int MAX_BYTES = 64 << 20;
+
+    /** One file of the backup's directory. */
+    public record FileEntry(String name, FileDigest digest) {}
+
+    /** Two {@link BatchFile}s: a fuzzy scan, and the changes that bring it to the cut. */
+    public record ShardFiles(int shardId, FileEntry scan, FileEntry changes) {}
+
+    static BackupManifest readFile(FileSystem files) throws IOException {
+        if (!files.listFiles().contains(FILE_NAME)) {
+            throw new IOException(files + " holds no backup or an incomplete one: it lacks file=" + FILE_NAME);
+        }
+        try (FileSystem.OpenFile file = files.openFile(FILE_NAME)) {
+            byte[] bytes = new byte[(int) Math.min(file.getSize(), MAX_BYTES)];
+            file.read(0, ByteBuffer.wrap(bytes));
+            return Envelope.decodeValue(Codecs.getCodec(BackupManifest.class), bytes, "the backup's manifest");
+        } catch (UnsupportedFormatException e) {
+            throw e;
+        } catch (MalformedDataException e) {
+            throw new DamagedFileException(FILE_NAME, String.valueOf(e.getMessage()));
+        }
+    }
+
+    public List<FileEntry> listFiles() {
+        return Stream.concat(
+                        shards.stream().flatMap(shard -> Stream.of(shard.scan(), shard.changes())),
+                        attachments.stream())
+                .toList();
+    }
+
+    public long getSizeBytes() {
+        return listFiles().stream().mapToLong(file -> file.digest().sizeBytes()).sum();
+    }
+
+    /** Completes the backup durably and atomically. The content of the other files must be synced. */
+    void publishFile(FileSystem files) throws IOException {
+        byte[] bytes = Envelope.encodeValue(Codecs.getCodec(BackupManifest.class), this);
+        new FileAppender(TEMPORARY_FILE_NAME).append(files, bytes, bytes.length);
+        files.syncDirectory();
+        files.renameFile(TEMPORARY_FILE_NAME, FILE_NAME);
+        files.syncDirectory();
+    }
+}

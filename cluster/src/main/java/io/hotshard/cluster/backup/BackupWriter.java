@@ -1,0 +1,169 @@
+package io.hotshard.cluster.backup;
+
+import io.hotshard.cluster.backup.BackupManifest.FileEntry;
+import io.hotshard.cluster.backup.BackupManifest.ShardFiles;
+import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.Frames;
+import io.hotshard.storage.disk.FileSystem;
+import io.hotshard.storage.files.FileAppender;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.ToLongFunction;
+
+/**
+ * Writes one backup of a running cluster. It copies all shards in rounds, and makes the {@link Cut} once all are scanned.
+ * The cut comes last, so a replica that fails costs only the copy of its own shard.
+ */
+public final class BackupWriter implements AutoCloseable {
+    /** Each copy follows its shard's log once per round, so that the replica can compact it. */
+    private static final long ROUND_NS = 1_000_000_000;
+    /** Above this rate of changes the cluster is busy, and scans are paced. A checkpoint has the same threshold. */
+    private static final long MAX_QUIET_BYTES_PER_SECOND = 1_000_000;
+    /** Ends a backup that is too slow for the cluster's writes, whose copies would fail for ever. */
+    private static final int MAX_COPIES_PER_SHARD = 10;
+
+    private final BackupEnvironment environment;
+    private final FileSystem files;
+    private final long backupId;
+    private final BackupOptions options;
+    private final Progress progress;
+    private final ShardClient client;
+    private final SourceSelector sources;
+    private final Map<Integer, ShardCopy> copiesByShardId = new ConcurrentSkipListMap<>();
+    private final Map<Integer, Integer> copyCountsByShardId = new ConcurrentHashMap<>();
+    private final AtomicLong lastSessionId;
+    private final Cut cut;
+    private boolean isPaced = true;
+
+    /** files must be empty, and backupId random. */
+    public BackupWriter(
+            BackupEnvironment environment, FileSystem files, long backupId, BackupOptions options, Progress progress)
+            throws IOException {
+        this.environment = environment;
+        this.files = files;
+        this.backupId = backupId;
+        this.options = options;
+        this.progress = progress;
+        this.client = new ShardClient(environment, options.timeoutNs());
+        this.sources = new SourceSelector(client);
+        this.lastSessionId = new AtomicLong(backupId);
+        this.cut = new Cut(environment, client, copiesByShardId.values());
+    }
+
+    /** Returns once the cut is made. It includes every transaction that was acknowledged before this call. */
+    public void copyShards() throws IOException {
+        Set<Integer> shardIds = new TreeSet<>();
+        client.getDirectory().getRangeMap().getRanges().forEach(range -> shardIds.add(range.shardId()));
+        while (true) {
+            runRound(shardIds);
+            if (copiesByShardId.values().stream().allMatch(BackupWriter::isReadyForCut) && cut.advanceCopies()) {
+                if (!shardIds.addAll(cut.getRequiredShardIds().stream()
+                        .filter(shardId -> !isAbandoned(shardId))
+                        .toList())) {
+                    return;
+                }
+            }
+        }
+    }
+
+    /** Writes the remaining files, reads all of them back, and then publishes the manifest. */
+    public BackupManifest finishBackup(Map<String, byte[]> attachmentsByName) throws IOException {
+        cut.settleLoans();
+        List<ShardFiles> shards = new ArrayList<>();
+        for (ShardCopy copy : copiesByShardId.values()) {
+            shards.add(copy.getImage().finishFiles());
+        }
+        List<FileEntry> attachments = new ArrayList<>();
+        for (Map.Entry<String, byte[]> attachment : attachmentsByName.entrySet()) {
+            FileAppender appender = new FileAppender(attachment.getKey());
+            appender.append(files, attachment.getValue(), attachment.getValue().length);
+            attachments.add(new FileEntry(attachment.getKey(), appender.getDigest()));
+        }
+        BackupManifest manifest =
+                new BackupManifest(backupId, cut.mergeCounters(), cut.findOwners(), shards, attachments);
+        new Backup(files, manifest).verifyFiles(environment, progress);
+        manifest.publishFile(files);
+        return manifest;
+    }
+
+    @Override
+    public void close() throws IOException {
+        copiesByShardId.values().forEach(copy -> copy.getImage().close());
+        environment.runTasks(copiesByShardId.values(), ShardCopy::closeSession);
+    }
+
+    private void runRound(Set<Integer> shardIds) throws IOException {
+        long startNs = environment.getMonotonicNs();
+        AtomicLong changeBytes = new AtomicLong();
+        environment.runTasks(shardIds, shardId -> {
+            ShardCopy copy = getOrStartCopy(shardId);
+            continueScan(copy);
+            changeBytes.addAndGet(copy.copyCommittedLog());
+        });
+        isPaced = changeBytes.get() * 1e9
+                > (double) MAX_QUIET_BYTES_PER_SECOND * (environment.getMonotonicNs() - startNs);
+        progress.reportProgress(
+                Progress.Step.COPYING,
+                sumOverCopies(copy -> copy.getImage().getSizeBytes()),
+                (double) sumOverCopies(ShardCopy::getScannedRowCount)
+                        / Math.max(1, sumOverCopies(ShardCopy::getExpectedRowCount)));
+    }
+
+    private ShardCopy getOrStartCopy(int shardId) throws IOException {
+        ShardCopy previous = copiesByShardId.get(shardId);
+        if (previous != null && previous.getFailure() == null) {
+            return previous;
+        }
+        if (copyCountsByShardId.merge(shardId, 1, Integer::sum) > MAX_COPIES_PER_SHARD && previous != null) {
+            throw new IOException(MAX_COPIES_PER_SHARD + " copies of shardId=" + shardId + " have failed; the last: "
+                    + previous.getFailure());
+        }
+        ShardCopy copy = client.retryUntilTimeout("shardId=" + shardId, () -> {
+            int nodeId = sources.selectSource(shardId, previous == null ? Frames.NO_NODE : previous.getNodeId());
+            return new ShardCopy(
+                    environment, client, files, shardId, nodeId, lastSessionId.incrementAndGet(), options.chunkBytes());
+        });
+        copiesByShardId.put(shardId, copy);
+        if (previous != null) {
+            previous.getImage().close();
+        }
+        return copy;
+    }
+
+    private void continueScan(ShardCopy copy) throws IOException {
+        long endNs = environment.getMonotonicNs() + ROUND_NS;
+        while (copy.isScanning() && environment.getMonotonicNs() < endNs) {
+            long startNs = environment.getMonotonicNs();
+            int byteCount = copy.copyScanChunk();
+            if (isPaced) {
+                long resumeNs = startNs + sources.computePacedDurationNs(copy.getNodeId(), byteCount);
+                environment.sleepFor(Math.max(0, resumeNs - environment.getMonotonicNs()));
+            }
+        }
+        if (!copy.isScanning()) {
+            sources.endScan(copy.getShardId());
+        }
+    }
+
+    /** A shard whose founding was abandoned can have exchanged probes, but has never owned a range. */
+    private boolean isAbandoned(int shardId) {
+        Directory directory = client.getDirectory();
+        return shardId < directory.getShardCount()
+                && directory.getReplicaNodeIds(shardId).isEmpty();
+    }
+
+    private long sumOverCopies(ToLongFunction<ShardCopy> figure) {
+        return copiesByShardId.values().stream().mapToLong(figure).sum();
+    }
+
+    private static boolean isReadyForCut(ShardCopy copy) {
+        return copy.getFailure() == null && copy.getImage().isScanned();
+    }
+}

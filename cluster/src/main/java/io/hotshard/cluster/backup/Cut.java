@@ -1,0 +1,119 @@
+package io.hotshard.cluster.backup;
+
+import io.hotshard.cluster.backup.BackupMessage.Barrier;
+import io.hotshard.cluster.backup.BackupMessage.GetBarrier;
+import io.hotshard.engine.batch.ShardCounters;
+import io.hotshard.engine.batch.ShardMetadata;
+import io.hotshard.engine.history.Histories;
+import io.hotshard.engine.history.HistoryPosition;
+import io.hotshard.engine.move.CutOwnership;
+import io.hotshard.protocol.ShardRange;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BinaryOperator;
+
+/**
+ * Advances scanned copies to a consistent cut: a prefix of each shard's log, such that each includes the positions on
+ * which the others depend. The shards log those dependencies anyway, so they take no part. See journal/backup.md.
+ *
+ * <p>A dependency had committed before its dependent entry was written. So no copy advances past the moment of the last
+ * barrier, and the search ends however busy the shards are.
+ */
+final class Cut {
+    private static final Comparator<HistoryPosition> POSITION_ORDER =
+            Comparator.comparingLong(HistoryPosition::term).thenComparingLong(HistoryPosition::lastId);
+
+    private final BackupEnvironment environment;
+    private final ShardClient client;
+    private final Collection<ShardCopy> copies;
+    private final Map<Integer, Barrier> barriersByShardId = new ConcurrentHashMap<>();
+    private Map<Integer, HistoryPosition> dependenciesByShardId = Map.of();
+
+    Cut(BackupEnvironment environment, ShardClient client, Collection<ShardCopy> copies) {
+        this.environment = environment;
+        this.client = client;
+        this.copies = copies;
+    }
+
+    /** Returns false if a copy has failed. Otherwise, the cut is consistent if it has {@link #getRequiredShardIds}. */
+    boolean advanceCopies() throws IOException {
+        environment.runTasks(
+                copies,
+                copy -> barriersByShardId.put(
+                        copy.getShardId(), client.askLeader(copy.getShardId(), new GetBarrier(), Barrier.class)));
+        environment.runTasks(
+                copies,
+                copy -> copy.copyLogUntil(
+                        () -> copy.getImage().getIndex() >= getBarrier(copy).commitIndex()));
+        while (copies.stream().allMatch(copy -> copy.getFailure() == null)) {
+            dependenciesByShardId = collectDependencies();
+            if (copies.stream().allMatch(this::includesDependency)) {
+                return true;
+            }
+            environment.runTasks(copies, copy -> copy.copyLogUntil(() -> includesDependency(copy)));
+        }
+        return false;
+    }
+
+    /** Returns the shards on which the copies depend. Any of them can have borrowed rows or received a range. */
+    Set<Integer> getRequiredShardIds() {
+        return dependenciesByShardId.keySet();
+    }
+
+    void settleLoans() throws IOException {
+        for (ShardCopy owner : copies) {
+            for (ShardCopy borrower : copies) {
+                owner.getImage().settleLoans(borrower.getImage());
+            }
+        }
+    }
+
+    List<ShardRange> findOwners() throws IOException {
+        CutOwnership ownership = new CutOwnership();
+        for (ShardCopy copy : copies) {
+            ownership.addClaims(getBarrier(copy).claims());
+            ownership.addStoredClaims(copy.getImage().getSystemRows());
+        }
+        List<ShardRange> ranges = ownership.createRangeMap().getRanges();
+        for (ShardRange range : ranges) {
+            if (!barriersByShardId.containsKey(range.shardId())) {
+                throw new IOException("no shard of the backup owns " + range + "; see 'hotshard status'");
+            }
+        }
+        return ranges;
+    }
+
+    ShardCounters mergeCounters() {
+        return copies.stream()
+                .map(copy -> ShardMetadata.readCounters(
+                        copy.getImage().getSystemRows(), getBarrier(copy).idOriginMs()))
+                .reduce(ShardCounters::mergeWith)
+                .orElseThrow();
+    }
+
+    private Map<Integer, HistoryPosition> collectDependencies() {
+        Map<Integer, HistoryPosition> latest = new TreeMap<>();
+        for (ShardCopy copy : copies) {
+            Histories.readDependencies(copy.getImage().getSystemRows())
+                    .forEach((shardId, position) ->
+                            latest.merge(shardId, position, BinaryOperator.maxBy(POSITION_ORDER)));
+        }
+        return latest;
+    }
+
+    private boolean includesDependency(ShardCopy copy) {
+        return copy.getImage()
+                .includesPosition(dependenciesByShardId.getOrDefault(copy.getShardId(), HistoryPosition.NONE));
+    }
+
+    private Barrier getBarrier(ShardCopy copy) {
+        return Objects.requireNonNull(barriersByShardId.get(copy.getShardId()));
+    }
+}

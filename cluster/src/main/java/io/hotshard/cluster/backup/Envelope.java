@@ -1,0 +1,44 @@
+package io.hotshard.cluster.backup;
+
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.Codec;
+import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.api.codec.UnsupportedFormatException;
+import io.hotshard.storage.files.BlockChecksum;
+
+/**
+ * The encoding of a backup's manifest and messages.
+ *
+ * <pre>
+ * checksum:4 version:4 value                 the checksum is the CRC32C of all later bytes
+ * </pre>
+ */
+final class Envelope {
+    /** Also the version of {@link BatchFile}, and of the way in which {@link RestoreStream} divides it into chunks. */
+    private static final int VERSION = 1;
+
+    private Envelope() {}
+
+    static <T> byte[] encodeValue(Codec<T> codec, T value) {
+        ByteWriter writer = new ByteWriter();
+        int checksumOffset = writer.reserveBytes(Integer.BYTES);
+        writer.writeInt(VERSION);
+        codec.encode(value, writer);
+        writer.setInt(checksumOffset, computeChecksum(writer.getArray(), writer.getLength()));
+        return writer.toByteArray();
+    }
+
+    static <T> T decodeValue(Codec<T> codec, byte[] bytes, String dataName) {
+        ByteReader reader = new ByteReader(bytes);
+        if (bytes.length < 2 * Integer.BYTES || reader.readInt() != computeChecksum(bytes, bytes.length)) {
+            throw new MalformedDataException("checksum mismatch in " + dataName + " of sizeBytes=" + bytes.length);
+        }
+        UnsupportedFormatException.checkVersion(dataName, reader.readInt(), VERSION, VERSION);
+        return codec.decode(reader);
+    }
+
+    private static int computeChecksum(byte[] bytes, int length) {
+        return BlockChecksum.compute(0, bytes, Integer.BYTES, length - Integer.BYTES);
+    }
+}

@@ -1,0 +1,104 @@
+package io.hotshard.cluster.backup;
+
+import io.hotshard.cluster.backup.BackupMessage.Barrier;
+import io.hotshard.cluster.backup.BackupMessage.BeginRestore;
+import io.hotshard.cluster.backup.BackupMessage.CancelRestore;
+import io.hotshard.cluster.backup.BackupMessage.FinishRestore;
+import io.hotshard.cluster.backup.BackupMessage.GetBarrier;
+import io.hotshard.cluster.backup.BackupMessage.GetRestoreStatus;
+import io.hotshard.cluster.backup.BackupMessage.LeaderRequest;
+import io.hotshard.cluster.backup.BackupMessage.LoadChunk;
+import io.hotshard.cluster.backup.BackupMessage.Refusal;
+import io.hotshard.cluster.backup.BackupMessage.RestoreReply;
+import io.hotshard.engine.LeaderAccess;
+import io.hotshard.engine.ShardEngine;
+import io.hotshard.engine.context.WriteLimits;
+import io.hotshard.engine.move.RangeStatus;
+import io.hotshard.engine.move.RestoreStatus;
+import io.hotshard.engine.move.ShardRestore;
+import java.util.ArrayDeque;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Executes each {@link LeaderRequest}, and withholds its reply until the state that it reflects has committed. */
+final class LeaderRequests {
+    private final ShardEngine engine;
+    private final WriteLimits limits;
+    /** In the order of their commits. */
+    private final ArrayDeque<Consumer<BackupMessage>> uncommittedRequests = new ArrayDeque<>();
+
+    LeaderRequests(ShardEngine engine, WriteLimits limits) {
+        this.engine = engine;
+        this.limits = limits;
+    }
+
+    void handleRequest(LeaderRequest request, Consumer<BackupMessage> onReply) {
+        LeaderAccess leader = engine.openLeaderAccess();
+        if (leader == null) {
+            onReply.accept(new Refusal(engine.isServing() ? "the leader is busy" : "the replica does not lead"));
+            return;
+        }
+        String refusal = executeRequest(request, leader.restore());
+        if (refusal != null) {
+            onReply.accept(new Refusal(refusal));
+            return;
+        }
+        RestoreStatus status =
+                request instanceof GetBarrier ? null : leader.restore().getStatus();
+        uncommittedRequests.add(onReply);
+        leader.afterCommit()
+                .accept(() -> uncommittedRequests
+                        .removeFirst()
+                        .accept(
+                                status == null
+                                        ? new Barrier(
+                                                engine.getReplica().getCommitIndex(),
+                                                leader.claims(),
+                                                leader.idOriginMs())
+                                        : new RestoreReply(status)));
+    }
+
+    void refuseUncommittedRequests() {
+        uncommittedRequests.forEach(onReply -> onReply.accept(new Refusal("the leader has stepped down")));
+        uncommittedRequests.clear();
+    }
+
+    /** Returns why request is refused, or null. */
+    private @Nullable String executeRequest(LeaderRequest request, ShardRestore restore) {
+        switch (request) {
+            case GetBarrier _ -> {
+                return findInconsistency();
+            }
+            case LoadChunk chunk -> {
+                return loadChunk(chunk, restore);
+            }
+            case GetRestoreStatus _ -> {}
+            case BeginRestore begin -> restore.beginRestore(begin.backupId());
+            case CancelRestore cancel -> restore.cancelRestore(cancel.backupId());
+            case FinishRestore finish -> restore.finishRestore(finish.backupId(), finish.counters());
+        }
+        return null;
+    }
+
+    /** Returns why no consistent cut can include this shard now, or null. */
+    private @Nullable String findInconsistency() {
+        RangeStatus ranges = Objects.requireNonNull(engine.getRangeStatus());
+        if (ranges.restoring()) {
+            return "the shard's restore has not finished";
+        }
+        boolean hasLostHistory = ranges.recovering()
+                || !ranges.conflictingShardIds().isEmpty()
+                || !engine.getHistoryStatus().conflictingShardIds().isEmpty();
+        return hasLostHistory ? "the shard has lost history, and its recovery has not finished" : null;
+    }
+
+    private @Nullable String loadChunk(LoadChunk chunk, ShardRestore restore) {
+        String refusal = limits.getLogRefusal() != null ? limits.getLogRefusal() : limits.getGrowthRefusal();
+        if (refusal == null
+                && !restore.loadChunk(chunk.backupId(), chunk.sourceShardId(), chunk.sequence(), chunk.batch())) {
+            return "the shard is not loading this backup, or lacks the chunks before sequence=" + chunk.sequence();
+        }
+        return refusal;
+    }
+}

@@ -1,0 +1,88 @@
+package io.hotshard.cluster.backup;
+
+import io.hotshard.cluster.backup.BackupManifest.FileEntry;
+import io.hotshard.cluster.backup.BackupManifest.ShardFiles;
+import io.hotshard.cluster.backup.BackupMessage.LoadChunk;
+import io.hotshard.cluster.backup.BackupMessage.RestoreReply;
+import io.hotshard.engine.batch.BatchFormat;
+import io.hotshard.engine.batch.EffectSink;
+import io.hotshard.protocol.RangeMap;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
+import org.agrona.collections.Int2ObjectHashMap;
+
+/**
+ * Sends one shard of a backup to the shards that own its partitions now. The chunks depend only on the files and the
+ * ranges, so a repeated restore sends the same ones, and the shards skip those that they have.
+ */
+final class RestoreStream {
+    private record Chunk(int shardId, LoadChunk request) {}
+
+    /** The effects for one shard that are not yet in a chunk. */
+    private final class Destination {
+        final int shardId;
+        final BatchFormat effects = new BatchFormat();
+        long nextSequence;
+
+        Destination(int shardId) {
+            this.shardId = shardId;
+        }
+
+        void closeChunk() {
+            long backupId = backup.getManifest().backupId();
+            unsentChunks.add(
+                    new Chunk(shardId, new LoadChunk(backupId, source.shardId(), nextSequence++, effects.takeBatch())));
+        }
+    }
+
+    private final ShardClient client;
+    private final Backup backup;
+    private final ShardFiles source;
+    private final RangeMap newOwners;
+    private final int chunkBytes;
+    private final Int2ObjectHashMap<Destination> destinationsByShardId = new Int2ObjectHashMap<>();
+    private final IntFunction<Destination> destinationFactory = Destination::new;
+    private final ArrayDeque<Chunk> unsentChunks = new ArrayDeque<>();
+
+    RestoreStream(ShardClient client, Backup backup, ShardFiles source, RangeMap newOwners, int chunkBytes) {
+        this.client = client;
+        this.backup = backup;
+        this.source = source;
+        this.newOwners = newOwners;
+        this.chunkBytes = chunkBytes;
+    }
+
+    /** Returns once all chunks have committed. counter receives the bytes that have been handled. */
+    void loadShard(LongConsumer counter) throws IOException {
+        EffectRouter router =
+                (partitionHash, _) -> backup.isOwner(source, partitionHash) ? openChunk(partitionHash) : null;
+        for (FileEntry file : List.of(source.scan(), source.changes())) {
+            backup.readBatches(file, batch -> {
+                BatchFormat.applyBatch(batch, router);
+                sendChunks();
+                counter.accept(batch.length);
+            });
+        }
+        destinationsByShardId.values().forEach(Destination::closeChunk);
+        sendChunks();
+    }
+
+    private EffectSink openChunk(long partitionHash) {
+        Destination destination =
+                destinationsByShardId.computeIfAbsent(newOwners.findShardId(partitionHash), destinationFactory);
+        if (destination.effects.getLength() >= chunkBytes) {
+            destination.closeChunk();
+        }
+        return destination.effects;
+    }
+
+    private void sendChunks() throws IOException {
+        while (!unsentChunks.isEmpty()) {
+            Chunk chunk = unsentChunks.removeFirst();
+            client.askLeader(chunk.shardId(), chunk.request(), RestoreReply.class);
+        }
+    }
+}

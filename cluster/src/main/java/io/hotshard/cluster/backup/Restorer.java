@@ -1,0 +1,136 @@
+package io.hotshard.cluster.backup;
+
+import io.hotshard.cluster.backup.BackupMessage.BeginRestore;
+import io.hotshard.cluster.backup.BackupMessage.CancelRestore;
+import io.hotshard.cluster.backup.BackupMessage.FinishRestore;
+import io.hotshard.cluster.backup.BackupMessage.GetRestoreStatus;
+import io.hotshard.cluster.backup.BackupMessage.LeaderRequest;
+import io.hotshard.cluster.backup.BackupMessage.RestoreReply;
+import io.hotshard.engine.move.RestoreStatus;
+import io.hotshard.engine.move.RestoreStatus.Phase;
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.RangeMap;
+import io.hotshard.protocol.ShardRange;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+
+/**
+ * Loads a backup into an empty cluster in three phases: all shards stop serving, all load their ranges, and all resume.
+ * The shards log their progress, so a restore that was interrupted in any phase can be repeated.
+ */
+public final class Restorer {
+    private final BackupEnvironment environment;
+    private final Backup backup;
+    private final long backupId;
+    private final BackupOptions options;
+    private final ShardClient client;
+    private final Map<Integer, RestoreStatus> statusesByShardId = new ConcurrentSkipListMap<>();
+
+    public Restorer(BackupEnvironment environment, Backup backup, BackupOptions options) throws IOException {
+        this.environment = environment;
+        this.backup = backup;
+        this.backupId = backup.getManifest().backupId();
+        this.options = options;
+        this.client = new ShardClient(environment, options.timeoutNs());
+    }
+
+    /** Returns whether every shard has finished a restore of this backup. */
+    public boolean isRestored() throws IOException {
+        askAllShards(new GetRestoreStatus());
+        return hasShardInPhase(Phase.RESTORED) && !hasShardInPhase(Phase.LOADING);
+    }
+
+    /** Runs preparation once the cluster is known to be empty and serves nothing, and before any data is loaded. */
+    public void restoreCluster(TaskRunner.Task<Backup> preparation, Progress progress) throws IOException {
+        if (isRestored()) {
+            throw new IOException("the cluster is not empty: it already has the data of this backup");
+        }
+        // A shard resumes only after all have been loaded.
+        if (!hasShardInPhase(Phase.RESTORED)) {
+            RangeMap owners = beginRestore();
+            preparation.run(backup);
+            LongConsumer counter = progress.createCounter(
+                    Progress.Step.LOADING, backup.getManifest().getSizeBytes());
+            environment.runTasks(
+                    backup.getManifest().shards(),
+                    shard -> new RestoreStream(client, backup, shard, owners, options.chunkBytes()).loadShard(counter));
+        }
+        askAllShards(new FinishRestore(backupId, backup.getManifest().counters()));
+    }
+
+    /** Returns the ranges of the shards, which no longer move. */
+    private RangeMap beginRestore() throws IOException {
+        requireEmptyCluster();
+        RangeMap owners = client.retryUntilTimeout("the cluster", () -> {
+            askAllShards(new BeginRestore(backupId));
+            RangeMap ranges = collectLoadingRanges();
+            if (findOccupiedShardIds().isEmpty()
+                    && (hasEmptyShard()
+                            || !ranges.getRangesOfShard(Frames.NO_SHARD).isEmpty())) {
+                throw new IOException("ranges are moving or rows are lent; stop the cluster's clients");
+            }
+            return ranges;
+        });
+        requireEmptyCluster();
+        return owners;
+    }
+
+    private void requireEmptyCluster() throws IOException {
+        List<Integer> shardIds = findOccupiedShardIds();
+        if (shardIds.isEmpty()) {
+            return;
+        }
+        boolean isLoadingOther = statusesByShardId.values().stream()
+                .anyMatch(status -> status.phase() == Phase.LOADING && status.backupId() != backupId);
+        askAllShards(new CancelRestore(backupId));
+        throw new IOException("the cluster is not empty: shardIds=" + shardIds
+                + (isLoadingOther ? " have an unfinished restore of another backup" : " have data")
+                + "; restore into a new cluster");
+    }
+
+    private void askAllShards(LeaderRequest request) throws IOException {
+        List<Integer> shardIds = IntStream.range(0, client.getDirectory().getShardCount())
+                .filter(shardId -> !client.getReplicaNodeIds(shardId).isEmpty())
+                .boxed()
+                .toList();
+        statusesByShardId.clear();
+        environment.runTasks(
+                shardIds,
+                shardId -> statusesByShardId.put(
+                        shardId,
+                        client.askLeader(shardId, request, RestoreReply.class).status()));
+    }
+
+    private RangeMap collectLoadingRanges() {
+        RangeMap ranges = RangeMap.UNASSIGNED;
+        for (RestoreStatus status : statusesByShardId.values()) {
+            for (ShardRange range : isInPhase(status, Phase.LOADING) ? status.ownedRanges() : List.<ShardRange>of()) {
+                ranges = ranges.withRange(range);
+            }
+        }
+        return ranges;
+    }
+
+    private List<Integer> findOccupiedShardIds() {
+        return statusesByShardId.entrySet().stream()
+                .filter(entry -> entry.getValue().phase() != Phase.EMPTY && !isInPhase(entry.getValue(), Phase.LOADING))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private boolean hasEmptyShard() {
+        return statusesByShardId.values().stream().anyMatch(status -> status.phase() == Phase.EMPTY);
+    }
+
+    private boolean hasShardInPhase(Phase phase) {
+        return statusesByShardId.values().stream().anyMatch(status -> isInPhase(status, phase));
+    }
+
+    private boolean isInPhase(RestoreStatus status, Phase phase) {
+        return status.phase() == phase && status.backupId() == backupId;
+    }
+}

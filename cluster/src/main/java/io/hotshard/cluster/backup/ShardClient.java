@@ -1,0 +1,110 @@
+package io.hotshard.cluster.backup;
+
+import io.hotshard.cluster.backup.BackupMessage.LeaderRequest;
+import io.hotshard.cluster.backup.BackupMessage.Refusal;
+import io.hotshard.protocol.Directory;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/** Sends requests to replicas and leaders, and retries. Methods block. Thread-safe. */
+final class ShardClient {
+    static final long RETRY_DELAY_NS = 20_000_000;
+    private static final long MAX_DIRECTORY_AGE_NS = 1_000_000_000;
+
+    @FunctionalInterface
+    interface Attempt<T> {
+        T run() throws IOException;
+    }
+
+    private final BackupEnvironment environment;
+    private final long timeoutNs;
+    private final Map<Integer, Integer> leaderNodeIdsByShardId = new ConcurrentHashMap<>();
+    private volatile Directory directory;
+    private long directoryFetchedNs;
+
+    ShardClient(BackupEnvironment environment, long timeoutNs) throws IOException {
+        this.environment = environment;
+        this.timeoutNs = timeoutNs;
+        this.directory = environment.fetchDirectory();
+        this.directoryFetchedNs = environment.getMonotonicNs();
+    }
+
+    Directory getDirectory() {
+        return directory;
+    }
+
+    /** Returns no nodes for a shard that is newer than the directory, or whose founding was abandoned. */
+    List<Integer> getReplicaNodeIds(int shardId) {
+        Directory current = directory;
+        return shardId < current.getShardCount() ? current.getReplicaNodeIds(shardId) : List.of();
+    }
+
+    <R extends BackupMessage> R askReplica(int nodeId, int shardId, BackupMessage request, Class<R> replyType)
+            throws IOException {
+        return castReply(nodeId, environment.sendRequest(nodeId, shardId, request), replyType);
+    }
+
+    /** Retries until the timeout. */
+    <R extends BackupMessage> R askLeader(int shardId, LeaderRequest request, Class<R> replyType) throws IOException {
+        return retryUntilTimeout("shardId=" + shardId, () -> askReplicasInTurn(shardId, request, replyType));
+    }
+
+    /** Repeats attempt while it throws IOException. subject names what it waits for. */
+    <T> T retryUntilTimeout(String subject, Attempt<T> attempt) throws IOException {
+        long startNs = environment.getMonotonicNs();
+        for (boolean isRetry = false; ; isRetry = true) {
+            try {
+                if (isRetry) {
+                    refreshDirectory();
+                }
+                return attempt.run();
+            } catch (IOException e) {
+                if (environment.getMonotonicNs() - startNs >= timeoutNs) {
+                    throw new IOException(
+                            subject + " is unavailable after timeoutMs=" + TimeUnit.NANOSECONDS.toMillis(timeoutNs)
+                                    + ": " + e.getMessage(),
+                            e);
+                }
+                environment.sleepFor(RETRY_DELAY_NS);
+            }
+        }
+    }
+
+    private <R extends BackupMessage> R askReplicasInTurn(int shardId, LeaderRequest request, Class<R> replyType)
+            throws IOException {
+        List<Integer> nodeIds = new ArrayList<>(getReplicaNodeIds(shardId));
+        Collections.rotate(nodeIds, -Math.max(0, nodeIds.indexOf(leaderNodeIdsByShardId.get(shardId))));
+        List<String> failures = new ArrayList<>();
+        for (int nodeId : nodeIds) {
+            try {
+                R reply = askReplica(nodeId, shardId, request, replyType);
+                leaderNodeIdsByShardId.put(shardId, nodeId);
+                return reply;
+            } catch (IOException e) {
+                failures.add(String.valueOf(e.getMessage()));
+            }
+        }
+        throw new IOException("no leader accepted the request " + failures);
+    }
+
+    private synchronized void refreshDirectory() throws IOException {
+        if (environment.getMonotonicNs() - directoryFetchedNs >= MAX_DIRECTORY_AGE_NS) {
+            directory = environment.fetchDirectory();
+            directoryFetchedNs = environment.getMonotonicNs();
+        }
+    }
+
+    private static <R extends BackupMessage> R castReply(int nodeId, BackupMessage reply, Class<R> replyType)
+            throws IOException {
+        if (!replyType.isInstance(reply)) {
+            String reason = reply instanceof Refusal refusal ? refusal.reason() : "unexpected " + reply.getClass();
+            throw new IOException("nodeId=" + nodeId + ": " + reason);
+        }
+        return replyType.cast(reply);
+    }
+}

@@ -1,0 +1,125 @@
+package io.hotshard.cluster.backup;
+
+import io.hotshard.cluster.backup.BackupManifest.ShardFiles;
+import io.hotshard.cluster.backup.BackupMessage.ScanChunk;
+import io.hotshard.engine.batch.BatchFormat;
+import io.hotshard.engine.batch.EffectSink;
+import io.hotshard.engine.batch.ShardMetadata;
+import io.hotshard.engine.batch.SystemTables;
+import io.hotshard.engine.history.HistoryPosition;
+import io.hotshard.engine.loan.LoanSettlement;
+import io.hotshard.replication.Replica;
+import io.hotshard.storage.disk.FileSystem;
+import io.hotshard.storage.log.LogEntry;
+import io.hotshard.storage.log.LogPosition;
+import io.hotshard.storage.rows.OffHeapRowStore;
+import io.hotshard.storage.rows.RowStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Objects;
+
+/**
+ * One shard's state as a backup receives it. Application rows and results go to files. System rows stay in memory, where
+ * they determine the cut; of those, the files get only the scheduled calls. One thread at a time.
+ */
+final class ShardImage implements AutoCloseable {
+    private final int shardId;
+    private final RowStore systemRows = new OffHeapRowStore();
+    private final EffectSink systemSink = new RowStoreSink(systemRows);
+    private final BatchFile scanFile;
+    private final BatchFile changeFile;
+
+    private LogPosition position;
+    private boolean isScanned;
+
+    ShardImage(FileSystem files, int shardId, LogPosition startPosition) {
+        this.shardId = shardId;
+        this.scanFile = new BatchFile(files, "shard-" + shardId + ".scan");
+        this.changeFile = new BatchFile(files, "shard-" + shardId + ".changes");
+        this.position = startPosition;
+    }
+
+    /** Returns the index of the last log entry that the image includes. */
+    long getIndex() {
+        return position.index();
+    }
+
+    boolean isScanned() {
+        return isScanned;
+    }
+
+    long getSizeBytes() {
+        return scanFile.getSizeBytes() + changeFile.getSizeBytes();
+    }
+
+    /** Returns rows that are exact once the image includes a barrier from after its scan. */
+    RowStore getSystemRows() {
+        return systemRows;
+    }
+
+    /** Requires exact system rows. A later term includes all that committed in earlier ones. */
+    boolean includesPosition(HistoryPosition other) {
+        return position.term() != other.term()
+                ? position.term() > other.term()
+                : ShardMetadata.readLastId(systemRows) >= other.lastId();
+    }
+
+    void addScanChunk(ScanChunk chunk) throws IOException {
+        addBatch(chunk.batch(), scanFile);
+        isScanned = chunk.isLast();
+    }
+
+    /** Entries can alternate with chunks, provided that the replica applied each entry before it scanned the next chunk. */
+    void addLogEntry(LogEntry entry) throws IOException {
+        if (entry.index() != position.index() + 1) {
+            throw new IllegalStateException("index=" + entry.index() + " does not follow " + position);
+        }
+        position = new LogPosition(entry.term(), entry.index());
+        if (Replica.isBatch(entry)) {
+            addBatch(entry.payload(), changeFile);
+        }
+    }
+
+    /** Adds the changes that borrower has committed to this shard's lent rows. */
+    void settleLoans(ShardImage borrower) throws IOException {
+        new LoanSettlement(shardId, systemRows, borrower.shardId, borrower.systemRows)
+                .settleLoans(changeFile.getSink());
+        changeFile.flushIfFull();
+    }
+
+    ShardFiles finishFiles() throws IOException {
+        try {
+            systemRows.scanPartition(
+                    SystemTables.PARTITION_HASH,
+                    SystemTables.SCHEDULED_CALLS,
+                    Long.MIN_VALUE,
+                    Long.MIN_VALUE,
+                    this::writeScheduledCall);
+        } catch (UncheckedIOException e) {
+            throw Objects.requireNonNull(e.getCause());
+        }
+        return new ShardFiles(shardId, scanFile.finishFile(), changeFile.finishFile());
+    }
+
+    @Override
+    public void close() {
+        systemRows.close();
+    }
+
+    private boolean writeScheduledCall(
+            long partitionHash, int tableId, long timeMs, long callId, byte[] value, int length) {
+        try {
+            changeFile.getSink().putRow(partitionHash, tableId, timeMs, callId, value, 0, length);
+            changeFile.flushIfFull();
+            return true;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void addBatch(byte[] batch, BatchFile file) throws IOException {
+        EffectRouter router = (_, tableId) -> SystemTables.isSystemTable(tableId) ? systemSink : file.getSink();
+        BatchFormat.applyBatch(batch, router);
+        file.flushIfFull();
+    }
+}

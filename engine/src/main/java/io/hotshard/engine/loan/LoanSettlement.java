@@ -1,0 +1,57 @@
+package io.hotshard.engine.loan;
+
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.batch.EffectSink;
+import io.hotshard.engine.batch.SystemTables;
+import io.hotshard.storage.rows.RowStore;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Ends one owner's open loans to one borrower, given only the system rows that they have at a consistent cut. */
+public final class LoanSettlement {
+    private final int ownerShardId;
+    private final RowStore ownerRows;
+    private final RowStore borrowerRows;
+    /** The loans that were granted early, and whose records the owner has lost or logs only after the cut. */
+    private final Map<Long, Loan> unloggedLoansById = new HashMap<>();
+
+    public LoanSettlement(int ownerShardId, RowStore ownerRows, int borrowerShardId, RowStore borrowerRows) {
+        this.ownerShardId = ownerShardId;
+        this.ownerRows = ownerRows;
+        this.borrowerRows = borrowerRows;
+        LoanCopies.findLoans(borrowerRows, ownerShardId, Fences.readLastLoggedId(ownerRows, borrowerShardId))
+                .forEach(loan -> unloggedLoansById.put(loan.loanId, loan));
+    }
+
+    /** Passes ownerSink each change that the borrower has committed to a row of the owner, and that the owner lacks. */
+    public void settleLoans(EffectSink ownerSink) {
+        borrowerRows.scanPartition(
+                SystemTables.PARTITION_HASH, SystemTables.OUTBOX, ownerShardId, 0, (_, _, shardId, _, row, length) -> {
+                    if (shardId == ownerShardId) {
+                        applyReturn(new ReturnedRows(Arrays.copyOf(row, length)), ownerSink);
+                    }
+                    return shardId == ownerShardId;
+                });
+    }
+
+    private void applyReturn(ReturnedRows returned, EffectSink ownerSink) {
+        while (returned.readNextEntry()) {
+            Loan loan = findLoan(returned.getLoanId());
+            if (loan != null) {
+                for (long mask = returned.getRowMask() & loan.rowMask; mask != 0; mask &= mask - 1) {
+                    returned.applyChange(loan.keys, Long.numberOfTrailingZeros(mask), ownerSink);
+                }
+            }
+        }
+    }
+
+    private @Nullable Loan findLoan(long loanId) {
+        ByteWriter value = new ByteWriter();
+        return ownerRows.get(SystemTables.PARTITION_HASH, SystemTables.LOANS, loanId, 0, value) == RowStore.ABSENT
+                ? unloggedLoansById.get(loanId)
+                : Loan.decode(loanId, new ByteReader(value.toByteArray()));
+    }
+}

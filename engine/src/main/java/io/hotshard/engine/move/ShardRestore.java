@@ -1,0 +1,117 @@
+package io.hotshard.engine.move;
+
+import io.hotshard.engine.batch.BatchFormat;
+import io.hotshard.engine.batch.ShardCounters;
+import io.hotshard.engine.batch.SystemTables;
+import io.hotshard.engine.move.MoveTable.LoadedChunks;
+import io.hotshard.engine.move.MoveTable.Restore;
+import io.hotshard.engine.move.RestoreStatus.Phase;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Loads this shard's ranges from a backup, as {@link MoveDestination} loads one from another shard. Each step is logged
+ * and idempotent, so the caller can repeat it with any later leader.
+ */
+public final class ShardRestore {
+    private final MoveContext context;
+    private final MoveSource source;
+    private final MoveDestination destination;
+    private final RangeCleaner cleaner;
+
+    ShardRestore(MoveContext context, MoveSource source, MoveDestination destination, RangeCleaner cleaner) {
+        this.context = context;
+        this.source = source;
+        this.destination = destination;
+        this.cleaner = cleaner;
+    }
+
+    /** Includes uncommitted changes. */
+    public RestoreStatus getStatus() {
+        Restore restore = readRestore();
+        Phase phase = restore == null
+                ? hasData() ? Phase.HAS_DATA : Phase.EMPTY
+                : restore.isFinished() ? Phase.RESTORED : Phase.LOADING;
+        return new RestoreStatus(
+                phase,
+                restore == null ? 0 : restore.backupId(),
+                context.ownership().getOwnedRanges());
+    }
+
+    /** Stops serving, if the shard is empty. It has no effect until the moves and loans in progress have ended. */
+    public void beginRestore(long backupId) {
+        if (getStatus().phase() != Phase.EMPTY) {
+            return;
+        }
+        source.stopCopy();
+        if (source.getRange() == null
+                && destination.getRange() == null
+                && cleaner.isIdle()
+                && !context.ownership().isRecovering()
+                && !context.hasLentRows().test(Ownership.ALL_HASHES)) {
+            writeRestore(new Restore(backupId, false, false));
+        }
+    }
+
+    /** Undoes {@link #beginRestore}, unless a chunk has been loaded. */
+    public void cancelRestore(long backupId) {
+        if (new Restore(backupId, false, false).equals(readRestore())) {
+            writeRestore(null);
+        }
+    }
+
+    /**
+     * Applies a batch that came from the backup's shard sourceShardId, unless it was applied before. Returns false if the
+     * shard is not loading backupId, or lacks an earlier chunk.
+     */
+    public boolean loadChunk(long backupId, int sourceShardId, long sequence, byte[] batch) {
+        LoadedChunks loaded = context.table().readRecord(LoadedChunks.class, sourceShardId);
+        long nextSequence = loaded == null ? 0 : loaded.chunkCount();
+        if (!isLoading(backupId) || sequence > nextSequence) {
+            return false;
+        }
+        if (sequence == nextSequence) {
+            BatchFormat.applyBatch(batch, context.ownership().getResultEpochs().createImportSink(context.effects()));
+            context.table().writeRecord(LoadedChunks.class, sourceShardId, new LoadedChunks(sequence + 1));
+            context.table().writeRecord(Restore.class, new Restore(backupId, true, false));
+        }
+        return true;
+    }
+
+    /** Starts serving. Every shard of the cluster must have committed all its chunks. */
+    public void finishRestore(long backupId, ShardCounters counters) {
+        if (isLoading(backupId)) {
+            context.metadata().raiseTo(counters.timeMs(), counters.expiryFloorMs(), counters.lastId());
+            context.metadata().lowerIdOrigin(counters.idOriginMs(), context.effects());
+            writeRestore(new Restore(backupId, true, true));
+        }
+    }
+
+    private boolean isLoading(long backupId) {
+        Restore restore = readRestore();
+        return restore != null && restore.backupId() == backupId && !restore.isFinished();
+    }
+
+    private boolean hasData() {
+        AtomicBoolean hasRow = new AtomicBoolean();
+        context.effects()
+                .getRows()
+                .scanAll(Long.MIN_VALUE, 0, Long.MIN_VALUE, Long.MIN_VALUE, (_, tableId, _, _, _, _) -> {
+                    hasRow.set(!SystemTables.isSystemTable(tableId)
+                            || tableId == SystemTables.SCHEDULED_CALLS
+                            || tableId == SystemTables.OUTBOX);
+                    return !hasRow.get();
+                });
+        return hasRow.get()
+                || context.results().hasResultsFrom(context.metadata().getExpiryFloorMs());
+    }
+
+    private @Nullable Restore readRestore() {
+        return context.table().readRecord(Restore.class);
+    }
+
+    private void writeRestore(@Nullable Restore restore) {
+        context.table().writeRecord(Restore.class, restore);
+        context.ownership().observeRestore();
+    }
+}

@@ -1,0 +1,52 @@
+package io.hotshard.server.backup;
+
+import io.hotshard.api.InvalidArgumentException;
+import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.cluster.backup.BackupMessage;
+import io.hotshard.cluster.backup.BackupMessage.Refusal;
+import io.hotshard.server.admin.AdminPaths;
+import io.hotshard.server.http.Access;
+import io.hotshard.server.http.ApiRequest;
+import io.hotshard.server.http.ApiResponse;
+import io.hotshard.server.http.HttpRouter;
+import io.hotshard.server.node.Node;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.TimeUnit;
+
+/** The administrative route that carries a {@link BackupMessage} to a replica of node. */
+public record BackupRoute(Node node) {
+    static final String CONTENT_TYPE = "application/octet-stream";
+    /** A replica that closes never replies. */
+    static final Duration REPLY_TIMEOUT = Duration.ofSeconds(10);
+
+    public void addTo(HttpRouter router) {
+        router.addRoute(HttpMethod.POST, AdminPaths.BACKUP, Access.ADMIN, this::forwardRequest);
+    }
+
+    private CompletionStage<ApiResponse> forwardRequest(ApiRequest request) {
+        if (!request.pathSuffix().matches("[0-9]{1,6}")) {
+            throw new InvalidArgumentException("the path must end in the ID of a data shard");
+        }
+        BackupMessage message = decodeBody(request.body());
+        CompletableFuture<BackupMessage> reply = new CompletableFuture<>();
+        return node.submitCommand(
+                        Integer.parseInt(request.pathSuffix()),
+                        replica -> replica.receiveBackupRequest(message, reply::complete))
+                .thenCompose(_ -> reply)
+                .completeOnTimeout(
+                        new Refusal("the replica did not reply"), REPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .thenApplyAsync(answer -> new ApiResponse(HttpResponseStatus.OK, CONTENT_TYPE, answer.encodeMessage()));
+    }
+
+    private static BackupMessage decodeBody(byte[] body) {
+        try {
+            return BackupMessage.decodeMessage(body);
+        } catch (MalformedDataException e) {
+            throw new InvalidArgumentException(String.valueOf(e.getMessage()));
+        }
+    }
+}

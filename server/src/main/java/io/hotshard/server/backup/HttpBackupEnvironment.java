@@ -1,0 +1,70 @@
+package io.hotshard.server.backup;
+
+import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.client.ClusterFile;
+import io.hotshard.cluster.backup.BackupEnvironment;
+import io.hotshard.cluster.backup.BackupMessage;
+import io.hotshard.protocol.Directory;
+import io.hotshard.server.admin.AdminClient;
+import io.hotshard.server.admin.AdminPaths;
+import io.hotshard.server.admin.NodeHttpClient;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Objects;
+
+/** Reaches a running cluster through the {@link BackupRoute} of its nodes. */
+public final class HttpBackupEnvironment implements BackupEnvironment {
+    private final AdminClient admin;
+    private final NodeHttpClient http;
+
+    public HttpBackupEnvironment(ClusterFile cluster) {
+        this.admin = new AdminClient(cluster);
+        this.http = new NodeHttpClient(
+                cluster, Objects.requireNonNullElse(cluster.adminToken(), cluster.token()), BackupRoute.REPLY_TIMEOUT);
+    }
+
+    @Override
+    public Directory fetchDirectory() throws IOException {
+        return admin.getClusterState().getDirectory();
+    }
+
+    @Override
+    public BackupMessage sendRequest(int nodeId, int shardId, BackupMessage request) throws IOException {
+        byte[] reply = http.sendPost(
+                        admin.getNode(nodeId),
+                        AdminPaths.BACKUP + shardId,
+                        Map.of(),
+                        BackupRoute.CONTENT_TYPE,
+                        request.encodeMessage())
+                .requireOk()
+                .body();
+        try {
+            return BackupMessage.decodeMessage(reply);
+        } catch (MalformedDataException e) {
+            throw new IOException("nodeId=" + nodeId + " sent an invalid reply: " + e.getMessage(), e);
+        }
+    }
+
+    @Override
+    public <T> void runTasks(Collection<T> elements, Task<T> task) throws IOException {
+        new ParallelTaskRunner().runTasks(elements, task);
+    }
+
+    @Override
+    public long getMonotonicNs() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public void sleepFor(long durationNs) throws InterruptedIOException {
+        try {
+            Thread.sleep(Duration.ofNanos(durationNs));
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while waiting for the cluster");
+        }
+    }
+}

@@ -1,0 +1,189 @@
+package io.hotshard.server.cli;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.hotshard.api.RequestId;
+import io.hotshard.client.HotshardClient;
+import io.hotshard.server.PrivateFilesTest;
+import io.hotshard.server.TestCluster;
+import io.hotshard.server.application.CounterJar;
+import io.hotshard.server.config.Transport;
+import io.hotshard.server.deploy.Deployer;
+import io.hotshard.ticketing.CreateEventRequest;
+import io.hotshard.ticketing.EventRequest;
+import io.hotshard.ticketing.Functions;
+import io.hotshard.ticketing.OrderRequest;
+import io.hotshard.ticketing.SeatRequest;
+import io.hotshard.ticketing.SectionSpec;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs backup, restore and export against servers in this process. */
+final class BackupCommandTest {
+    private static final long EVENT_ID = 1;
+    private static final long PRICE_CENTS = 3;
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void backsUpRunningSaleAndRestoresItIntoSmallerCluster() throws Exception {
+        Path backup = directory.resolve("backups/monday");
+        RequestId requestId = RequestId.generate();
+        try (TestCluster source = startCluster("source", 3, Transport.TLS, null);
+                HotshardClient client = source.connectClient();
+                TestCluster target = startCluster("target", 1, Transport.PLAINTEXT, null)) {
+            source.fundWallets();
+            List<SectionSpec> sections = List.of(new SectionSpec("floor", 10, 10, PRICE_CENTS));
+            client.call(Functions.CREATE_EVENT, new CreateEventRequest(EVENT_ID, sections, null, null, null))
+                    .getValue();
+            String purchase = "call purchaseSeats {\"eventId\":1,\"fanId\":0,\"quantity\":2} --request-id " + requestId;
+            String expectedResult = runCommand(0, "source", purchase);
+            runDuringSale(client, () -> runCommand(0, "source", "backup --directory " + backup));
+            long lostOrderId = purchaseSeat(client, 0);
+
+            assertEquals(List.of(), PrivateFilesTest.findExposedPaths(backup));
+            assertEquals(
+                    TestCluster.FAN_COUNT * TestCluster.DEPOSIT_CENTS,
+                    sumExportedField(backup, "wallets", "balanceCents")
+                            + sumExportedField(backup, "events", "revenueCents"));
+            assertFailure("is not empty", "source", "backup --directory " + backup);
+            assertFailure("have data", "source", "restore --directory " + backup);
+            assertFailure("holds no backup", "target", "restore --directory " + backup.getParent());
+            flipLastByte(backup.resolve("shard-1.scan"));
+            assertFailure("file=shard-1.scan is damaged", "target", "restore --directory " + backup);
+            flipLastByte(backup.resolve("shard-1.scan"));
+
+            runCommand(0, "target", "restore --directory " + backup);
+            assertEquals(expectedResult, runCommand(0, "target", purchase));
+            try (HotshardClient restored = target.connectClient()) {
+                assertTrue(purchaseSeat(restored, 0) > lostOrderId);
+                long revenueCents = restored.call(Functions.GET_AVAILABILITY, new EventRequest(EVENT_ID))
+                        .getValue()
+                        .revenueCents();
+                assertEquals(
+                        TestCluster.FAN_COUNT * TestCluster.DEPOSIT_CENTS - revenueCents,
+                        target.readBalances().stream()
+                                .mapToLong(Long::longValue)
+                                .sum());
+            }
+        }
+    }
+
+    @Test
+    void restoresApplicationWithEarlierVersionAndLargestResult() throws Exception {
+        CounterJar first = CounterJar.BASE
+                .replaceCode("public record Selection", "public record Text(String text) {} public record Selection")
+                .insertCode("functions", """
+                        , TransactionFunction.define("pad", Selection.class, Text.class)
+                                .homeIn(KIND, Selection::id)
+                                .writes((context, selection) -> Result.ok(new Text("x".repeat(Limits.MAX_RESULT_BYTES - 16))))""");
+        Path backup = directory.resolve("backup");
+        String increment = "call increment {\"homeId\":1,\"otherId\":2}";
+        String pad = "call pad {\"id\":1} --request-id " + RequestId.generate();
+        try (TestCluster source = startCluster("source", 1, Transport.PLAINTEXT, first.buildJar(directory));
+                TestCluster _ = startCluster("target", 3, Transport.PLAINTEXT, null)) {
+            runCommand(0, "source", increment);
+            String expectedResult = runCommand(0, "source", pad);
+            new Deployer(source.file, _ -> {}).deployJar(Files.readAllBytes(CounterJar.BASE.buildJar(directory)), true);
+            runCommand(0, "source", "backup --directory " + backup);
+            assertEquals(1, sumExportedField(backup, "counters", "count"));
+
+            runCommand(0, "target", "restore --directory " + backup);
+            assertEquals(expectedResult, runCommand(0, "target", pad));
+            runCommand(0, "target", increment);
+            assertTrue(runCommand(0, "target", "call getCounter {\"id\":2}").contains("\"count\":2"));
+        }
+    }
+
+    private TestCluster startCluster(String name, int nodeCount, Transport transport, Path jarFile) throws IOException {
+        return new TestCluster(directory.resolve(name), nodeCount, transport, Map.of(), jarFile).startAllNodes();
+    }
+
+    /** Every fan buys and refunds seats until action has ended. */
+    private static void runDuringSale(HotshardClient client, Runnable action) throws Exception {
+        AtomicBoolean isOver = new AtomicBoolean();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<? extends Future<?>> fans = LongStream.range(0, TestCluster.FAN_COUNT)
+                    .mapToObj(fanId -> executor.submit(() -> {
+                        while (!isOver.get()) {
+                            client.call(Functions.REFUND_ORDER, new OrderRequest(EVENT_ID, purchaseSeat(client, fanId)))
+                                    .getValue();
+                        }
+                    }))
+                    .toList();
+            try {
+                action.run();
+            } finally {
+                isOver.set(true);
+            }
+            for (Future<?> fan : fans) {
+                fan.get();
+            }
+        }
+    }
+
+    private static long purchaseSeat(HotshardClient client, long fanId) {
+        return client.call(Functions.PURCHASE_SEATS, SeatRequest.ofQuantity(EVENT_ID, fanId, 1))
+                .getValue()
+                .orderId();
+    }
+
+    private static void flipLastByte(Path file) throws IOException {
+        byte[] content = Files.readAllBytes(file);
+        content[content.length - 1] ^= 1;
+        Files.write(file, content);
+    }
+
+    /** An export writes to its process's standard output, so it runs in a process of its own. */
+    private static long sumExportedField(Path backup, String tableName, String fieldName) throws Exception {
+        Process process = new ProcessBuilder(
+                        ProcessHandle.current().info().command().orElseThrow(),
+                        "--enable-native-access=ALL-UNNAMED",
+                        "--sun-misc-unsafe-memory-access=allow",
+                        "--class-path=" + System.getProperty("java.class.path"),
+                        Main.class.getName(),
+                        "export",
+                        tableName,
+                        "--backup=" + backup)
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+        List<JsonNode> rows = new ObjectMapper()
+                .readerFor(JsonNode.class)
+                .<JsonNode>readValues(process.getInputStream())
+                .readAll();
+        assertEquals(0, process.waitFor());
+        return rows.stream().mapToLong(row -> row.required(fieldName).asLong()).sum();
+    }
+
+    private void assertFailure(String expectedText, String clusterName, String command) {
+        String output = runCommand(1, clusterName, command);
+        assertTrue(output.contains(expectedText), output);
+    }
+
+    /** Returns the command's standard output and error output. */
+    private String runCommand(int expectedExitCode, String clusterName, String command) {
+        String[] arguments = (command + " --cluster " + directory.resolve(clusterName, "cluster.json")).split(" ", -1);
+        StringWriter output = new StringWriter();
+        PrintWriter writer = new PrintWriter(output);
+        int exitCode =
+                Main.createCommandLine(arguments).setOut(writer).setErr(writer).execute(arguments);
+        assertEquals(expectedExitCode, exitCode, output.toString());
+        return output.toString();
+    }
+}

@@ -1,0 +1,107 @@
+package io.hotshard.testkit;
+
+import io.hotshard.cluster.backup.BackupEnvironment;
+import io.hotshard.cluster.backup.BackupOptions;
+import io.hotshard.cluster.backup.Restorer;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+
+/** Takes backups during a simulation, checks each, and restores one into a cluster of another shape. */
+final class BackupChecker {
+    private static final int TIMEOUT_MS = 30_000;
+
+    private final SimulatedCluster cluster;
+    private final Workload workload;
+    private final SplittableRandom random;
+    private final BackupOptions options;
+    private final List<SimulatedBackup> backups = new ArrayList<>();
+
+    BackupChecker(SimulatedCluster cluster, Workload workload, SplittableRandom random) {
+        this.cluster = cluster;
+        this.workload = workload;
+        this.random = random;
+        this.options = new BackupOptions(256 << random.nextInt(8), TIMEOUT_MS * EventQueue.MS);
+    }
+
+    int getBackupCount() {
+        return backups.size();
+    }
+
+    /** Takes one backup after another. Faults can make any of them fail. */
+    void takeBackups(int durationMs) {
+        BooleanSupplier isOver = startTimer(cluster, durationMs);
+        while (!isOver.getAsBoolean()) {
+            try {
+                takeBackup(isOver);
+            } catch (IOException e) {
+                cluster.getEvents().trace("a backup fails: {}", e);
+            }
+        }
+    }
+
+    /** The faults must have ended, so one more backup must succeed. */
+    void checkBackups() {
+        try {
+            takeBackup(() -> false);
+            backups.forEach(backup -> workload.checkBackup(new BackupContent(backup.startNs(), false, backup)));
+            checkRestore(backups.get(random.nextInt(Math.max(1, backups.size() - 1))));
+        } catch (IOException e) {
+            throw new AssertionError("a backup or a restore failed without faults", e);
+        }
+    }
+
+    private void takeBackup(BooleanSupplier isKilled) throws IOException {
+        backups.add(
+                SimulatedBackup.takeBackup(new SimulatedBackupEnvironment(cluster, random, isKilled), options, random));
+        cluster.getEvents()
+                .trace(
+                        "the backup with startNs={} is complete",
+                        backups.getLast().startNs());
+    }
+
+    private void checkRestore(SimulatedBackup backup) throws IOException {
+        ClusterOptions shape =
+                ClusterOptions.drawOptions(random, false, cluster.getEvents().getWallTimeMs());
+        try (SimulatedCluster restored = new SimulatedCluster(random.nextLong(), cluster.getCatalog(), shape)) {
+            restored.waitUntilHealthy(TIMEOUT_MS);
+            restoreWithFaults(backup, restored);
+            restored.runFor(2 * Simulation.SCHEDULED_CALL_HORIZON_MS + FaultInjector.MAX_SMALL_CLOCK_JUMP_MS);
+            long expiryFloorMs = backup.backup().getManifest().counters().expiryFloorMs();
+            cluster.getRequests().retryAnsweredWrites(restored.getRequests(), backup.startNs(), expiryFloorMs);
+            restored.waitUntilQuiet(Simulation.SCHEDULED_CALL_HORIZON_MS, TIMEOUT_MS);
+            workload.checkBackup(new BackupContent(backup.startNs(), true, restored.getRequests()::exportTable));
+        }
+    }
+
+    /** Kills the first attempt at a random time, and then repeats it without faults. */
+    private void restoreWithFaults(SimulatedBackup backup, SimulatedCluster restored) throws IOException {
+        List<Fault> faults = Arrays.stream(Fault.values())
+                .filter(fault -> !fault.damagesDisk() && random.nextInt(3) == 0)
+                .toList();
+        FaultInjector injector = new FaultInjector(restored, random.split(), faults);
+        injector.scheduleNextFault();
+        try {
+            backup.restoreCluster(
+                    new SimulatedBackupEnvironment(restored, random, startTimer(restored, random.nextInt(3000))),
+                    options);
+        } catch (IOException e) {
+            restored.getEvents().trace("the restore fails: {}", e);
+        }
+        injector.stopFaults();
+        restored.runFor(Simulation.SETTLE_TIME_MS);
+        restored.waitUntilHealthy(TIMEOUT_MS);
+        BackupEnvironment environment = new SimulatedBackupEnvironment(restored, random, () -> false);
+        if (!new Restorer(environment, backup.backup(), options).isRestored()) {
+            backup.restoreCluster(environment, options);
+        }
+    }
+
+    private static BooleanSupplier startTimer(SimulatedCluster timedCluster, int durationMs) {
+        long deadlineNs = timedCluster.getEvents().getMonotonicNs() + durationMs * EventQueue.MS;
+        return () -> timedCluster.getEvents().getMonotonicNs() >= deadlineNs;
+    }
+}

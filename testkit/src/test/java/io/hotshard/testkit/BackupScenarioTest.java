@@ -1,0 +1,184 @@
+package io.hotshard.testkit;
+
+import static io.hotshard.testkit.CounterApplication.COUNTERS;
+import static io.hotshard.testkit.CounterApplication.INCREMENT;
+import static io.hotshard.testkit.Scenario.HOME;
+import static io.hotshard.testkit.Scenario.OWNER;
+import static io.hotshard.testkit.Scenario.THIRD;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.cluster.backup.BackupMessage;
+import io.hotshard.cluster.backup.BackupMessage.GetBarrier;
+import io.hotshard.cluster.backup.BackupMessage.GetLoad;
+import io.hotshard.cluster.backup.BackupMessage.OpenSession;
+import io.hotshard.cluster.backup.BackupMessage.ReadLog;
+import io.hotshard.cluster.backup.BackupMessage.ReadScan;
+import io.hotshard.engine.loan.LoanMessage;
+import io.hotshard.engine.move.MoveMessage;
+import io.hotshard.protocol.ShardRange;
+import io.hotshard.testkit.CounterApplication.Counter;
+import io.hotshard.testkit.CounterApplication.CounterId;
+import io.hotshard.testkit.ScriptedCommand.Interceptor;
+import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Takes backups in the states that a cut must handle. */
+final class BackupScenarioTest {
+    @AutoClose
+    private final Scenario scenario = Scenario.startWithFrequentCheckpoints();
+
+    private final CounterId homeCounter = scenario.getCounterId(HOME, 0);
+    private final CounterId ownerCounter = scenario.getCounterId(OWNER, 0);
+
+    @Test
+    void includesReturnThatTheOwnerLacks() throws IOException {
+        scenario.network.holdMessages(LoanMessage.Return.class);
+        incrementBothCounters();
+        assertEquals(Map.of(homeCounter, 1L, ownerCounter, 1L), backUpCounts(Interceptor.NONE));
+    }
+
+    @Test
+    void ignoresReturnThatTheOwnerHasApplied() throws IOException {
+        scenario.network.holdMessages(LoanMessage.ReturnAck.class);
+        incrementBothCounters();
+        assertEquals(2, scenario.sendCall(INCREMENT, OWNER, ownerCounter).awaitCount());
+        assertEquals(Map.of(homeCounter, 1L, ownerCounter, 2L), backUpCounts(Interceptor.NONE));
+    }
+
+    @Test
+    void includesWholeTransactionThatCommitsBetweenTwoBarriers() throws IOException {
+        Map<CounterId, Long> counts = backUpCounts(runOnceBefore(OWNER, GetBarrier.class, _ -> {
+            incrementBothCounters();
+            scenario.runForRoundTrip();
+        }));
+        assertEquals(Map.of(homeCounter, 1L, ownerCounter, 1L), counts);
+    }
+
+    @Test
+    void takesCopiedRangeFromItsSource() throws IOException {
+        scenario.sendCall(INCREMENT, OWNER, ownerCounter).awaitResult();
+        scenario.network.holdMessages(LoanMessage.Return.class);
+        incrementBothCounters();
+        startMoveToThird(OWNER);
+        scenario.waitUntil(
+                () -> !scenario.network.findSentFrames(MoveMessage.Chunk.class).isEmpty());
+        assertEquals(Map.of(homeCounter, 1L, ownerCounter, 2L), backUpCounts(Interceptor.NONE));
+    }
+
+    @Test
+    void takesHandedOffRangeFromItsInactiveDestination() throws IOException {
+        incrementBothCounters();
+        HeldFrames activations = scenario.network.holdMessages(MoveMessage.Activate.class);
+        startMoveToThird(HOME);
+        activations.waitForFrames(1);
+        assertEquals(Map.of(homeCounter, 1L, ownerCounter, 1L), backUpCounts(Interceptor.NONE));
+    }
+
+    @Test
+    void copiesFromFollowersAndRepeatsOnlyTheFailedCopy() throws IOException {
+        incrementBothCounters();
+        List<Integer> copiedShardIds = new ArrayList<>();
+        Interceptor crash = runOnceBefore(OWNER, ReadLog.class, ReplicaHost::closeReplica);
+        Map<CounterId, Long> counts = backUpCounts((nodeId, shardId, request) -> {
+            crash.interceptRequest(nodeId, shardId, request);
+            if (request instanceof OpenSession) {
+                assertNotEquals(scenario.getLeader(shardId).getNode().getNodeId(), nodeId);
+                copiedShardIds.add(shardId);
+            }
+        });
+        assertEquals(Map.of(homeCounter, 1L, ownerCounter, 1L), counts);
+        assertEquals(List.of(HOME, OWNER, THIRD, OWNER), copiedShardIds);
+    }
+
+    @Test
+    void retainsTheLogOfACopyAcrossCheckpoints() throws IOException {
+        List<Integer> copiedShardIds = new ArrayList<>();
+        Interceptor writes = runOnceBefore(HOME, ReadLog.class, _ -> {
+            for (int callIndex = 0; callIndex < 7; callIndex++) {
+                scenario.sendPaddedCall(INCREMENT, HOME, List.of(homeCounter), 3500)
+                        .awaitResult();
+                scenario.cluster.runFor(100);
+            }
+        });
+        Map<CounterId, Long> counts = backUpCounts((nodeId, shardId, request) -> {
+            writes.interceptRequest(nodeId, shardId, request);
+            if (request instanceof OpenSession) {
+                copiedShardIds.add(shardId);
+            }
+        });
+        assertEquals(Map.of(homeCounter, 7L), counts);
+        assertEquals(List.of(HOME, OWNER, THIRD), copiedShardIds);
+    }
+
+    @Test
+    void omitsScannedRowThatADeposedLeaderUndoes() throws IOException {
+        ReplicaHost leader = scenario.getLeader(HOME);
+        List<HeldFrames> partitions = new ArrayList<>();
+        Interceptor uncommittedWrite = runOnceBefore(HOME, ReadScan.class, _ -> {
+            partitions.add(scenario.isolateHomeLeader());
+            scenario.sendCall(INCREMENT, HOME, homeCounter);
+            scenario.cluster.runFor(100);
+        });
+        Interceptor failover = runOnceBefore(HOME, ReadLog.class, _ -> {
+            scenario.waitForSuccessor(leader);
+            leader.getNode().setClockSlowdown(1);
+            partitions.getFirst().dropFrames();
+        });
+        Map<CounterId, Long> counts = backUpCounts((nodeId, shardId, request) -> {
+            if (request instanceof GetLoad
+                    && shardId == HOME
+                    && nodeId != leader.getNode().getNodeId()) {
+                throw new IOException("only the leader is reachable");
+            }
+            uncommittedWrite.interceptRequest(nodeId, shardId, request);
+            failover.interceptRequest(nodeId, shardId, request);
+        });
+        assertEquals(Map.of(), counts);
+    }
+
+    @Test
+    void namesUnavailableShard() {
+        scenario.getHosts(THIRD).forEach(ReplicaHost::closeReplica);
+        IOException failure = assertThrows(IOException.class, () -> backUpCounts(Interceptor.NONE));
+        assertTrue(failure.getMessage().startsWith("shardId=2 is unavailable"), failure.getMessage());
+    }
+
+    private void incrementBothCounters() {
+        scenario.sendCall(INCREMENT, HOME, homeCounter, ownerCounter).awaitResult();
+    }
+
+    private void startMoveToThird(int shardId) {
+        ReplicaHost leader = scenario.getLeader(shardId);
+        ShardRange range = leader.findStatus().ranges().owned().getFirst().withShardId(THIRD);
+        leader.deliverInput(replica -> assertTrue(replica.startMove(range)));
+    }
+
+    /** Passes action the receiver of the first request of type to targetShardId. */
+    private Interceptor runOnceBefore(
+            int targetShardId, Class<? extends BackupMessage> type, Consumer<ReplicaHost> action) {
+        AtomicBoolean hasRun = new AtomicBoolean();
+        return (nodeId, shardId, request) -> {
+            if (shardId == targetShardId && type.isInstance(request) && !hasRun.getAndSet(true)) {
+                action.accept(scenario.cluster.getNodes().get(nodeId).getHost(shardId));
+            }
+        };
+    }
+
+    /** Throws IllegalStateException if the backup has a row twice. */
+    private Map<CounterId, Long> backUpCounts(Interceptor interceptor) throws IOException {
+        return new ScriptedCommand(scenario.cluster, interceptor)
+                .takeBackup().exportTable(COUNTERS).stream()
+                        .collect(Collectors.toMap(row -> new CounterId(row.partitionId(), row.key()), Counter::count));
+    }
+}

@@ -1,0 +1,194 @@
+package io.hotshard.testkit;
+
+import static io.hotshard.testkit.CounterApplication.COUNTERS;
+import static io.hotshard.testkit.CounterApplication.DELAY_MS;
+import static io.hotshard.testkit.CounterApplication.INCREMENT;
+import static io.hotshard.testkit.CounterApplication.INCREMENT_LATER;
+import static io.hotshard.testkit.CounterApplication.READ;
+import static io.hotshard.testkit.CounterApplication.REQUIRE_COUNTER;
+import static io.hotshard.testkit.Scenario.HOME;
+import static io.hotshard.testkit.Scenario.OWNER;
+import static io.hotshard.testkit.Scenario.THIRD;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.cluster.backup.Backup;
+import io.hotshard.cluster.backup.BackupMessage;
+import io.hotshard.cluster.backup.BackupMessage.BeginRestore;
+import io.hotshard.cluster.backup.BackupMessage.GetBarrier;
+import io.hotshard.cluster.backup.BackupMessage.LoadChunk;
+import io.hotshard.cluster.backup.Progress;
+import io.hotshard.protocol.ShardRange;
+import io.hotshard.testkit.CounterApplication.Counter;
+import io.hotshard.testkit.CounterApplication.CounterId;
+import io.hotshard.testkit.ScriptedCommand.Interceptor;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+
+/** Restores a backup with two counters, a stored result, and a scheduled call that borrows a counter. */
+final class RestoreScenarioTest {
+    private static final int RETENTION_MS = 5000;
+
+    @AutoClose
+    private final Scenario source = Scenario.startWithRetention(RETENTION_MS);
+
+    @AutoClose
+    private final Scenario target = Scenario.startCluster();
+
+    private final CounterId homeCounter = source.getCounterId(HOME, 0);
+    private final CounterId ownerCounter = source.getCounterId(OWNER, 0);
+    private final DirectCall expiredCall = source.createCall(INCREMENT, HOME, homeCounter);
+    private DirectCall storedCall;
+    private SimulatedBackup backup;
+
+    @BeforeEach
+    void takeBackup() throws IOException {
+        source.cluster.runFor(RETENTION_MS + 1);
+        storedCall = source.sendCall(INCREMENT, HOME, homeCounter, ownerCounter);
+        storedCall.awaitResult();
+        backup = new ScriptedCommand(source.cluster, (_, shardId, request) -> {
+                    if (request instanceof GetBarrier && shardId == HOME) {
+                        source.sendCall(INCREMENT_LATER, HOME, ownerCounter).awaitResult();
+                    }
+                })
+                .takeBackup();
+        assertEquals(
+                List.of(1L, 1L),
+                backup.exportTable(COUNTERS).stream().map(Counter::count).toList());
+    }
+
+    @Test
+    void restoresRowsResultsScheduledCallsAndExpiryFloor() throws IOException {
+        restoreInto(target);
+        assertRestored(target);
+        assertEquals(
+                ErrorCode.REQUEST_EXPIRED,
+                sendAgain(expiredCall, target).awaitError().code());
+        assertRefused("already has the data of this backup", () -> restoreInto(target));
+    }
+
+    @Test
+    void completesRestoreThatWasKilledAtAnyRequest() throws IOException {
+        AtomicInteger requestCount = new AtomicInteger();
+        new ScriptedCommand(target.cluster, (_, _, _) -> requestCount.incrementAndGet()).restoreBackup(backup);
+        for (int sentCount = 1; sentCount < requestCount.get(); sentCount++) {
+            try (Scenario interrupted = Scenario.startCluster()) {
+                AtomicInteger remainingCount = new AtomicInteger(sentCount);
+                restoreUntil(interrupted, _ -> remainingCount.getAndDecrement() == 0);
+                makeScheduledCallDue(interrupted);
+                restoreInto(interrupted);
+                assertRestored(interrupted);
+            }
+        }
+    }
+
+    @Test
+    void servesMovesAndBacksUpNothingUntilTheRestoreFinishes() throws IOException {
+        restoreUntil(target, request -> request instanceof LoadChunk chunk && chunk.sourceShardId() == OWNER);
+        assertUnavailable();
+        target.cluster.restartAfterPowerLoss();
+        target.cluster.waitUntilHealthy(Scenario.TIMEOUT_MS);
+        assertUnavailable();
+        ShardRange range = target.getLeader(HOME).findStatus().ranges().owned().getFirst();
+        target.getLeader(HOME).deliverInput(replica -> assertFalse(replica.startMove(range.withShardId(THIRD))));
+        ScriptedCommand command = new ScriptedCommand(target.cluster, Interceptor.NONE);
+        assertRefused("restore has not finished", command::takeBackup);
+        SimulatedBackup otherBackup = new ScriptedCommand(source.cluster, Interceptor.NONE).takeBackup();
+        assertRefused("unfinished restore of another backup", () -> command.restoreBackup(otherBackup));
+        restoreInto(target);
+        assertRestored(target);
+    }
+
+    @Test
+    void refusesClusterThatStoresAResultAfterTheFirstCheckAndResumesIt() {
+        ScriptedCommand command = new ScriptedCommand(target.cluster, (_, shardId, request) -> {
+            if (request instanceof BeginRestore && shardId == OWNER) {
+                assertFalse(target.sendCall(REQUIRE_COUNTER, OWNER, ownerCounter)
+                        .awaitResult()
+                        .isOk());
+            }
+        });
+        assertRefused("shardIds=[1] have data", () -> command.restoreBackup(backup));
+        assertEquals(
+                List.of(0L, 0L),
+                target.sendCall(READ, HOME, homeCounter, ownerCounter).awaitCounts());
+    }
+
+    @Test
+    void refusesEveryFlippedByteTruncationAndMissingFile() {
+        Map<String, byte[]> intactFiles = backup.files().copyFiles();
+        intactFiles.forEach((name, content) -> {
+            Map<String, byte[]> files = new TreeMap<>(intactFiles);
+            files.remove(name);
+            assertRefused("lacks file=" + name, () -> openFiles(files));
+            for (int offset = 0; offset < content.length; offset++) {
+                files.put(name, Arrays.copyOf(content, offset));
+                assertRefused("file=" + name + " is damaged", () -> openFiles(files));
+                files.put(name, content.clone());
+                files.get(name)[offset] ^= 1;
+                assertRefused("file=" + name + " is damaged", () -> openFiles(files));
+            }
+        });
+    }
+
+    private void openFiles(Map<String, byte[]> files) throws IOException {
+        backup.files().restoreFiles(files);
+        Backup.openBackup(backup.files(), new ScriptedCommand(target.cluster, Interceptor.NONE), Progress.NONE);
+    }
+
+    private void restoreInto(Scenario scenario) throws IOException {
+        new ScriptedCommand(scenario.cluster, Interceptor.NONE).restoreBackup(backup);
+    }
+
+    /** Kills the command before it sends the first request that meets condition. */
+    private void restoreUntil(Scenario scenario, Predicate<BackupMessage> condition) {
+        ScriptedCommand command = new ScriptedCommand(scenario.cluster, (_, _, request) -> {
+            if (condition.test(request)) {
+                throw new CancellationException();
+            }
+        });
+        assertThrows(CancellationException.class, () -> command.restoreBackup(backup));
+    }
+
+    private void assertUnavailable() {
+        assertEquals(
+                "the cluster is being restored from a backup",
+                target.sendCall(READ, HOME, homeCounter).awaitError().message());
+    }
+
+    private void assertRestored(Scenario scenario) {
+        makeScheduledCallDue(scenario);
+        assertEquals(List.of(1L, 1L), sendAgain(storedCall, scenario).awaitCounts());
+        assertEquals(
+                List.of(1L, 2L),
+                scenario.sendCall(READ, HOME, homeCounter, ownerCounter).awaitCounts());
+        scenario.checkConvergence();
+    }
+
+    private static void makeScheduledCallDue(Scenario scenario) {
+        scenario.setWallOffsetMs(2 * RETENTION_MS + DELAY_MS);
+        scenario.cluster.runFor(DELAY_MS);
+    }
+
+    private static DirectCall sendAgain(DirectCall call, Scenario scenario) {
+        return call.copyTo(scenario.cluster).sendTo(scenario.getLeader(HOME));
+    }
+
+    private static void assertRefused(String expectedText, Executable command) {
+        String message = assertThrows(IOException.class, command).getMessage();
+        assertTrue(message.contains(expectedText), message);
+    }
+}

@@ -1,0 +1,64 @@
+package io.hotshard.testkit;
+
+import io.hotshard.cluster.backup.BackupEnvironment;
+import io.hotshard.cluster.backup.BackupMessage;
+import io.hotshard.cluster.backup.BackupOptions;
+import io.hotshard.protocol.Directory;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.Collection;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** The backup or restore command of a scenario. It passes each request to interceptor before it sends it. */
+record ScriptedCommand(BackupEnvironment environment, Interceptor interceptor) implements BackupEnvironment {
+    /** Each chunk has one or two rows. */
+    private static final BackupOptions OPTIONS = new BackupOptions(16, Scenario.TIMEOUT_MS * EventQueue.MS);
+
+    @FunctionalInterface
+    interface Interceptor {
+        Interceptor NONE = (_, _, _) -> {};
+
+        void interceptRequest(int nodeId, int shardId, BackupMessage request) throws IOException;
+    }
+
+    ScriptedCommand(SimulatedCluster cluster, Interceptor interceptor) {
+        this(new SimulatedBackupEnvironment(cluster, new SplittableRandom(1), () -> false), interceptor);
+    }
+
+    SimulatedBackup takeBackup() throws IOException {
+        return SimulatedBackup.takeBackup(this, OPTIONS, new SplittableRandom(getMonotonicNs()));
+    }
+
+    void restoreBackup(SimulatedBackup backup) throws IOException {
+        backup.restoreCluster(this, OPTIONS);
+    }
+
+    @Override
+    public BackupMessage sendRequest(int nodeId, int shardId, BackupMessage request) throws IOException {
+        interceptor.interceptRequest(nodeId, shardId, request);
+        return environment.sendRequest(nodeId, shardId, request);
+    }
+
+    @Override
+    public <T> void runTasks(Collection<T> elements, Task<T> task) throws IOException {
+        for (T element : List.copyOf(elements)) {
+            task.run(element);
+        }
+    }
+
+    @Override
+    public Directory fetchDirectory() throws IOException {
+        return environment.fetchDirectory();
+    }
+
+    @Override
+    public long getMonotonicNs() {
+        return environment.getMonotonicNs();
+    }
+
+    @Override
+    public void sleepFor(long durationNs) throws InterruptedIOException {
+        environment.sleepFor(durationNs);
+    }
+}
