@@ -61,9 +61,17 @@ final class DensePage {
         return getField(page, USED_BYTES_OFFSET);
     }
 
-    /** Returns the row's cell, or NULL. */
-    static long findCell(long page, TrieKey key) {
-        return canHoldKey(page, key) ? getCell(page, key.getDigit(Subtree.getPosition(page))) : NULL;
+    /** Returns the cell of a key that the page can hold, or NULL. */
+    static long getCell(long page, TrieKey key) {
+        return getCell(page, getDigit(page, key));
+    }
+
+    static int getDigit(long page, TrieKey key) {
+        return (int) (Subtree.getPosition(page) == TrieKey.FIRST_KEY_POSITION ? key.firstKey : key.secondKey) & (TrieKey.RADIX - 1);
+    }
+
+    static boolean hasFreeBytes(long page, int byteCount) {
+        return getUsedBytes(page) + byteCount <= getField(page, CAPACITY_OFFSET);
     }
 
     /** Returns the cell of the row whose key ends in digit, or NULL. */
@@ -78,7 +86,7 @@ final class DensePage {
 
     /** Returns the word of a page with the same rows and at least cellBytes free. */
     static long reserveBytes(BlockAllocator allocator, long page, int cellBytes) {
-        return getUsedBytes(page) + cellBytes <= getField(page, CAPACITY_OFFSET)
+        return hasFreeBytes(page, cellBytes)
                 ? page
                 : reallocatePage(allocator, page, chooseCapacity(page, cellBytes));
     }
@@ -87,14 +95,14 @@ final class DensePage {
     static long appendCell(long page, TrieKey key, int cellBytes) {
         int offset = getUsedBytes(page);
         setField(page, USED_BYTES_OFFSET, offset + cellBytes);
-        setField(page, getSlotOffset(key.getDigit(Subtree.getPosition(page))), offset);
+        setField(page, getSlotOffset(getDigit(page, key)), offset);
         setUnsignedByte(Subtree.getAddress(page) + ROW_COUNT_OFFSET, getRowCount(page) + 1);
         return Subtree.getAddress(page) + offset;
     }
 
     static void removeCell(long page, TrieKey key, int cellBytes) {
         addGarbage(page, cellBytes);
-        setField(page, getSlotOffset(key.getDigit(Subtree.getPosition(page))), 0);
+        setField(page, getSlotOffset(getDigit(page, key)), 0);
         setUnsignedByte(Subtree.getAddress(page) + ROW_COUNT_OFFSET, getRowCount(page) - 1);
     }
 

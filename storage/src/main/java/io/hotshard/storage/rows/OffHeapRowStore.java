@@ -26,9 +26,10 @@ public final class OffHeapRowStore implements RowStore {
     private final BlockAllocator allocator = new BlockAllocator();
     private final PartitionIndex partitions = new PartitionIndex(allocator);
     private final DensityTracker densities = new DensityTracker();
-    private final RowCursor cursor = new RowCursor();
+    private final PageCache pages = new PageCache();
+    private final RowCursor cursor = new RowCursor(pages);
     private final TrieEditor editor = new TrieEditor(allocator, densities, cursor);
-    private final RowPrefetcher prefetcher = new RowPrefetcher(partitions);
+    private final RowPrefetcher prefetcher = new RowPrefetcher(partitions, pages);
     private long rowCount;
     private boolean isClosed;
 
@@ -50,8 +51,9 @@ public final class OffHeapRowStore implements RowStore {
     @Override
     public int get(long partitionHash, int tableId, long firstKey, long secondKey, ByteWriter output) {
         checkAccess(tableId);
-        long entry = partitions.findEntry(partitionHash);
-        long cell = entry == NULL ? NULL : findCell(entry, tableId, firstKey, secondKey);
+        TrieKey key = cursor.key.setKey(tableId, firstKey, secondKey);
+        long page = pages.findPage(partitionHash, key);
+        long cell = page != NULL ? DensePage.getCell(page, key) : findCell(partitions.findEntry(partitionHash), key);
         return cell == NULL ? ABSENT : Cell.readValue(cell, output);
     }
 
@@ -67,28 +69,18 @@ public final class OffHeapRowStore implements RowStore {
             @Nullable ByteWriter previousValue) {
         checkAccess(tableId);
         checkValue(value, offset, length);
-        long entry = partitions.findEntry(partitionHash);
-        if (entry == NULL) {
-            entry = partitions.insertPartition(partitionHash);
-        }
-        long cell = findCell(entry, tableId, firstKey, secondKey);
-        int previousLength = ABSENT;
-        if (cell == NULL) {
-            rowCount++;
-            cell = PartitionEntry.canInline(entry, firstKey, secondKey, length)
-                    ? PartitionEntry.insertInlineCell(entry, tableId)
-                    : editor.insertCell(Cell.measureBytes(length));
-        } else {
-            previousLength = Cell.readValue(cell, previousValue);
-            if (length == previousLength) {
-                NativeMemory.writeBytes(Cell.getValueAddress(cell, length), value, offset, length);
-                return length;
+        TrieKey key = cursor.key.setKey(tableId, firstKey, secondKey);
+        long page = pages.findPage(partitionHash, key);
+        if (page != NULL) {
+            long cell = DensePage.getCell(page, key);
+            if (cell == NULL && DensePage.hasFreeBytes(page, Cell.measureBytes(length))) {
+                densities.recordPageInsertion(partitionHash, key);
+                return insertValue(DensePage.appendCell(page, key, Cell.measureBytes(length)), value, offset, length);
+            } else if (cell != NULL && Cell.getValueLength(cell) == length) {
+                return overwriteValue(cell, value, offset, length, previousValue);
             }
-            Cell.freeValue(allocator, cell, previousLength);
-            cell = resizeCell(entry, cell, length);
         }
-        Cell.writeValue(allocator, cell, value, offset, length);
-        return previousLength;
+        return putInPartition(partitions.findOrInsertEntry(partitionHash), key, value, offset, length, previousValue);
     }
 
     @Override
@@ -96,7 +88,7 @@ public final class OffHeapRowStore implements RowStore {
             long partitionHash, int tableId, long firstKey, long secondKey, @Nullable ByteWriter previousValue) {
         checkAccess(tableId);
         long entry = partitions.findEntry(partitionHash);
-        long cell = entry == NULL ? NULL : findCell(entry, tableId, firstKey, secondKey);
+        long cell = findCell(entry, cursor.key.setKey(tableId, firstKey, secondKey));
         if (cell == NULL) {
             return ABSENT;
         }
@@ -161,13 +153,42 @@ public final class OffHeapRowStore implements RowStore {
         allocator.close();
     }
 
-    /** Returns the row's cell or NULL. Unless the row is inline, this also moves the cursor to it. */
-    private long findCell(long entry, int tableId, long firstKey, long secondKey) {
-        if (PartitionEntry.hasInlineKey(entry, tableId, firstKey, secondKey)) {
-            return PartitionEntry.getInlineCell(entry);
+    private int putInPartition(
+            long entry, TrieKey key, byte[] value, int offset, int length, @Nullable ByteWriter previousValue) {
+        long cell = findCell(entry, key);
+        if (cell == NULL) {
+            long newCell = PartitionEntry.canInline(entry, key, length)
+                    ? PartitionEntry.insertInlineCell(entry, key.tableId)
+                    : editor.insertCell(Cell.measureBytes(length));
+            return insertValue(newCell, value, offset, length);
         }
-        cursor.key.setKey(tableId, firstKey, secondKey);
-        return cursor.seekRow(entry);
+        if (Cell.getValueLength(cell) == length) {
+            return overwriteValue(cell, value, offset, length, previousValue);
+        }
+        int previousLength = Cell.readValue(cell, previousValue);
+        Cell.freeValue(allocator, cell, previousLength);
+        Cell.writeValue(allocator, resizeCell(entry, cell, length), value, offset, length);
+        return previousLength;
+    }
+
+    private int insertValue(long newCell, byte[] value, int offset, int length) {
+        Cell.writeValue(allocator, newCell, value, offset, length);
+        rowCount++;
+        return ABSENT;
+    }
+
+    private static int overwriteValue(long cell, byte[] value, int offset, int length, @Nullable ByteWriter previousValue) {
+        Cell.readValue(cell, previousValue);
+        NativeMemory.writeBytes(Cell.getValueAddress(cell, length), value, offset, length);
+        return length;
+    }
+
+    /** Returns the cell of the cursor's key or NULL. Unless entry is NULL or holds the row, this moves the cursor. */
+    private long findCell(long entry, TrieKey key) {
+        if (entry == NULL) {
+            return NULL;
+        }
+        return PartitionEntry.hasInlineKey(entry, key) ? PartitionEntry.getInlineCell(entry) : cursor.seekRow(entry);
     }
 
     /** Returns an uninitialized cell for length bytes, in place of the one that {@link #findCell} returned. */
@@ -179,7 +200,7 @@ public final class OffHeapRowStore implements RowStore {
             return cell;
         }
         PartitionEntry.removeInlineRow(entry);
-        findCell(entry, PartitionEntry.getInlineTableId(entry), 0, 0);
+        cursor.seekRow(entry);
         return editor.insertCell(Cell.measureBytes(length));
     }
 

@@ -59,8 +59,8 @@ final class PartitionEntry {
         return getLong(entry + HASH_OFFSET);
     }
 
-    static boolean canInline(long entry, long firstKey, long secondKey, int length) {
-        return (firstKey | secondKey) == 0 && fitsInline(length) && !hasInlineRow(entry);
+    static boolean canInline(long entry, TrieKey key, int length) {
+ return key.isZero() && fitsInline(length) && !hasInlineRow(entry);
     }
 
     static boolean fitsInline(int length) {
@@ -71,8 +71,8 @@ final class PartitionEntry {
         return getUnsignedByte(entry + CELL_OFFSET) != NO_CELL;
     }
 
-    static boolean hasInlineKey(long entry, int tableId, long firstKey, long secondKey) {
-        return (firstKey | secondKey) == 0 && getInlineTableId(entry) == tableId && hasInlineRow(entry);
+    static boolean hasInlineKey(long entry, TrieKey key) {
+ return key.isZero() && getInlineTableId(entry) == key.tableId && hasInlineRow(entry);
     }
 
     static int getInlineTableId(long entry) {

@@ -51,6 +51,12 @@ final class PartitionIndex {
                 : searchEntry(partitionHash);
     }
 
+    /** Like {@link #findEntry}, but adds an absent partition. The caller must then add a row to it. */
+    long findOrInsertEntry(long partitionHash) {
+        long entry = findEntry(partitionHash);
+        return entry != NULL ? entry : insertPartition(partitionHash);
+    }
+
     private long searchEntry(long partitionHash) {
         long word = root;
         int prefixBits = 0;
@@ -65,6 +71,14 @@ final class PartitionIndex {
      * short loops of their own, so that many are in flight at once.
      */
     void findEntries(long[] hashes, int count, long[] entries) {
+        findHomeEntries(hashes, count, entries);
+        loadHomeEntries(count, entries);
+        for (int index = 0; index < count; index++) {
+            entries[index] = findInBucket(groupWords[index], entries[index], hashes[index]);
+        }
+    }
+
+    private void findHomeEntries(long[] hashes, int count, long[] entries) {
         for (int index = 0; index < count; index++) {
             long word = root;
             int prefixBits = 0;
@@ -74,14 +88,14 @@ final class PartitionIndex {
             groupWords[index] = word;
             entries[index] = PartitionBucket.getHomeEntry(word, prefixBits, hashes[index]);
         }
-        long sum = 0;
+        }
+
+    private void loadHomeEntries(int count, long[] entries) {
+ long sum = 0;
         for (int index = 0; index < count; index++) {
             sum += entries[index] == NULL ? 0 : PartitionBucket.prefetchProbe(groupWords[index], entries[index]);
         }
         prefetchSink = sum;
-        for (int index = 0; index < count; index++) {
-            entries[index] = findInBucket(groupWords[index], entries[index], hashes[index]);
-        }
     }
 
     /** Returns the entry of a new partition without rows. The partition must be absent. */
@@ -112,8 +126,9 @@ final class PartitionIndex {
         if (PartitionEntry.isVacant(entry)) {
             return NULL;
         }
-        cachedHashes[getCacheSlot(partitionHash)] = partitionHash;
-        cachedEntries[getCacheSlot(partitionHash)] = entry;
+        int slot = getCacheSlot(partitionHash);
+ cachedHashes[slot] = partitionHash;
+ cachedEntries[slot] = entry;
         hasCachedEntries = true;
         return entry;
     }

@@ -5,12 +5,13 @@ import static io.hotshard.storage.NativeMemory.getLong;
 import static io.hotshard.storage.NativeMemory.setLong;
 
 /**
- * A key and its place in a partition's trie. A search descends by the key's digits and compares no prefix, since the
+ * A key and its location in a partition's trie. A search descends by the key's digits and compares no prefix, since the
  * {@link Leaf} or {@link DensePage} that it reaches knows its rows' whole keys.
  */
 final class RowCursor {
     final TrieKey key = new TrieKey();
 
+    private final PageCache pages;
     private long partitionEntry;
 
     /** The addresses of the words of the selected subtree and of its parent, or NULL if it is the root. */
@@ -18,6 +19,10 @@ final class RowCursor {
 
     private long parentAddress;
     private int rowOffset;
+
+    RowCursor(PageCache pages) {
+        this.pages = pages;
+    }
 
     /** Selects the leaf or page of key in a partition, and returns the row's cell or NULL. */
     long seekRow(long entry) {
@@ -32,7 +37,7 @@ final class RowCursor {
         partitionEntry = entry;
         parentAddress = parent;
         subtreeAddress = address;
-        return Subtree.isLeaf(subtree) ? seekInLeaf(subtree) : DensePage.findCell(subtree, key);
+        return Subtree.isLeaf(subtree) ? seekInLeaf(subtree) : seekInPage(subtree);
     }
 
     /** Repeats the last search, after the key or the trie has changed. */
@@ -67,6 +72,14 @@ final class RowCursor {
         setLong(subtreeAddress, subtree);
     }
 
+    /** Replaces the selected page, which can hold key, with another page or EMPTY. */
+    void replacePage(long subtree) {
+        if (subtree != getSubtree()) {
+            setSubtree(subtree);
+            pages.setPage(getPartitionHash(), key, subtree == Subtree.EMPTY ? NULL : subtree);
+        }
+    }
+
     /** Returns the offset in the selected leaf at which the row is or belongs. */
     int getRowOffset() {
         return rowOffset;
@@ -98,6 +111,14 @@ final class RowCursor {
         if (parentAddress != NULL && getSubtree() == Subtree.EMPTY) {
             setLong(parentAddress, TrieNode.removeChild(allocator, getLong(parentAddress), subtreeAddress));
         }
+    }
+
+    private long seekInPage(long page) {
+        if (!DensePage.canHoldKey(page, key)) {
+            return NULL;
+        }
+        pages.setPage(getPartitionHash(), key, page);
+        return DensePage.getCell(page, key);
     }
 
     private long seekInLeaf(long leaf) {

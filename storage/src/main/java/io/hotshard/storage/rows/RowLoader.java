@@ -10,7 +10,7 @@ public final class RowLoader {
     private final OffHeapRowStore store;
     private final BlockAllocator allocator;
     private final PartitionIndex partitions;
-    private final RowCursor cursor = new RowCursor();
+    private final RowCursor cursor = new RowCursor(new PageCache());
     private final TrieEditor editor;
 
     /** The entry of the previous row's partition, or NULL. The cursor has that row's key. */
@@ -42,7 +42,7 @@ public final class RowLoader {
             cursor.seekRow(entry);
         }
         cursor.seekAfterLastRow();
-        long cell = PartitionEntry.canInline(entry, firstKey, secondKey, length)
+        long cell = PartitionEntry.canInline(entry, cursor.key, length)
                 ? PartitionEntry.insertInlineCell(entry, tableId)
                 : editor.insertCell(Cell.measureBytes(length));
         Cell.writeValue(allocator, cell, value, offset, length);

@@ -23,6 +23,7 @@ final class RowPrefetcher {
     private static final int SHORT_LEAF_BYTES = 3 * CACHE_LINE_BYTES;
 
     private final PartitionIndex partitions;
+    private final PageCache pages;
     private final long[] partitionHashes = new long[MAX_KEY_COUNT];
     private final TrieKey[] keys = new TrieKey[MAX_KEY_COUNT];
     private final long[] entries = new long[MAX_KEY_COUNT];
@@ -37,15 +38,16 @@ final class RowPrefetcher {
     @SuppressWarnings("UnusedVariable")
     private int prefetchSink;
 
-    RowPrefetcher(PartitionIndex partitions) {
+    RowPrefetcher(PartitionIndex partitions, PageCache pages) {
         this.partitions = partitions;
+ this.pages = pages;
         Arrays.setAll(keys, _ -> new TrieKey());
     }
 
     void addKey(long partitionHash, int tableId, long firstKey, long secondKey) {
         int index = keyCount;
-        if (index > 0 && partitionHashes[index - 1] == partitionHash && isProbablyInline(keys[index - 1])) {
-            // The search for the new key passes through the entry.
+        if (index > 0 && partitionHashes[index - 1] == partitionHash && keys[index - 1].isZero()) {
+            // The previous key's row is probably in the entry, through which the new key's search passes.
             index--;
         } else if (index == MAX_KEY_COUNT) {
             loadRows();
@@ -68,10 +70,6 @@ final class RowPrefetcher {
         keyCount = 0;
     }
 
-    private static boolean isProbablyInline(TrieKey key) {
-        return (key.firstKey | key.secondKey) == 0;
-    }
-
     /** Finishes the searches that end in an entry or in a short leaf. Lists the others, and returns their number. */
     private int loadRoots() {
         int searchCount = 0;
@@ -79,7 +77,7 @@ final class RowPrefetcher {
         for (int index = 0; index < keyCount; index++) {
             long entry = entries[index];
             TrieKey key = keys[index];
-            if (entry == NULL || PartitionEntry.hasInlineKey(entry, key.tableId, key.firstKey, key.secondKey)) {
+            if (entry == NULL || PartitionEntry.hasInlineKey(entry, key)) {
                 continue;
             }
             long root = PartitionEntry.getRoot(entry);
@@ -102,7 +100,8 @@ final class RowPrefetcher {
     private void descendNodes(int searchCount) {
         for (int index = 0; index < searchCount; index++) {
             TrieKey key = keys[keyIndexes[index]];
-            long subtree = subtrees[index];
+            long page = pages.guessPage(partitionHashes[keyIndexes[index]], key);
+            long subtree = page != NULL ? page : subtrees[index];
             while (Subtree.isNode(subtree)) {
                 subtree = getLong(TrieNode.findChildAddress(subtree, key));
             }
@@ -136,7 +135,7 @@ final class RowPrefetcher {
     }
 
     private int getCellOffset(long page, int searchIndex) {
-        return DensePage.getCellOffset(page, keys[keyIndexes[searchIndex]].getDigit(Subtree.getPosition(page)));
+        return DensePage.getCellOffset(page, DensePage.getDigit(page, keys[keyIndexes[searchIndex]]));
     }
 
     /** Loads the first line and those of the last row and the next. */

@@ -89,7 +89,7 @@ final class TrieEditor {
             cursor.setSubtree(removeFromLeaf(subtree, rowBytes, 2 * minCapacity < capacity ? minCapacity : capacity));
         } else {
             DensePage.removeCell(subtree, key, Cell.getBytes(cell));
-            cursor.setSubtree(DensePage.releaseSpace(allocator, subtree));
+            cursor.replacePage(DensePage.releaseSpace(allocator, subtree));
         }
         cursor.removeSubtreeIfEmpty(allocator);
     }
@@ -126,7 +126,7 @@ final class TrieEditor {
 
     private long appendToPage(long page, int cellBytes) {
         long grownPage = DensePage.reserveBytes(allocator, page, cellBytes);
-        cursor.setSubtree(grownPage);
+        cursor.replacePage(grownPage);
         return DensePage.appendCell(grownPage, key, cellBytes);
     }
 
@@ -232,8 +232,8 @@ final class TrieEditor {
         long firstKey = key.firstKey;
         long secondKey = key.secondKey;
         isDissolvingPage = true;
-        cursor.setSubtree(Subtree.EMPTY);
         key.secondKey = 0;
+        cursor.replacePage(Subtree.EMPTY);
         for (int digit = 0; digit < TrieKey.RADIX; digit++) {
             long cell = DensePage.getCell(page, digit);
             if (cell != NULL) {

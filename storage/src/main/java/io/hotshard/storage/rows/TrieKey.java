@@ -49,6 +49,11 @@ final class TrieKey {
         setUnsignedByte(block + TABLE_ID_OFFSET, tableId);
     }
 
+    /** Returns whether this is the key (0, 0), which every row of a table without keys has. */
+    boolean isZero() {
+        return (firstKey | secondKey) == 0;
+    }
+
     /** Inverting the sign bit turns signed order into the order of the digits. */
     int getDigit(int position) {
         long word = position >= TABLE_ID_POSITION ? tableId : position >= FIRST_KEY_POSITION ? firstKey : secondKey;
