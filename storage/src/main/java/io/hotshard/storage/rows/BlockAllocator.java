@@ -8,6 +8,7 @@ import static io.hotshard.storage.NativeMemory.setInt;
 import static io.hotshard.storage.NativeMemory.setLong;
 
 import io.hotshard.storage.NativeAllocator;
+import io.hotshard.storage.NativeMemory;
 import io.hotshard.storage.Prefaulter;
 import org.agrona.collections.LongArrayList;
 
@@ -82,6 +83,13 @@ final class BlockAllocator implements AutoCloseable {
         int blockBytes = roundUpSize(byteCount);
         long block = blockBytes <= MAX_SMALL_BYTES ? allocateSmall(blockBytes) : allocateLarge(blockBytes);
         usedBytes += blockBytes;
+        return block;
+    }
+
+    /** Also loads the block, because its cache misses then overlap, whereas those of later stores would not. */
+    long allocateCached(int byteCount) {
+        long block = allocate(byteCount);
+        prefetchSink = NativeMemory.prefetchLines(block, byteCount);
         return block;
     }
 

@@ -27,7 +27,6 @@ final class DensePage {
     private static final int GARBAGE_BYTES_OFFSET = 22;
     private static final int DIRECTORY_OFFSET = 24;
     private static final int HEADER_BYTES = DIRECTORY_OFFSET + TrieKey.RADIX * Character.BYTES;
-    private static final int INITIAL_BYTES = 6 * CACHE_LINE_BYTES;
 
     /** A page with garbage is likely to produce more, so its copy gets this fraction of its size as free space. */
     private static final int HEADROOM_DIVISOR = 4;
@@ -38,13 +37,14 @@ final class DensePage {
     private DensePage() {}
 
     /** Returns an empty page for the keys that differ from key only in the digit at position. */
-    static long createPage(BlockAllocator allocator, TrieKey key, int position) {
-        long address = allocator.allocate(INITIAL_BYTES);
+    static long createPage(BlockAllocator allocator, TrieKey key, int position, int freeBytes) {
+        int capacity = roundUpCapacity(HEADER_BYTES + freeBytes);
+        long address = allocator.allocateCached(capacity);
         for (int offset = 0; offset < HEADER_BYTES; offset += Long.BYTES) {
             setLong(address + offset, 0);
         }
         key.storePrefix(address);
-        setUnsignedShort(address + CAPACITY_OFFSET, INITIAL_BYTES);
+        setUnsignedShort(address + CAPACITY_OFFSET, capacity);
         setUnsignedShort(address + USED_BYTES_OFFSET, HEADER_BYTES);
         return Subtree.packPosition(address, position);
     }
@@ -67,7 +67,8 @@ final class DensePage {
     }
 
     static int getDigit(long page, TrieKey key) {
-        return (int) (Subtree.getPosition(page) == TrieKey.FIRST_KEY_POSITION ? key.firstKey : key.secondKey) & (TrieKey.RADIX - 1);
+        return (int) (Subtree.getPosition(page) == TrieKey.FIRST_KEY_POSITION ? key.firstKey : key.secondKey)
+                & (TrieKey.RADIX - 1);
     }
 
     static boolean hasFreeBytes(long page, int byteCount) {
@@ -86,9 +87,7 @@ final class DensePage {
 
     /** Returns the word of a page with the same rows and at least cellBytes free. */
     static long reserveBytes(BlockAllocator allocator, long page, int cellBytes) {
-        return hasFreeBytes(page, cellBytes)
-                ? page
-                : reallocatePage(allocator, page, chooseCapacity(page, cellBytes));
+        return hasFreeBytes(page, cellBytes) ? page : reallocatePage(allocator, page, chooseCapacity(page, cellBytes));
     }
 
     /** Adds an absent row after {@link #reserveBytes}, and returns its uninitialized cell. */
@@ -134,10 +133,8 @@ final class DensePage {
 
     /** Copies the page without its garbage. */
     private static long reallocatePage(BlockAllocator allocator, long page, int minCapacity) {
-        int capacity = Math.min(
-                BlockAllocator.roundUpSize(BitUtil.align(minCapacity, CACHE_LINE_BYTES)),
-                BlockAllocator.MAX_SMALL_BYTES);
-        long copy = Subtree.packPosition(allocator.allocate(capacity), Subtree.getPosition(page));
+        int capacity = roundUpCapacity(minCapacity);
+        long copy = Subtree.packPosition(allocator.allocateCached(capacity), Subtree.getPosition(page));
         if (getField(page, GARBAGE_BYTES_OFFSET) == 0) {
             copyBytes(Subtree.getAddress(page), Subtree.getAddress(copy), getUsedBytes(page));
         } else {
@@ -146,6 +143,11 @@ final class DensePage {
         setField(copy, CAPACITY_OFFSET, capacity);
         freePage(allocator, page);
         return copy;
+    }
+
+    private static int roundUpCapacity(int byteCount) {
+        return Math.min(
+                BlockAllocator.roundUpSize(BitUtil.align(byteCount, CACHE_LINE_BYTES)), BlockAllocator.MAX_SMALL_BYTES);
     }
 
     private static void copyLiveCells(long page, long copy) {

@@ -177,7 +177,8 @@ public final class OffHeapRowStore implements RowStore {
         return ABSENT;
     }
 
-    private static int overwriteValue(long cell, byte[] value, int offset, int length, @Nullable ByteWriter previousValue) {
+    private static int overwriteValue(
+            long cell, byte[] value, int offset, int length, @Nullable ByteWriter previousValue) {
         Cell.readValue(cell, previousValue);
         NativeMemory.writeBytes(Cell.getValueAddress(cell, length), value, offset, length);
         return length;

@@ -39,8 +39,8 @@ final class PageCache {
     void setPage(long partitionHash, TrieKey key, long page) {
         long tag = computeTag(partitionHash, key);
         int index = getIndex(tag);
- slots[index] = tag;
- slots[index + 1] = page;
+        slots[index] = tag;
+        slots[index + 1] = page;
         hasPagesByTableId[key.tableId] = true;
     }
 

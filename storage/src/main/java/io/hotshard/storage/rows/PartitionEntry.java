@@ -60,7 +60,7 @@ final class PartitionEntry {
     }
 
     static boolean canInline(long entry, TrieKey key, int length) {
- return key.isZero() && fitsInline(length) && !hasInlineRow(entry);
+        return key.isZero() && fitsInline(length) && !hasInlineRow(entry);
     }
 
     static boolean fitsInline(int length) {
@@ -72,7 +72,7 @@ final class PartitionEntry {
     }
 
     static boolean hasInlineKey(long entry, TrieKey key) {
- return key.isZero() && getInlineTableId(entry) == key.tableId && hasInlineRow(entry);
+        return key.isZero() && getInlineTableId(entry) == key.tableId && hasInlineRow(entry);
     }
 
     static int getInlineTableId(long entry) {

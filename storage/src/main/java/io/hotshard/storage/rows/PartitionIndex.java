@@ -18,7 +18,7 @@ import java.util.Arrays;
 final class PartitionIndex {
     static final int MAX_GROUP_SIZE = 64;
 
-    private static final int CACHE_SLOT_COUNT = 4 * MAX_GROUP_SIZE;
+    private static final int CACHE_SLOT_COUNT = 8 * MAX_GROUP_SIZE;
     private static final int DIGIT_BITS = 4;
     private static final int CHILD_COUNT = 1 << DIGIT_BITS;
     private static final int NODE_BYTES = CHILD_COUNT * Long.BYTES;
@@ -88,10 +88,10 @@ final class PartitionIndex {
             groupWords[index] = word;
             entries[index] = PartitionBucket.getHomeEntry(word, prefixBits, hashes[index]);
         }
-        }
+    }
 
     private void loadHomeEntries(int count, long[] entries) {
- long sum = 0;
+        long sum = 0;
         for (int index = 0; index < count; index++) {
             sum += entries[index] == NULL ? 0 : PartitionBucket.prefetchProbe(groupWords[index], entries[index]);
         }
@@ -127,8 +127,8 @@ final class PartitionIndex {
             return NULL;
         }
         int slot = getCacheSlot(partitionHash);
- cachedHashes[slot] = partitionHash;
- cachedEntries[slot] = entry;
+        cachedHashes[slot] = partitionHash;
+        cachedEntries[slot] = entry;
         hasCachedEntries = true;
         return entry;
     }

@@ -40,7 +40,7 @@ final class RowPrefetcher {
 
     RowPrefetcher(PartitionIndex partitions, PageCache pages) {
         this.partitions = partitions;
- this.pages = pages;
+        this.pages = pages;
         Arrays.setAll(keys, _ -> new TrieKey());
     }
 

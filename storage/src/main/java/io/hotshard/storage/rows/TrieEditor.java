@@ -56,7 +56,7 @@ final class TrieEditor {
             if (cell != NULL) {
                 return cell;
             }
-            restructureSubtree(subtree);
+            restructureSubtree(subtree, cellBytes);
         }
     }
 
@@ -131,11 +131,11 @@ final class TrieEditor {
     }
 
     /** Takes one step toward a trie that can hold the key, which the selected subtree cannot. */
-    private void restructureSubtree(long subtree) {
+    private void restructureSubtree(long subtree, int cellBytes) {
         if (Subtree.isLeaf(subtree) ? !cursor.isOnKeyPath() : !Subtree.coversKey(subtree, key)) {
-            addBranch();
+            addBranch(cellBytes);
         } else if (Subtree.isLeaf(subtree)) {
-            replaceFullLeaf(subtree);
+            replaceFullLeaf(subtree, cellBytes);
         } else {
             dissolvePage(subtree);
         }
@@ -143,29 +143,29 @@ final class TrieEditor {
     }
 
     /** Adds an empty subtree for the key beside the one whose prefix it lacks. */
-    private void addBranch() {
+    private void addBranch(int cellBytes) {
         cursor.seekMismatchedPrefix();
         long sibling = cursor.getSubtree();
         int position = key.findMismatch(rowKey.loadPrefix(Subtree.getAddress(sibling)));
         int siblingDigit = rowKey.getDigit(position);
         if (key.getDigit(position) > siblingDigit) {
-            cursor.splitSubtree(allocator, position, siblingDigit + 1, sibling, createEmptySubtree(position));
+            cursor.splitSubtree(
+                    allocator, position, siblingDigit + 1, sibling, createEmptySubtree(position, cellBytes));
         } else {
-            cursor.splitSubtree(allocator, position, siblingDigit, createEmptySubtree(position), sibling);
+            cursor.splitSubtree(allocator, position, siblingDigit, createEmptySubtree(position, cellBytes), sibling);
         }
     }
 
     /** Returns a subtree for the key, which differs from all rows at parentPosition or above. */
-    private long createEmptySubtree(int parentPosition) {
+    private long createEmptySubtree(int parentPosition, int cellBytes) {
         int position = key.secondKey == 0 ? TrieKey.FIRST_KEY_POSITION : TrieKey.SECOND_KEY_POSITION;
-        return position < parentPosition
-                        && !isDissolvingPage
-                        && densities.tryChargePage(cursor.getPartitionHash(), key.tableId)
-                ? DensePage.createPage(allocator, key, position)
-                : Subtree.EMPTY;
+        int rowCount = position < parentPosition && !isDissolvingPage
+                ? densities.reservePageRows(cursor.getPartitionHash(), key.tableId)
+                : 0;
+        return rowCount == 0 ? Subtree.EMPTY : DensePage.createPage(allocator, key, position, rowCount * cellBytes);
     }
 
-    private void replaceFullLeaf(long leaf) {
+    private void replaceFullLeaf(long leaf, int cellBytes) {
         int position = Math.max(
                 key.findMismatch(Leaf.loadKey(Subtree.getAddress(leaf), rowKey)),
                 key.findMismatch(Leaf.loadKey(Leaf.getPreviousRow(Leaf.getEnd(leaf)), rowKey)));
@@ -174,7 +174,7 @@ final class TrieEditor {
         if (isDense && !isDissolvingPage && !cursor.hasParentAt(position)) {
             convertToPage(leaf, position);
         } else {
-            splitLeaf(leaf, position, chooseBoundaryDigit(leaf, position));
+            splitLeaf(leaf, position, cellBytes);
         }
     }
 
@@ -201,14 +201,17 @@ final class TrieEditor {
     }
 
     /** A side without rows is the key's. */
-    private void splitLeaf(long leaf, int position, int boundaryDigit) {
+    private void splitLeaf(long leaf, int position, int cellBytes) {
+        int boundaryDigit = chooseBoundaryDigit(leaf, position);
         long start = Subtree.getAddress(leaf);
         long row = Leaf.getEnd(leaf);
         while (row > start && getDigit(Leaf.getPreviousRow(row), position) >= boundaryDigit) {
             row = Leaf.getPreviousRow(row);
         }
         int offset = (int) (row - start);
-        long right = row == Leaf.getEnd(leaf) ? createEmptySubtree(position) : Leaf.copyRows(allocator, leaf, offset);
+        long right = row == Leaf.getEnd(leaf)
+                ? createEmptySubtree(position, cellBytes)
+                : Leaf.copyRows(allocator, leaf, offset);
         cursor.splitSubtree(allocator, position, boundaryDigit, Leaf.truncateRows(allocator, leaf, offset), right);
     }
 
@@ -217,7 +220,7 @@ final class TrieEditor {
     }
 
     private void convertToPage(long leaf, int position) {
-        long page = DensePage.createPage(allocator, key, position);
+        long page = DensePage.createPage(allocator, key, position, Leaf.MAX_BYTES);
         for (long row = Subtree.getAddress(leaf); row < Leaf.getEnd(leaf); row = Leaf.getNextRow(row)) {
             int cellBytes = Cell.getBytes(Leaf.getCell(row));
             page = DensePage.reserveBytes(allocator, page, cellBytes);
