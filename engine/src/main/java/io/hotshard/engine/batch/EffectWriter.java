@@ -4,44 +4,25 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.results.ResultStore;
 import io.hotshard.storage.rows.RowStore;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's only way to change state. Each change is applied to memory at once, and added to the open batch and
- * to its undo log. A hot row that is rewritten at the same length is logged once per batch.
+ * to its undo log. A hot row that is rewritten at the same length overwrites its earlier effect in the batch.
  */
 public final class EffectWriter implements EffectSink {
-    private static final int RECENT_PUT_SLOTS = 64;
-
-    /** The last put of a row in the open batch. */
-    private static final class RecentPut {
-        long partitionHash;
-        int tableId;
-        long firstKey;
-        long secondKey;
-        int valueOffset;
-        int length;
-    }
-
     private record RangeCopy(ShardRange range, EffectSink sink) {}
 
     private final RowStore rows;
     private final ResultStore results;
     private final BatchFormat batch = new BatchFormat();
-    /** Direct-mapped by key, so every effect on a row replaces or invalidates that row's entry. */
-    private final RecentPut[] recentPuts = new RecentPut[RECENT_PUT_SLOTS];
-
-    /** The key hash of each valid element of recentPuts, or else 0. A cold row touches only these few cache lines. */
-    private final int[] recentKeyHashes = new int[RECENT_PUT_SLOTS];
-
+    private final HotPuts hotPuts = new HotPuts();
     private UndoLog undoLog = new UndoLog();
     private @Nullable RangeCopy rangeCopy;
 
     EffectWriter(RowStore rows, ResultStore results) {
         this.rows = rows;
         this.results = results;
-        Arrays.setAll(recentPuts, slot -> new RecentPut());
     }
 
     /** Returns the rows for reading. They include uncommitted changes. */
@@ -64,33 +45,19 @@ public final class EffectWriter implements EffectSink {
         if (rangeCopy != null && isInRange(rangeCopy.range(), partitionHash, tableId, value, offset)) {
             rangeCopy.sink().putRow(partitionHash, tableId, firstKey, secondKey, value, offset, length);
         }
-        int keyHash = hashKey(partitionHash, tableId, firstKey, secondKey);
-        RecentPut recent = recentPuts[getSlot(keyHash)];
-        if (recentKeyHashes[getSlot(keyHash)] == keyHash
-                && recent.partitionHash == partitionHash
-                && recent.tableId == tableId
-                && recent.firstKey == firstKey
-                && recent.secondKey == secondKey
-                && recent.length == length) {
+        HotPuts.Put hotPut = hotPuts.recordPut(partitionHash, tableId, firstKey, secondKey);
+        if (hotPut != null && hotPut.length == length) {
             rows.put(partitionHash, tableId, firstKey, secondKey, value, offset, length, null);
-            batch.overwriteValue(recent.valueOffset, value, offset, length);
+            batch.overwriteValue(hotPut.valueOffset, value, offset, length);
             return;
         }
-        int previousLength =
-                rows.put(partitionHash, tableId, firstKey, secondKey, value, offset, length, undoLog.getValueOutput());
-        undoLog.addRow(previousLength);
+        undoLog.addRow(
+                rows.put(partitionHash, tableId, firstKey, secondKey, value, offset, length, undoLog.getValueOutput()));
         batch.putRow(partitionHash, tableId, firstKey, secondKey, value, offset, length);
-        if (previousLength == RowStore.ABSENT) {
-            // A new row is unlikely to be hot, and has no entry.
-            return;
+        if (hotPut != null) {
+            hotPut.length = length;
+            hotPut.valueOffset = batch.getLength() - length;
         }
-        recentKeyHashes[getSlot(keyHash)] = keyHash;
-        recent.partitionHash = partitionHash;
-        recent.tableId = tableId;
-        recent.firstKey = firstKey;
-        recent.secondKey = secondKey;
-        recent.length = length;
-        recent.valueOffset = batch.getLength() - length;
     }
 
     @Override
@@ -102,10 +69,7 @@ public final class EffectWriter implements EffectSink {
             return;
         }
         undoLog.addRow(previousLength);
-        int keyHash = hashKey(partitionHash, tableId, firstKey, secondKey);
-        if (recentKeyHashes[getSlot(keyHash)] == keyHash) {
-            recentKeyHashes[getSlot(keyHash)] = 0;
-        }
+        hotPuts.removeRow(partitionHash, tableId, firstKey, secondKey);
         batch.deleteRow(partitionHash, tableId, firstKey, secondKey);
         if (rangeCopy != null
                 && isInRange(rangeCopy.range(), partitionHash, tableId, previousValues.getArray(), previousOffset)) {
@@ -150,7 +114,7 @@ public final class EffectWriter implements EffectSink {
 
     /** Returns the open batch's effects and starts the next batch. */
     byte[] takeBatch() {
-        Arrays.fill(recentKeyHashes, 0);
+        hotPuts.clear();
         byte[] encodedBatch = batch.takeBatch();
         undoLog.setBatch(encodedBatch);
         return encodedBatch;
@@ -164,15 +128,6 @@ public final class EffectWriter implements EffectSink {
         UndoLog filledLog = undoLog;
         undoLog = emptyLog;
         return filledLog;
-    }
-
-    /** Never returns 0. */
-    private static int hashKey(long partitionHash, int tableId, long firstKey, long secondKey) {
-        return RowKey.hashKey(partitionHash, tableId, firstKey, secondKey) | Integer.MIN_VALUE;
-    }
-
-    private static int getSlot(int keyHash) {
-        return keyHash & (RECENT_PUT_SLOTS - 1);
     }
 
     /** Of the system rows, only scheduled calls belong to a partition. */
