@@ -283,17 +283,23 @@ final class Leader {
                 return;
             }
         }
-        for (int count = executor.countDecodedCalls(); count < GROUP_SIZE && !queue.isEmpty() && canStartCall(); ) {
-            count += queue.serveTurn(CALLS_PER_TURN, nowNs, callHandler);
+        if (executor.countDecodedCalls() == 0) {
+            decodeGroup(nowNs);
         }
-        executor.prefetchDecodedCalls();
         while (executor.countDecodedCalls() > 0 && canStartCall()) {
             executor.startDecodedCall();
         }
     }
 
+    private void decodeGroup(long nowNs) {
+        for (int count = 0; count < GROUP_SIZE && !queue.isEmpty() && !executor.hasOverrun(); ) {
+            count += queue.serveTurn(CALLS_PER_TURN, nowNs, callHandler);
+        }
+        executor.prefetchDecodedCalls();
+    }
+
     private boolean startCall(ClientConnection connection, CallFrame frame, long arrivalNs) {
         executor.decodeCall(connection, frame, arrivalNs);
-        return canStartCall();
+        return !executor.hasOverrun();
     }
 }

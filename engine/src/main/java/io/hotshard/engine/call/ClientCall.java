@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
 
-/** A client's attempt at a request. It is a slot that the executor reuses once the attempt has ended. */
+/** A client's attempt at a request. The executor reuses the object, unless the attempt has waited. */
 @SuppressWarnings("NullAway.Init")
 public final class ClientCall extends FunctionCall {
     public ClientConnection connection;
@@ -36,14 +36,12 @@ public final class ClientCall extends FunctionCall {
     /** The index in the table of waiting calls. */
     public int waitingSlot;
 
-    /** Whether the attempt has been answered, or has attached to another. */
-    public boolean ended;
-
     /** Starts the attempt that is frame's current call. */
     public void readHeader(ClientConnection connection, CallFrame frame, long arrivalNs) {
         this.connection = connection;
         this.callId = frame.getCallId();
         this.arrivalNs = arrivalNs;
+        this.transactionId = 0;
         this.requestIdHigh = frame.getRequestIdHigh();
         this.requestIdLow = frame.getRequestIdLow();
         this.abandonedNs = arrivalNs + 2 * MILLISECONDS.toNanos(frame.getTimeoutMs());
@@ -57,23 +55,6 @@ public final class ClientCall extends FunctionCall {
         hintedTableId = NO_TABLE;
     }
 
-    /** Prepares the slot for reuse. A free slot must retain no connection and no class of an application. */
-    @SuppressWarnings("NullAway")
-    public void clear() {
-        if (isParked()) {
-            throw new IllegalStateException("callId=" + callId + " has ended, but is still parked");
-        }
-        connection = null;
-        catalog = null;
-        function = null;
-        arguments = null;
-        transactionId = 0;
-        ended = false;
-        if (waiting) {
-            waiting = false;
-            retries = List.of();
-        }
-    }
 
     @Override
     public int getChargedBytes() {

@@ -24,13 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns a call's bytes into a {@link ClientCall}, and refuses the calls that are invalid in any version. */
 final class CallDecoder {
-    private static final int MAX_FREE_CALLS = 8192;
-
     private final FunctionRunner runner;
     private final BiConsumer<Caller, CallError> onInvalidCall;
-    /** A stack, so that the next call gets the slot that is most likely in the processor's cache. */
-    private final ArrayDeque<ClientCall> freeCalls = new ArrayDeque<>();
-
     private final ByteReader argumentReader = new ByteReader();
     private final CRC32C checksum = new CRC32C();
 
@@ -39,10 +34,8 @@ final class CallDecoder {
         this.onInvalidCall = onInvalidCall;
     }
 
-    /** Decodes frame's current call. Returns null if it is invalid and cannot have a stored result. */
-    @Nullable
-    ClientCall decodeCall(Catalog catalog, ClientConnection connection, CallFrame frame, long arrivalNs) {
-        ClientCall call = freeCalls.isEmpty() ? new ClientCall() : freeCalls.pop();
+    /** Decodes frame's current call into call. Returns false if it is invalid, and has been answered. */
+    boolean decodeCall(ClientCall call, Catalog catalog, ClientConnection connection, CallFrame frame, long arrivalNs) {
         call.readHeader(connection, frame, arrivalNs);
         if (frame.getArgumentLength() > Limits.MAX_ARGUMENT_BYTES) {
             return refuseCall(
@@ -74,7 +67,7 @@ final class CallDecoder {
                 throw new InvalidArgumentException("the client's declaration of " + function
                         + " selects another home partition than the deployed one");
             }
-            return call;
+            return true;
         } catch (Throwable thrown) {
             CallError error = FunctionRunner.describeFailure(function, thrown, ErrorCode.INVALID_ARGUMENT);
             return refuseArguments(catalog, call, frame, function, error);
@@ -83,23 +76,16 @@ final class CallDecoder {
         }
     }
 
-    /** Frees call's slot if the call has ended. Nothing may refer to it afterwards. */
-    void recycleIfEnded(ClientCall call) {
-        if (call.ended && freeCalls.size() < MAX_FREE_CALLS) {
-            call.clear();
-            freeCalls.push(call);
-        }
-    }
 
-    private @Nullable ClientCall refuseArguments(
+    private boolean refuseArguments(
             Catalog catalog, ClientCall call, CallFrame frame, TransactionFunction<?, ?> function, CallError error) {
         return function.isReadOnly()
                 ? refuseCall(call, error.code(), error.message())
                 : deferRefusal(catalog, call, frame, error.code(), error.message());
     }
 
-    /** Returns an {@link InvalidCall}, or refuses a call without a request ID at once. */
-    private @Nullable ClientCall deferRefusal(
+    /** Makes call an {@link InvalidCall}, or refuses a call without a request ID at once. */
+    private boolean deferRefusal(
             Catalog catalog, ClientCall call, CallFrame frame, ErrorCode code, String message) {
         if (!hasRequestId(frame)) {
             return refuseCall(call, code, message);
@@ -113,7 +99,7 @@ final class CallDecoder {
                 : computeFingerprint(frame);
         InvalidCall arguments = new InvalidCall(frame.getPartitionHash(), code, message);
         call.bindArguments(catalog, InvalidCall.FUNCTION, arguments, frame.getArgumentLength());
-        return call;
+        return true;
     }
 
     private int computeFingerprint(CallFrame frame) {
@@ -129,8 +115,8 @@ final class CallDecoder {
         return RequestId.isVersion7(frame.getRequestIdHigh(), frame.getRequestIdLow());
     }
 
-    private @Nullable ClientCall refuseCall(ClientCall call, ErrorCode code, String message) {
+    private boolean refuseCall(ClientCall call, ErrorCode code, String message) {
         onInvalidCall.accept(call.getCaller(), new CallError(code, Outcome.NOT_APPLIED, message));
-        return null;
+        return false;
     }
 }

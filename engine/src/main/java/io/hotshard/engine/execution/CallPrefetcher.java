@@ -36,8 +36,9 @@ final class CallPrefetcher {
         usesPartitionHints = true;
     }
 
-    void prefetchNewCalls(ArrayDeque<ClientCall> calls, AccessPredictor predictor) {
-        for (ClientCall call : calls) {
+    void prefetchNewCalls(DecodedCalls calls, AccessPredictor predictor) {
+        for (int index = 0; index < calls.getCallCount(); index++) {
+ ClientCall call = calls.getCall(index);
             predictor.predictAccesses(call);
             queuePrefetches(call);
             if (call.partitionHash != lastHomeHash) {
@@ -50,7 +51,7 @@ final class CallPrefetcher {
                 rows.queuePrefetch(call.hintedPartitionHash);
             }
         }
-        usesPartitionHints &= calls.isEmpty();
+        usesPartitionHints &= calls.getCallCount() == 0;
         runPrefetches();
     }
 

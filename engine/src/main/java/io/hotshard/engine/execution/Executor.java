@@ -70,7 +70,7 @@ public final class Executor {
     private final ByteWriter result = new ByteWriter();
     private Catalog catalog;
     private AccessPredictor predictor;
-    private final ArrayDeque<ClientCall> decodedCalls = new ArrayDeque<>();
+    private final DecodedCalls decodedCalls = new DecodedCalls();
 
     private int observedEpoch;
 
@@ -126,6 +126,7 @@ public final class Executor {
 
     public void endSlice() {
         runner.clearOverrun();
+        decodedCalls.releaseFreeSlots();
     }
 
     /** Until this call, the store and the open batch can lack the latest values of hot and borrowed rows. */
@@ -136,10 +137,10 @@ public final class Executor {
 
     /** Queues the current call of frame for {@link #startDecodedCall}, or answers it if it is invalid. */
     public void decodeCall(ClientConnection connection, CallFrame frame, long arrivalNs) {
-        ClientCall call = decoder.decodeCall(catalog, connection, frame, arrivalNs);
-        if (call != null) {
+        ClientCall call = decodedCalls.getNextSlot();
+        if (decoder.decodeCall(call, catalog, connection, frame, arrivalNs)) {
             requests.hashRequest(call);
-            decodedCalls.add(call);
+            decodedCalls.addNextSlot();
         }
     }
 
@@ -148,17 +149,16 @@ public final class Executor {
     }
 
     public int countDecodedCalls() {
-        return decodedCalls.size();
+        return decodedCalls.getCallCount();
     }
 
     public void startDecodedCall() {
-        ClientCall call = decodedCalls.removeFirst();
+        ClientCall call = decodedCalls.takeCall();
         call.startNs = statistics.getTimeNs();
         if (call.isValid()) {
             statistics.sampleCall(call.function, call.partitionHash);
         }
         dispatchClientCall(call);
-        decoder.recycleIfEnded(call);
         if (!transaction.getLendableAccesses().isEmpty()) {
             prefetcher.enablePartitionHints();
         }
@@ -188,9 +188,6 @@ public final class Executor {
         Call call = requests.hasCompletedLookups() ? requests.finishDiskLookup() : (Call) waiters.takeAwakenedCall();
         if (call != null) {
             continueCall(call, nowNs);
-        }
-        if (call instanceof ClientCall clientCall) {
-            decoder.recycleIfEnded(clientCall);
         }
     }
 
@@ -246,7 +243,7 @@ public final class Executor {
     public void refuseWaitingCalls(int shardId, CallError error) {
         List<Call> calls = new ArrayList<>(parkedCalls.getExportCalls());
         calls.addAll(requests.listWaitingCalls());
-        calls.addAll(decodedCalls);
+        calls.addAll(decodedCalls.listCalls());
         ReplyBuffer replies = new ReplyBuffer(shardId);
         byte[] reply = error.encodeReply();
         for (Call call : calls) {

@@ -191,7 +191,6 @@ public final class Requests {
         if (call.hasKnownFunction()) {
             recordReply(call, reply, offset, length);
         }
-        call.ended = true;
         pipeline.addReply(call.connection, call.callId, reply, offset, length);
         if (call.waiting) {
             waitingCalls.removeCall(call);
@@ -244,7 +243,6 @@ public final class Requests {
                     original.retries.removeFirst(),
                     new CallError(ErrorCode.OVERLOADED, Outcome.UNKNOWN, message, RETRY_DELAY_MS, Frames.NO_NODE, 0));
         }
-        retry.ended = true;
         original.retries.add(retry.getCaller());
         original.abandonedNs = Math.max(original.abandonedNs, retry.abandonedNs);
     }
