@@ -1,5 +1,10 @@
 package io.hotshard.engine.execution;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.LongSupplier;
+import io.hotshard.engine.transaction.Transaction;
+import io.hotshard.engine.transaction.LendableAccesses;
+import io.hotshard.engine.loan.RowKeys;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
@@ -12,30 +17,39 @@ import org.agrona.collections.Int2ObjectHashMap;
 
 /**
  * Predicts a new call's cold accesses from its arguments, so that they can be prefetched: one other partition, and one
- * home row with a single key. It learns from a sample of each function's executions under one catalog.
+ * home row with a single key. It also predicts the rows that the call will borrow. It learns from a sample of each
+ * function's executions under one catalog.
  */
 final class AccessPredictor {
     /** Prime, so that the samples do not fall in step with a client's batches. */
     private static final int SAMPLE_INTERVAL = 31;
 
-    private record Predictors(KeyPredictor partitionId, KeyPredictor homeRowKey) {}
+    private record Predictors(KeyPredictor partitionId, KeyPredictor homeRowKey, LoanPredictor loan) {
+        Predictors() {
+            this(new KeyPredictor(), new KeyPredictor(), new LoanPredictor());
+        }
+    }
 
     private final Catalog catalog;
+    private final LongSupplier idAllocator;
     private final Int2ObjectHashMap<Predictors> predictorsByFunctionId = new Int2ObjectHashMap<>();
-    private final long[] arguments = new long[Codec.MAX_COMPONENTS];
+    private final Operands operands = new Operands();
+    private @Nullable TransactionFunction<?, ?> lastFunction;
+    private Predictors lastPredictors = new Predictors();
     private int callsUntilSample;
 
-    AccessPredictor(Catalog catalog) {
+    AccessPredictor(Catalog catalog, LongSupplier idAllocator) {
         this.catalog = catalog;
+        this.idAllocator = idAllocator;
     }
 
     /** Sets the hints of a new call. */
     void predictAccesses(ClientCall call) {
-        Predictors predictors = predictorsByFunctionId.get(call.function.getId());
-        if (predictors == null || !(predictors.partitionId.isConfident() || predictors.homeRowKey.isConfident())) {
+        Predictors predictors = getPredictors(call.function);
+        if (!predictors.partitionId.isConfident() && !predictors.homeRowKey.isConfident()) {
             return;
         }
-        readArguments(call.function, call.arguments);
+        long[] arguments = readOperands(call).getValues();
         if (predictors.partitionId.isConfident()) {
             Table<?> table = Objects.requireNonNull(catalog.findTable(predictors.partitionId.getTableId()));
             call.hintedPartitionHash =
@@ -46,18 +60,36 @@ final class AccessPredictor {
         }
     }
 
-    /** Follows an execution of call. */
-    void sampleExecution(ClientCall call, ColdAccesses accesses) {
+    /** Returns the lendable rows that a new call will almost certainly access, or null. It may set the transaction ID. */
+    @Nullable
+    RowKeys predictLendableRows(ClientCall call) {
+        LoanPredictor predictor = getPredictors(call.function).loan;
+        if (!predictor.isConfident(call.partitionHash) || call.catalog != catalog) {
+            return null;
+        }
+        if (predictor.usesTransactionId()) {
+            call.transactionId = idAllocator.getAsLong();
+        }
+        return predictor.predictKeys(readOperands(call));
+    }
+
+    /** Follows each execution of call. */
+    void recordExecution(ClientCall call, Transaction transaction) {
+        if (transaction.getLendableAccesses().isEmpty()) {
+            getPredictors(call.function).loan.recordCallWithoutRows(call.partitionHash);
+        }
         if (--callsUntilSample < 0 && call.catalog == catalog) {
             callsUntilSample = SAMPLE_INTERVAL - 1;
-            recordAccesses(call, accesses);
+            readOperands(call);
+            sampleColdAccesses(call, transaction.getColdAccesses());
+            sampleLendableAccesses(call, transaction.getLendableAccesses());
         }
     }
 
-    private void recordAccesses(ClientCall call, ColdAccesses accesses) {
-        Predictors predictors = predictorsByFunctionId.computeIfAbsent(
-                call.function.getId(), _ -> new Predictors(new KeyPredictor(), new KeyPredictor()));
-        int argumentCount = readArguments(call.function, call.arguments);
+    private void sampleColdAccesses(ClientCall call, ColdAccesses accesses) {
+        Predictors predictors = getPredictors(call.function);
+        long[] arguments = operands.getValues();
+        int argumentCount = operands.getArgumentCount();
         if (!call.function.hasPartitionHint()) {
             predictors.partitionId.recordAccess(
                     arguments, argumentCount, accesses.foreignTableId, accesses.foreignPartitionId);
@@ -66,8 +98,25 @@ final class AccessPredictor {
         predictors.homeRowKey.recordAccess(arguments, argumentCount, homeTableId, accesses.homeFirstKey);
     }
 
-    private <A extends Record> int readArguments(TransactionFunction<A, ?> function, Record record) {
-        return function.getArgumentCodec()
-                .copyIntegers(function.getArgumentType().cast(record), arguments);
+    private void sampleLendableAccesses(ClientCall call, LendableAccesses accesses) {
+        LoanPredictor predictor = getPredictors(call.function).loan;
+        if (accesses.hasSoleRemoteOwner()) {
+            predictor.recordLoan(call.partitionHash, accesses.getKeys(), operands, catalog);
+        } else if (!accesses.isEmpty()) {
+            predictor.recordMiss();
+        }
+    }
+
+    private Predictors getPredictors(TransactionFunction<?, ?> function) {
+        if (function != lastFunction) {
+            lastFunction = function;
+            lastPredictors = predictorsByFunctionId.computeIfAbsent(function.getId(), _ -> new Predictors());
+        }
+        return lastPredictors;
+    }
+
+    private Operands readOperands(ClientCall call) {
+        operands.readCall(call.function, call.arguments, call.transactionId);
+        return operands;
     }
 }

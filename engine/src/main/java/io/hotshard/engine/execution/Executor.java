@@ -1,5 +1,6 @@
 package io.hotshard.engine.execution;
 
+import io.hotshard.engine.loan.RowKeys;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
@@ -54,6 +55,7 @@ public final class Executor {
     private final FunctionRunner runner;
     private final RowStore rows;
     private final CallPrefetcher prefetcher;
+    private final ShardMetadata metadata;
     private final Loans loans;
     private final RowWaiters waiters;
     private final WriteLimits writeLimits;
@@ -83,7 +85,8 @@ public final class Executor {
             Loans loans,
             CallStatistics statistics) {
         this.catalog = context.catalog();
-        this.predictor = new AccessPredictor(catalog);
+        this.predictor = new AccessPredictor(catalog, metadata::allocateId);
+        this.metadata = metadata;
         this.runner = new FunctionRunner(context.clock());
         this.rows = context.store().getRows();
         this.loans = loans;
@@ -107,7 +110,7 @@ public final class Executor {
     /** Applies to the calls that start from now on. */
     public void updateCatalog(Catalog newCatalog) {
         catalog = newCatalog;
-        predictor = new AccessPredictor(newCatalog);
+        predictor = new AccessPredictor(newCatalog, metadata::allocateId);
         scheduler.retryFailedCalls();
     }
 
@@ -291,6 +294,9 @@ public final class Executor {
             refuseCall(call, refusal);
             return;
         }
+        if (!call.waiting && tryParkBeforeExecution(call)) {
+            return;
+        }
         result.clear();
         result.writeByte(ownership.getResultEpochs().getEpoch(call.partitionHash));
         result.writeInt(call.fingerprint);
@@ -300,7 +306,7 @@ public final class Executor {
             return;
         }
         Status status = runner.runFunction(call, transaction, result);
-        predictor.sampleExecution(call, transaction.getColdAccesses());
+        predictor.recordExecution(call, transaction);
         if (transaction.getLendableAccesses().hasMissingRows()) {
             parkClientCall(call);
             return;
@@ -321,6 +327,16 @@ public final class Executor {
         }
         requests.completeCall(call, result);
         parkedCalls.removeCall(call);
+    }
+
+    /** Saves the execution that would only find out which rows are missing. */
+    private boolean tryParkBeforeExecution(ClientCall call) {
+        RowKeys keys = predictor.predictLendableRows(call);
+        if (keys == null || !parkedCalls.tryParkForPredictedRows(call, keys)) {
+            return false;
+        }
+        requests.markWaiting(call);
+        return true;
     }
 
     private void parkClientCall(ClientCall call) {

@@ -69,6 +69,15 @@ final class ParkedCalls {
         loans.requestRows(call, keys);
     }
 
+    /** Parks a call that has not executed yet until the rows of keys are here, unless many calls wait already. */
+    boolean tryParkForPredictedRows(ClientCall call, RowKeys keys) {
+        if (parkedBytes >= MAX_BYTES_PER_SHARD || !loans.tryRequestPredictedRows(call, keys)) {
+            return false;
+        }
+        countCall(call, 1);
+        return true;
+    }
+
     /** Releases the rows of a call that has ended, if it was ever parked. */
     void removeCall(Call call) {
         if (call.isParked()) {

@@ -73,6 +73,10 @@ final class Borrower {
         return owner == null ? 0 : owner.chargedBytes;
     }
 
+    boolean acceptsPredictions(int ownerShardId, long timeNs) {
+        return timeNs >= getOwner(ownerShardId).nextPredictionNs;
+    }
+
     int getPresentRowCount() {
         return presentRowCount;
     }
@@ -272,7 +276,7 @@ final class Borrower {
     }
 
     /** Ends the group's acquire. The rows that are still pending were declined. */
-    private void wakeCalls(OptimisticGroup group) {
+    void wakeCalls(OptimisticGroup group) {
         long contendedRowMask = group.findContendedRows(group.pendingRowMask);
         group.owner.removeRows(group, group.pendingRowMask);
         for (int index = 0; index < group.calls.size(); index++) {

@@ -36,6 +36,7 @@ public final class Loans {
     private final Lender lender;
     private final EpochRequester epochRequester;
     private final Borrower borrower;
+    private final PredictedAcquires predictedAcquires = new PredictedAcquires();
     /** The reservations that have waited for rows since the last timer tick. */
     private final List<Reservation> timedReservations = new ArrayList<>();
     /** The reservations that need a row which is between two owners. */
@@ -151,8 +152,23 @@ public final class Loans {
                 + getWaiters().reservedBytesByShardId.get(shardId);
     }
 
+    /** Parks a call that has not executed yet, if one responsive shard owns all of keys. Returns whether it did. */
+    public boolean tryRequestPredictedRows(RowWaiter call, RowKeys keys) {
+        int ownerShardId = findSoleOwnerShardId(keys);
+        if (ownerShardId == Frames.NO_SHARD
+                || !borrower.acceptsPredictions(ownerShardId, nowNs)
+                || !borrower.tryRequestOptimistically(call, keys, ownerShardId)) {
+            return false;
+        }
+        call.timestamp = timestamps.issueTimestamp(nowNs);
+        call.isPredicted = true;
+        predictedAcquires.addGroup(Objects.requireNonNull(call.group), nowNs);
+        return true;
+    }
+
     /** Starts a wait for keys, of which at least one is missing. They replace the call's earlier keys. */
     public void requestRows(RowWaiter call, RowKeys keys) {
+        call.isPredicted = false;
         if (!call.isParked()) {
             call.timestamp = timestamps.issueTimestamp(nowNs);
             int ownerShardId = findSoleOwnerShardId(keys);
@@ -170,7 +186,7 @@ public final class Loans {
     }
 
     /** Returns the other shard that owns all of keys, or NO_SHARD. */
-    private int findSoleOwnerShardId(RowKeys keys) {
+    public int findSoleOwnerShardId(RowKeys keys) {
         long firstHash = keys.getPartitionHash(0);
         int ownerShardId = findOwnerShardId(firstHash);
         for (int index = 1; index < keys.getKeyCount(); index++) {
@@ -187,7 +203,7 @@ public final class Loans {
     }
 
     /**
-     * Returns true if a woken call has all its rows, and otherwise starts another wait. After true, {@link #requestRows}
+     * Returns true if a woken call should execute, and otherwise starts another wait. After true, {@link #requestRows}
      * or {@link #releaseRows} must precede the next call or message.
      */
     public boolean acquireRows(RowWaiter call) {
@@ -197,7 +213,7 @@ public final class Loans {
         borrower.claimGroupRows(call);
         Reservation reservation = Objects.requireNonNull(call.reservation);
         RowKeys deferredKeys = reservation.takeDeferredKeys();
-        return deferredKeys == null || claimRows(reservation, deferredKeys);
+        return deferredKeys == null || call.isPredicted || claimRows(reservation, deferredKeys);
     }
 
     /** Returns whether a woken call has yet to borrow one of its rows. */
@@ -364,6 +380,7 @@ public final class Loans {
 
     /** Retries unroutable calls, and frees the rows of calls that wait for an unavailable shard. */
     public void runTimers() {
+        predictedAcquires.expireGroups(nowNs, borrower::wakeCalls);
         unroutedReservations.forEach(Reservation::endWait);
         unroutedReservations.clear();
         epochs.closeEpochs(nowNs);

@@ -20,6 +20,9 @@ final class OptimisticGroup extends RowGroup {
     /** The timestamp of the oldest known call of another shard that waits for any of the rows. */
     long contenderTimestamp = CallTimestamps.NONE;
 
+    /** See {@link PredictedAcquires}. */
+    long deadlineNs = Long.MAX_VALUE;
+
     private @Nullable Grant grant;
     private int[] valueOffsets = NO_OFFSETS;
 

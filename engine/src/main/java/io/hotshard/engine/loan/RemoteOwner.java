@@ -17,6 +17,9 @@ final class RemoteOwner {
     /** The sum of {@link RowWaiter#getChargedBytes} over the calls in this owner's optimistic groups. */
     int chargedBytes;
 
+    /** See {@link PredictedAcquires}. */
+    long nextPredictionNs = Long.MIN_VALUE;
+
     private final ShardLink link;
     private final Long2ObjectHashMap<RowGroup> groupsByAcquireNumber = new Long2ObjectHashMap<>();
 
@@ -95,6 +98,8 @@ final class RemoteOwner {
             groupsByAcquireNumber.remove(group.acquireNumber);
             if (group == unsentGroup) {
                 unsentGroup = null;
+            } else if (group == unsentOptimisticGroup) {
+                unsentOptimisticGroup = null;
             }
         }
     }

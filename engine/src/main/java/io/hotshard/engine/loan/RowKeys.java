@@ -47,6 +47,10 @@ public final class RowKeys {
         return -1;
     }
 
+    public boolean hasSameKeys(RowKeys other) {
+        return Arrays.equals(fields, 0, FIELD_COUNT * keyCount, other.fields, 0, FIELD_COUNT * other.keyCount);
+    }
+
     boolean hasKeyAt(int index, long partitionHash, int tableId, long firstKey, long secondKey) {
         return getPartitionHash(index) == partitionHash
                 && getTableId(index) == tableId
@@ -72,19 +76,19 @@ public final class RowKeys {
         return RowKey.hashKey(getPartitionHash(index), getTableId(index), getFirstKey(index), getSecondKey(index));
     }
 
-    long getPartitionHash(int index) {
+    public long getPartitionHash(int index) {
         return fields[FIELD_COUNT * index];
     }
 
-    int getTableId(int index) {
+    public int getTableId(int index) {
         return (int) fields[FIELD_COUNT * index + 1];
     }
 
-    long getFirstKey(int index) {
+    public long getFirstKey(int index) {
         return fields[FIELD_COUNT * index + 2];
     }
 
-    long getSecondKey(int index) {
+    public long getSecondKey(int index) {
         return fields[FIELD_COUNT * index + 3];
     }
 

@@ -16,6 +16,9 @@ public abstract class RowWaiter {
 
     long groupRowMask;
 
+    /** Whether the rows were requested before the first execution, so that the call may not need them. */
+    boolean isPredicted;
+
     @Nullable
     Reservation reservation;
 

@@ -1,5 +1,6 @@
 package io.hotshard.engine.transaction;
 
+import io.hotshard.protocol.Frames;
 import io.hotshard.api.Limits;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.engine.batch.RowKey;
@@ -48,6 +49,11 @@ public final class LendableAccesses {
     /** Returns whether a touched row is elsewhere, so that the execution must be discarded. */
     public boolean hasMissingRows() {
         return hasMissingRows;
+    }
+
+    /** Returns whether there are touched rows, and one other shard owns them all. */
+    public boolean hasSoleRemoteOwner() {
+        return !isEmpty() && loans.findSoleOwnerShardId(keys) != Frames.NO_SHARD;
     }
 
     public boolean isMissing(int accessIndex) {

@@ -1,0 +1,102 @@
+package io.hotshard.engine.execution;
+
+import io.hotshard.api.Catalog;
+import io.hotshard.api.PartitionKind;
+import io.hotshard.engine.loan.RowKeys;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Learns which rows one function's calls to one hot partition borrow, so that they can request them before their first
+ * execution. Each part of a key must be one of the {@link Operands}.
+ */
+final class LoanPredictor {
+    /**
+     * Every call that needs no row subtracts 1, sampled or not. So predictions last while under about 6% of the calls
+     * need none, and end with the ninth of consecutive rejections.
+     */
+    private static final int CONFIDENCE_PER_SAMPLED_HIT = 2;
+
+    private static final int MIN_CONFIDENCE = 8;
+    private static final int MAX_CONFIDENCE = 16;
+
+    /** Has the index of an operand for each part of a key. */
+    private record KeyTemplate(PartitionKind kind, int tableId, int partitionIndex, int firstIndex, int secondIndex) {}
+
+    private final List<KeyTemplate> templates = new ArrayList<>();
+    private final RowKeys predictedKeys = new RowKeys(0);
+    private boolean usesTransactionId;
+    private long homeHash;
+    private int confidence;
+
+    boolean isConfident(long callHomeHash) {
+        return confidence >= MIN_CONFIDENCE && callHomeHash == homeHash;
+    }
+
+    boolean usesTransactionId() {
+        return usesTransactionId;
+    }
+
+    /** The result is valid until the next call. */
+    RowKeys predictKeys(Operands operands) {
+        long[] values = operands.getValues();
+        predictedKeys.clear();
+        for (int index = 0; index < templates.size(); index++) {
+            KeyTemplate template = templates.get(index);
+            predictedKeys.addKey(
+                    template.kind.hashPartition(values[template.partitionIndex]),
+                    template.tableId,
+                    values[template.firstIndex],
+                    values[template.secondIndex]);
+        }
+        return predictedKeys;
+    }
+
+    /** Follows every execution that has accessed no lendable row. */
+    void recordCallWithoutRows(long callHomeHash) {
+        if (callHomeHash == homeHash) {
+            recordMiss();
+        }
+    }
+
+    /** Follows a sampled execution whose rows are not all on one other shard. */
+    void recordMiss() {
+        confidence = Math.max(0, confidence - 1);
+    }
+
+    /** Follows a sampled execution whose keys are all on one other shard. */
+    void recordLoan(long callHomeHash, RowKeys keys, Operands operands, Catalog catalog) {
+        if (confidence == 0) {
+            homeHash = callHomeHash;
+            confidence = tryLearnTemplates(keys, operands, catalog) ? 1 : 0;
+        } else if (callHomeHash != homeHash) {
+            recordMiss();
+        } else if (predictKeys(operands).hasSameKeys(keys)) {
+            confidence = Math.min(MAX_CONFIDENCE, confidence + CONFIDENCE_PER_SAMPLED_HIT);
+        } else {
+            // A wrong key costs a second round trip.
+            confidence = 0;
+        }
+    }
+
+    private boolean tryLearnTemplates(RowKeys keys, Operands operands, Catalog catalog) {
+        templates.clear();
+        usesTransactionId = false;
+        for (int index = 0; index < keys.getKeyCount(); index++) {
+            int tableId = keys.getTableId(index);
+            PartitionKind kind = Objects.requireNonNull(catalog.findTable(tableId)).getPartitionKind();
+            List<Integer> indexes = List.of(
+                    operands.findIndex(kind.getPartitionId(keys.getPartitionHash(index))),
+                    operands.findIndex(keys.getFirstKey(index)),
+                    operands.findIndex(keys.getSecondKey(index)));
+            if (indexes.contains(Operands.NOT_FOUND)) {
+                return false;
+            }
+            usesTransactionId |= indexes.contains(Operands.TRANSACTION_ID_INDEX);
+            templates.add(new KeyTemplate(kind, tableId, indexes.get(0), indexes.get(1), indexes.get(2)));
+        }
+        return true;
+    }
+
+}
