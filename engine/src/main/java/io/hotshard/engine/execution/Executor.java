@@ -127,6 +127,10 @@ public final class Executor {
         }
     }
 
+    public void endRound() {
+        requests.flushCompletedCalls();
+    }
+
     public void endSlice() {
         runner.clearOverrun();
         decodedCalls.releaseFreeSlots();
@@ -297,12 +301,10 @@ public final class Executor {
         if (!call.waiting && tryParkBeforeExecution(call)) {
             return;
         }
-        result.clear();
-        result.writeByte(ownership.getResultEpochs().getEpoch(call.partitionHash));
-        result.writeInt(call.fingerprint);
+        ByteWriter result = requests.startResult(call, ownership.getResultEpochs().getEpoch(call.partitionHash));
         if (call.arguments instanceof InvalidCall invalidCall) {
             result.writeBytes(invalidCall.createError().encodeReply());
-            requests.completeCall(call, result);
+            requests.completeCall(call);
             return;
         }
         Status status = runner.runFunction(call, transaction, result);
@@ -325,7 +327,7 @@ public final class Executor {
             }
             writeApplier.applyWrites();
         }
-        requests.completeCall(call, result);
+        requests.completeCall(call);
         parkedCalls.removeCall(call);
     }
 
