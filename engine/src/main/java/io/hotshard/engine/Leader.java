@@ -205,7 +205,6 @@ final class Leader {
                 canExecute && round < MAX_ROUNDS_PER_SLICE && nowNs < sliceEndNs && hasWork(nowNs);
                 round++) {
             runRound(nowNs);
-            executor.endRound();
             nowNs = clock.getMonotonicNs();
         }
         executor.endSlice();

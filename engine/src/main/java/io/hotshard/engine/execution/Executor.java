@@ -127,10 +127,6 @@ public final class Executor {
         }
     }
 
-    public void endRound() {
-        requests.flushCompletedCalls();
-    }
-
     public void endSlice() {
         runner.clearOverrun();
         decodedCalls.releaseFreeSlots();
@@ -301,10 +297,12 @@ public final class Executor {
         if (!call.waiting && tryParkBeforeExecution(call)) {
             return;
         }
-        ByteWriter result = requests.startResult(call, ownership.getResultEpochs().getEpoch(call.partitionHash));
+        result.clear();
+        result.writeByte(ownership.getResultEpochs().getEpoch(call.partitionHash));
+        result.writeInt(call.fingerprint);
         if (call.arguments instanceof InvalidCall invalidCall) {
             result.writeBytes(invalidCall.createError().encodeReply());
-            requests.completeCall(call);
+            requests.completeCall(call, result);
             return;
         }
         Status status = runner.runFunction(call, transaction, result);
@@ -327,7 +325,7 @@ public final class Executor {
             }
             writeApplier.applyWrites();
         }
-        requests.completeCall(call);
+        requests.completeCall(call, result);
         parkedCalls.removeCall(call);
     }
 

@@ -45,7 +45,6 @@ public final class Requests {
     private final ShardMetadata metadata;
     private final CallStatistics statistics;
     private final WaitingCalls waitingCalls = new WaitingCalls();
-    private final CompletedCalls completedCalls = new CompletedCalls();
 
     private final ArrayDeque<DiskLookup> completedLookups = new ArrayDeque<>();
     private final ByteWriter storedResult = new ByteWriter();
@@ -73,9 +72,6 @@ public final class Requests {
     public boolean admitCall(ClientCall call) {
         if (!checkTimestamp(call)) {
             return false;
-        }
-        if (completedCalls.mayContainRequest(call)) {
-            flushCompletedCalls();
         }
         ClientCall original = waitingCalls.findAttempt(call);
         if (original != null && original != call) {
@@ -142,44 +138,19 @@ public final class Requests {
         return waitingCalls.listCalls();
     }
 
-    /** Returns the buffer to which call's reply must be appended before {@link #completeCall}. */
-    public ByteWriter startResult(ClientCall call, int resultEpoch) {
-        ByteWriter result = completedCalls.startResult();
-        result.writeByte(resultEpoch);
-        result.writeInt(call.fingerprint);
-        return result;
-    }
-
-    /** Ends call with its reply. {@link #flushCompletedCalls} must precede the end of the batch. */
-    public void completeCall(ClientCall call) {
-        completedCalls.addCall(call);
-        if (completedCalls.isFull()) {
-            flushCompletedCalls();
+    /** Stores result, in the same batch as the call's effects, and sends its reply. */
+    public void completeCall(ClientCall call, ByteWriter result) {
+        if (!call.function.isReadOnly()) {
+            pipeline.getEffects()
+                    .addResult(
+                            call.partitionHash,
+                            call.requestIdHigh,
+                            call.requestIdLow,
+                            result.getArray(),
+                            0,
+                            result.getLength());
         }
-    }
-
-    /** Stores the results of the completed calls, and sends their replies. */
-    public void flushCompletedCalls() {
-        if (completedCalls.getCallCount() > 0) {
-            storeResults();
-            sendReplies();
-            completedCalls.clear();
-        }
-    }
-
-    private void storeResults() {
-        for (int index = 0; index < completedCalls.getCallCount(); index++) {
-            ClientCall call = completedCalls.getCall(index);
-            if (!call.function.isReadOnly()) {
-                pipeline.getEffects().addResult(call.partitionHash, call.requestIdHigh, call.requestIdLow, completedCalls.getResultArray(), completedCalls.getResultOffset(index), completedCalls.getResultLength(index));
-            }
-        }
-    }
-
-    private void sendReplies() {
-        for (int index = 0; index < completedCalls.getCallCount(); index++) {
-            sendReply(completedCalls.getCall(index), completedCalls.getResultArray(), completedCalls.getResultOffset(index) + HEADER_BYTES, completedCalls.getResultLength(index) - HEADER_BYTES);
-        }
+        sendReply(call, result.getArray(), HEADER_BYTES, result.getLength() - HEADER_BYTES);
     }
 
     /** Answers call without storing a result. */
