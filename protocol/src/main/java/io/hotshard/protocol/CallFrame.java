@@ -1,5 +1,7 @@
 package io.hotshard.protocol;
 
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
 import io.hotshard.api.Priority;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
@@ -39,38 +41,42 @@ public final class CallFrame {
      */
     public static final int LOOKUP_FUNCTION_ID = 1;
 
-    /** The size of callId, functionId and requestId. */
-    private static final int IDS_BYTES = 24;
+    private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+    // The fixed-width fields of a call.
+    private static final int CALL_ID_OFFSET = 8;
+    private static final int FUNCTION_ID_OFFSET = 12;
+    private static final int REQUEST_ID_OFFSET = 16;
+    private static final int LENGTH_OFFSET = 32;
 
     private static final int PROBE_TIMEOUT_MS = 1_000;
-    private static final int MIN_CALL_BYTES = Long.BYTES + IDS_BYTES + 1;
+    private static final int MIN_CALL_BYTES = LENGTH_OFFSET + 1;
     private static final int TIMEOUT_OFFSET = Frames.HEADER_BYTES + 1;
     private static final int SEQUENCE_OFFSET = TIMEOUT_OFFSET + Integer.BYTES;
     private static final Priority[] PRIORITIES = Priority.values();
 
-    private final ByteReader reader;
+    private final byte[] frame;
     private final Priority priority;
     private final int sequence;
     private final long sendTimeNs;
     private final int backlogCallCount;
     private final int refusedCallCount;
     private int timeoutMs;
-    private long partitionHash;
-    private int callId;
-    private int functionId;
-    private long requestIdHigh;
-    private long requestIdLow;
+    private int callOffset;
     private int argumentOffset;
-    private int argumentLength;
+    private int nextCallOffset;
 
     public CallFrame(byte[] frame) {
-        reader = Frames.readBody(frame);
+        this.frame = frame;
+        ByteReader reader = Frames.readBody(frame);
         priority = reader.readEnum(PRIORITIES);
         timeoutMs = reader.readInt();
         sequence = reader.readInt();
         sendTimeNs = reader.readLong();
         backlogCallCount = reader.readInt();
         refusedCallCount = reader.readInt();
+        nextCallOffset = reader.getPosition();
     }
 
     public static void writeHeader(ByteWriter writer, int shardId, Priority priority, int timeoutMs) {
@@ -130,17 +136,16 @@ public final class CallFrame {
         return (int) checksum.getValue() * 31 + functionId;
     }
 
-    /** Returns the low bits of each call's partitionHash in frame, or throws MalformedDataException. */
-    public static char[] readPartitionTags(byte[] frame) {
-        ByteReader reader = new CallFrame(frame).reader;
-        char[] tags = new char[reader.getRemainingBytes() / MIN_CALL_BYTES];
+    /** Returns the low bits of each unread call's partitionHash, or throws MalformedDataException. They stay unread. */
+    public char[] readPartitionTags() {
+        int firstCallOffset = nextCallOffset;
+        char[] tags = new char[(frame.length - firstCallOffset) / MIN_CALL_BYTES];
         int callCount = 0;
-        while (reader.hasRemaining()) {
-            char tag = (char) reader.readLong();
-            reader.skipBytes(IDS_BYTES);
-            reader.skipBytes(reader.readLength());
-            tags[callCount++] = tag;
+        while (hasNextCall()) {
+            readNextCall();
+            tags[callCount++] = (char) getPartitionHash();
         }
+        nextCallOffset = firstCallOffset;
         return callCount == tags.length ? tags : Arrays.copyOf(tags, callCount);
     }
 
@@ -155,42 +160,47 @@ public final class CallFrame {
     /** Returns whether frame holds nothing but one call of {@link #PROBE_FUNCTION_ID} without arguments. */
     public static boolean isProbe(byte[] frame) {
         CallFrame calls = new CallFrame(frame);
-        if (calls.reader.getRemainingBytes() != MIN_CALL_BYTES) {
+        if (frame.length - calls.nextCallOffset != MIN_CALL_BYTES) {
             return false;
         }
         calls.readNextCall();
-        return calls.functionId == PROBE_FUNCTION_ID;
+        return calls.getFunctionId() == PROBE_FUNCTION_ID;
     }
 
     /** Reads the next call, and appends it to another frame. */
     public void copyNextCall(ByteWriter writer) {
-        int offset = reader.getPosition();
         readNextCall();
-        writer.writeBytes(reader.getArray(), offset, reader.getPosition() - offset);
+        writer.writeBytes(frame, callOffset, nextCallOffset - callOffset);
     }
 
     /** Appends the current call to another frame, under newCallId. */
     public void copyCall(ByteWriter writer, int newCallId) {
-        writer.writeLong(partitionHash);
-        writer.writeInt(newCallId);
-        writer.writeInt(functionId);
-        writer.writeLong(requestIdHigh);
-        writer.writeLong(requestIdLow);
-        writer.writeSizedBytes(reader.getArray(), argumentOffset, argumentLength);
+        int offset = writer.getLength();
+        writer.writeBytes(frame, callOffset, nextCallOffset - callOffset);
+        writer.setInt(offset + CALL_ID_OFFSET, newCallId);
     }
 
     public boolean hasNextCall() {
-        return reader.hasRemaining();
+        return nextCallOffset < frame.length;
     }
 
     public void readNextCall() {
-        partitionHash = reader.readLong();
-        callId = reader.readInt();
-        functionId = reader.readInt();
-        requestIdHigh = reader.readLong();
-        requestIdLow = reader.readLong();
-        argumentLength = reader.readLength();
-        argumentOffset = reader.skipBytes(argumentLength);
+        callOffset = nextCallOffset;
+        int offset = callOffset + MIN_CALL_BYTES;
+        int length = offset <= frame.length ? frame[offset - 1] : -1;
+        if (length >= 0 && length <= frame.length - offset) {
+            argumentOffset = offset;
+            nextCallOffset = offset + length;
+        } else {
+            readLongOrMalformedCall();
+        }
+    }
+
+    private void readLongOrMalformedCall() {
+        ByteReader reader = new ByteReader(frame, callOffset, frame.length - callOffset);
+        reader.skipBytes(LENGTH_OFFSET);
+        argumentOffset = reader.skipBytes(reader.readLength());
+        nextCallOffset = reader.getPosition();
     }
 
     public Priority getPriority() {
@@ -223,27 +233,27 @@ public final class CallFrame {
     }
 
     public long getPartitionHash() {
-        return partitionHash;
+        return (long) LONG.get(frame, callOffset);
     }
 
     public int getCallId() {
-        return callId;
+        return (int) INT.get(frame, callOffset + CALL_ID_OFFSET);
     }
 
     public int getFunctionId() {
-        return functionId;
+        return (int) INT.get(frame, callOffset + FUNCTION_ID_OFFSET);
     }
 
     public long getRequestIdHigh() {
-        return requestIdHigh;
+        return (long) LONG.get(frame, callOffset + REQUEST_ID_OFFSET);
     }
 
     public long getRequestIdLow() {
-        return requestIdLow;
+        return (long) LONG.get(frame, callOffset + REQUEST_ID_OFFSET + Long.BYTES);
     }
 
     public byte[] getArray() {
-        return reader.getArray();
+        return frame;
     }
 
     public int getArgumentOffset() {
@@ -251,6 +261,6 @@ public final class CallFrame {
     }
 
     public int getArgumentLength() {
-        return argumentLength;
+        return nextCallOffset - argumentOffset;
     }
 }

@@ -24,11 +24,11 @@ final class AnswerScheduler {
 
     private final int shardId;
     private final ServiceTimer serviceTimer;
-    private final Set<InboundStream<?>> dueStreams = new LinkedHashSet<>();
-    private final Set<InboundStream<?>> fullStreams = new LinkedHashSet<>();
-    private final Set<InboundStream<?>> streamsAwaitingCommit = new LinkedHashSet<>();
+    private final StreamList dueStreams = new StreamList();
+    private final StreamList fullStreams = new StreamList();
+    private final StreamList streamsAwaitingCommit = new StreamList();
     /** In the order of their deadlines. */
-    private final Set<InboundStream<?>> streamsAwaitingDeadline = new LinkedHashSet<>();
+    private final StreamList streamsAwaitingDeadline = new StreamList();
 
     private long intervalNs;
     private boolean overloaded;
@@ -51,22 +51,19 @@ final class AnswerScheduler {
     }
 
     void scheduleNow(InboundStream<?> stream) {
-        if (!stream.answerDue) {
-            stream.answerDue = true;
-            dueStreams.add(stream);
-        }
+        dueStreams.addNode(stream.dueNode);
         if (stream.getReplies().getLength() >= FULL_ANSWER_BYTES) {
-            fullStreams.add(stream);
+            fullStreams.addNode(stream.fullNode);
         }
     }
 
     void scheduleAtCommit(InboundStream<?> stream, long nowNs) {
-        streamsAwaitingCommit.add(stream);
+        streamsAwaitingCommit.addNode(stream.commitNode);
         scheduleAtDeadline(stream, nowNs);
     }
 
     void scheduleAtDeadline(InboundStream<?> stream, long nowNs) {
-        if (streamsAwaitingDeadline.add(stream)) {
+        if (streamsAwaitingDeadline.addNode(stream.deadlineNode)) {
             stream.answerDeadlineNs = nowNs + MAX_ACK_DELAY_NS;
         }
     }
@@ -74,7 +71,7 @@ final class AnswerScheduler {
     void handleCommit() {
         nextBurstNs = Long.MIN_VALUE;
         while (!streamsAwaitingCommit.isEmpty()) {
-            scheduleNow(removeFirst(streamsAwaitingCommit));
+            scheduleNow(streamsAwaitingCommit.removeFirstStream());
         }
     }
 
@@ -82,7 +79,7 @@ final class AnswerScheduler {
     long sendDueAnswers(long nowNs) {
         expireDeadlines(nowNs);
         while (!fullStreams.isEmpty()) {
-            sendAnswer(removeFirst(fullStreams), false, nowNs);
+            sendAnswer(fullStreams.removeFirstStream(), false, nowNs);
         }
         if (nowNs >= nextBurstNs) {
             sendBurst(nowNs);
@@ -93,16 +90,16 @@ final class AnswerScheduler {
     void sendAllAnswers(long nowNs) {
         expireDeadlines(nowNs + MAX_ACK_DELAY_NS);
         while (!dueStreams.isEmpty()) {
-            sendAnswer(removeFirst(dueStreams), false, nowNs);
+            sendAnswer(dueStreams.removeFirstStream(), false, nowNs);
         }
     }
 
     private void sendBurst(long nowNs) {
         nextAnswerNs = Math.max(nextAnswerNs, nowNs - MAX_SAVED_NS);
         long spacingNs = computeSpacingNs(nowNs);
-        boolean limited = nextAnswerNs + dueStreams.size() * spacingNs > nowNs;
+        boolean limited = nextAnswerNs + dueStreams.getStreamCount() * spacingNs > nowNs;
         for (; !dueStreams.isEmpty() && nextAnswerNs <= nowNs; nextAnswerNs += spacingNs) {
-            sendAnswer(removeFirst(dueStreams), limited, nowNs);
+            sendAnswer(dueStreams.removeFirstStream(), limited, nowNs);
         }
         if (!dueStreams.isEmpty()) {
             nextBurstNs = Math.max(nextAnswerNs, nowNs + intervalNs);
@@ -116,30 +113,24 @@ final class AnswerScheduler {
 
     private void expireDeadlines(long timeNs) {
         while (getNextDeadlineNs() <= timeNs) {
-            scheduleNow(removeFirst(streamsAwaitingDeadline));
+            scheduleNow(streamsAwaitingDeadline.removeFirstStream());
         }
     }
 
     private long getNextDeadlineNs() {
         return streamsAwaitingDeadline.isEmpty()
                 ? Long.MAX_VALUE
-                : streamsAwaitingDeadline.iterator().next().answerDeadlineNs;
+                : streamsAwaitingDeadline.getFirstStream().answerDeadlineNs;
     }
 
     private void sendAnswer(InboundStream<?> stream, boolean busy, long nowNs) {
-        stream.answerDue = false;
-        dueStreams.remove(stream);
-        fullStreams.remove(stream);
-        streamsAwaitingCommit.remove(stream);
-        streamsAwaitingDeadline.remove(stream);
+        dueStreams.removeNode(stream.dueNode);
+        fullStreams.removeNode(stream.fullNode);
+        streamsAwaitingCommit.removeNode(stream.commitNode);
+        streamsAwaitingDeadline.removeNode(stream.deadlineNode);
         stream.sendAnswer(
                 shardId,
                 stream.issueStatus(busy, overloaded, intervalNs, serviceTimer.getServiceDurationNs(nowNs), nowNs));
     }
 
-    private static InboundStream<?> removeFirst(Set<InboundStream<?>> streams) {
-        InboundStream<?> first = streams.iterator().next();
-        streams.remove(first);
-        return first;
-    }
 }

@@ -1,5 +1,6 @@
 package io.hotshard.transport;
 
+import java.util.Objects;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.protocol.CallError;
@@ -26,15 +27,43 @@ final class FairQueue<C extends StreamConnection> {
                     ErrorCode.TIMEOUT, Outcome.NOT_APPLIED, "the call timed out in the shard's queue")
             .encodeReply();
 
-    /** One connection's frames; it exists while it has any. */
+    /** One connection's frames. */
     private static final class Backlog<C extends StreamConnection> {
         final C connection;
-        final ArrayDeque<QueuedFrame<C>> frames = new ArrayDeque<>(2);
         long byteCount;
         int quantumCallCount;
+        private @Nullable QueuedFrame<C> firstFrame;
+        private @Nullable QueuedFrame<C> lastFrame;
 
         Backlog(C connection) {
             this.connection = connection;
+        }
+
+        boolean isEmpty() {
+            return firstFrame == null;
+        }
+
+        QueuedFrame<C> getFirstFrame() {
+            return Objects.requireNonNull(firstFrame);
+        }
+
+        void addFrame(QueuedFrame<C> frame) {
+            if (lastFrame == null) {
+                firstFrame = frame;
+            } else {
+                lastFrame.next = frame;
+            }
+            lastFrame = frame;
+        }
+
+        void removeFirstFrame() {
+            QueuedFrame<C> frame = getFirstFrame();
+            firstFrame = frame.next;
+            // A dead frame in the old generation would keep all later ones alive.
+            frame.next = null;
+            if (firstFrame == null) {
+                lastFrame = null;
+            }
         }
     }
 
@@ -77,9 +106,11 @@ final class FairQueue<C extends StreamConnection> {
         if (backlog == null) {
             backlog = new Backlog<>(connection);
             backlogsByConnection.put(connection, backlog);
+        }
+        if (backlog.isEmpty()) {
             turnOrder.add(backlog);
         }
-        backlog.frames.add(frame);
+        backlog.addFrame(frame);
         addToSize(backlog, frame.remainingCallCount, frame.byteCount);
     }
 
@@ -89,7 +120,7 @@ final class FairQueue<C extends StreamConnection> {
      */
     int serveTurn(int maxCallCount, long nowNs, CallHandler<C> handler) {
         Backlog<C> backlog = turnOrder.getFirst();
-        QueuedFrame<C> frame = backlog.frames.getFirst();
+        QueuedFrame<C> frame = backlog.getFirstFrame();
         byte[] refusal = findTurnRefusal(backlog, frame, nowNs);
         if (refusal != null) {
             finishTurn(refuseCalls(frame, refusal, nowNs));
@@ -108,9 +139,13 @@ final class FairQueue<C extends StreamConnection> {
         return finishTurn(callCount);
     }
 
+    void removeEmptyBacklogs() {
+        backlogsByConnection.values().removeIf(Backlog::isEmpty);
+    }
+
     void refuseAll(byte[] refusal, long nowNs) {
         while (!isEmpty()) {
-            finishTurn(refuseCalls(turnOrder.getFirst().frames.getFirst(), refusal, nowNs));
+            finishTurn(refuseCalls(turnOrder.getFirst().getFirstFrame(), refusal, nowNs));
         }
     }
 
@@ -137,15 +172,16 @@ final class FairQueue<C extends StreamConnection> {
     /** Removes callCount calls from the first connection's oldest frame, and returns callCount. */
     private int finishTurn(int callCount) {
         Backlog<C> backlog = turnOrder.removeFirst();
-        QueuedFrame<C> frame = backlog.frames.getFirst();
+        QueuedFrame<C> frame = backlog.getFirstFrame();
         frame.remainingCallCount -= callCount;
         backlog.quantumCallCount += callCount;
         addToSize(backlog, -callCount, frame.remainingCallCount == 0 ? -frame.byteCount : 0);
         if (frame.remainingCallCount == 0) {
-            onFrameRemoved.accept(backlog.frames.removeFirst());
+            backlog.removeFirstFrame();
+            onFrameRemoved.accept(frame);
         }
-        if (backlog.frames.isEmpty()) {
-            backlogsByConnection.remove(backlog.connection);
+        if (backlog.isEmpty()) {
+            backlog.quantumCallCount = 0;
         } else if (backlog.quantumCallCount < QUANTUM_CALLS) {
             turnOrder.addFirst(backlog);
         } else {

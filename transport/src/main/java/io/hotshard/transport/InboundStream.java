@@ -17,13 +17,18 @@ final class InboundStream<C extends StreamConnection> {
     long lastArrivalNs;
     /** When {@link AnswerScheduler} answers even without a commit. */
     long answerDeadlineNs;
-    /** Whether {@link AnswerScheduler} has this stream among its due ones. */
-    boolean answerDue;
+    // One for each list of AnswerScheduler.
+    final StreamList.Node dueNode = new StreamList.Node(this);
+    final StreamList.Node fullNode = new StreamList.Node(this);
+    final StreamList.Node commitNode = new StreamList.Node(this);
+    final StreamList.Node deadlineNode = new StreamList.Node(this);
 
     private final long creationNs;
     private final CreditWindow highWindow = new CreditWindow();
     private final CreditWindow normalWindow = new CreditWindow();
-    private ByteWriter replies = new ByteWriter();
+    /** The next answer, whose header is written last. */
+    private ByteWriter replies = createAnswer();
+
     private long lastAnswerNs;
     private int lastSequence;
     private int backlogCallCount;
@@ -113,14 +118,19 @@ final class InboundStream<C extends StreamConnection> {
     }
 
     void sendAnswer(int shardId, StreamStatus status) {
-        ByteWriter header = new ByteWriter(ReplyFrame.HEADER_BYTES);
-        ReplyFrame.writeHeader(header, shardId, status);
-        byte[] bytes = Arrays.copyOf(header.getArray(), ReplyFrame.HEADER_BYTES + replies.getLength());
-        System.arraycopy(replies.getArray(), 0, bytes, ReplyFrame.HEADER_BYTES, replies.getLength());
+        int length = replies.getLength();
         replies.clear();
-        if (replies.getArray().length > MAX_RETAINED_REPLY_BYTES) {
-            replies = new ByteWriter();
+        ReplyFrame.writeHeader(replies, shardId, status);
+        byte[] frame = Arrays.copyOf(replies.getArray(), length);
+        if (replies.getArray().length > Math.max(MAX_RETAINED_REPLY_BYTES, 4 * length)) {
+            replies = createAnswer();
         }
-        connection.sendFrame(bytes);
+        connection.sendFrame(frame);
+    }
+
+    private static ByteWriter createAnswer() {
+        ByteWriter answer = new ByteWriter();
+        answer.reserveBytes(ReplyFrame.HEADER_BYTES);
+        return answer;
     }
 }

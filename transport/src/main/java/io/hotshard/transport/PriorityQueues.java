@@ -75,11 +75,13 @@ final class PriorityQueues<C extends StreamConnection> {
     }
 
     void removeEmptyQueues() {
+        sharedQueue.removeEmptyBacklogs();
         for (int remaining = hotQueues.size(); remaining > 0; remaining--) {
             HotQueue<C> hot = hotQueues.removeFirst();
             if (hot.queue().isEmpty()) {
                 hotQueuesBySlot.set(hot.slot(), null);
             } else {
+                hot.queue().removeEmptyBacklogs();
                 hotQueues.add(hot);
             }
         }

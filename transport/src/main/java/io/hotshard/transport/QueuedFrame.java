@@ -1,5 +1,6 @@
 package io.hotshard.transport;
 
+import org.jspecify.annotations.Nullable;
 import io.hotshard.protocol.CallFrame;
 
 /** A well-formed frame, and how far it has been served. */
@@ -16,10 +17,14 @@ final class QueuedFrame<C extends StreamConnection> {
     final long arrivalNs;
     int remainingCallCount;
 
+    /** The next frame of the same connection in the same queue. */
+    @Nullable
+    QueuedFrame<C> next;
+
     QueuedFrame(InboundStream<C> stream, byte[] frame, long arrivalNs) {
         this.stream = stream;
         this.calls = new CallFrame(frame);
-        this.partitionTags = CallFrame.readPartitionTags(frame);
+        this.partitionTags = calls.readPartitionTags();
         this.byteCount = frame.length + OVERHEAD_BYTES;
         this.arrivalNs = arrivalNs;
         this.remainingCallCount = partitionTags.length;

@@ -123,7 +123,7 @@ final class DecoderFuzzTest {
     @Test
     void readsEveryCallOfFrameWhoseTagsWereRead() {
         fuzzDecoder(createCallFrame(), input -> {
-            int callCount = CallFrame.readPartitionTags(input).length;
+            int callCount = new CallFrame(input).readPartitionTags().length;
             CallFrame calls = new CallFrame(input);
             assertDoesNotThrow(() -> {
                 for (int index = 0; index < callCount; index++) {
