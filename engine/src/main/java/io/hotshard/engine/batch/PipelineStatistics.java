@@ -10,7 +10,7 @@ import org.slf4j.LoggerFactory;
 /** Counts logged batches and released replies, and logs slow calls. */
 public final class PipelineStatistics {
     /** Several times the p99 latency of a busy shard on small machines. */
-    private static final long SLOW_CALL_NS = 250_000_000;
+    public static final long SLOW_CALL_NS = 250_000_000;
 
     private final RateLimitedLog slowCallLog =
             new RateLimitedLog(LoggerFactory.getLogger(PipelineStatistics.class), "Slow call");

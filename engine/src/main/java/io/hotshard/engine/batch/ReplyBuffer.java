@@ -1,5 +1,7 @@
 package io.hotshard.engine.batch;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.context.ClientConnection;
@@ -20,8 +22,10 @@ public final class ReplyBuffer {
     private static final int MAX_RETAINED_BYTES = 512 * 1024;
 
     private final int shardId;
-    private final List<ClientConnection> connectionsByRun = new ArrayList<>();
-    private final IntArrayList startOffsetsByRun = new IntArrayList();
+    private ClientConnection[] connectionsByRun = new ClientConnection[16];
+    private int[] startOffsetsByRun = new int[connectionsByRun.length];
+    private int runCount;
+    private @Nullable ClientConnection lastConnection;
     private ByteWriter replies = new ByteWriter();
     private int replyCount;
 
@@ -38,10 +42,8 @@ public final class ReplyBuffer {
     }
 
     public void addReply(ClientConnection connection, int callId, byte[] reply, int offset, int length) {
-        int lastRun = connectionsByRun.size() - 1;
-        if (lastRun < 0 || connectionsByRun.get(lastRun) != connection) {
-            connectionsByRun.add(connection);
-            startOffsetsByRun.addInt(replies.getLength());
+        if (connection != lastConnection) {
+            startRun(connection);
         }
         ReplyFrame.writeReply(replies, callId, reply, offset, length);
         replyCount++;
@@ -54,8 +56,8 @@ public final class ReplyBuffer {
     /** Sends the replies outside their streams, and empties this buffer. */
     public void sendReplies() {
         Map<ClientConnection, ByteWriter> framesByConnection = new LinkedHashMap<>();
-        for (int run = 0; run < connectionsByRun.size(); run++) {
-            ByteWriter frame = framesByConnection.computeIfAbsent(connectionsByRun.get(run), _ -> new ByteWriter());
+        for (int run = 0; run < runCount; run++) {
+            ByteWriter frame = framesByConnection.computeIfAbsent(connectionsByRun[run], _ -> new ByteWriter());
             if (frame.getLength() == 0) {
                 ReplyFrame.writeHeader(frame, shardId);
             }
@@ -67,8 +69,8 @@ public final class ReplyBuffer {
 
     /** Adds the replies to the next answers of their streams, and empties this buffer. */
     void releaseReplies(StreamReceiver<ClientConnection> streams) {
-        for (int run = 0; run < connectionsByRun.size(); run++) {
-            streams.addEncodedReplies(connectionsByRun.get(run), replies.getArray(), getOffset(run), getLength(run));
+        for (int run = 0; run < runCount; run++) {
+            streams.addEncodedReplies(connectionsByRun[run], replies.getArray(), getOffset(run), getLength(run));
         }
         streams.releaseAnswers();
         clearReplies();
@@ -78,22 +80,32 @@ public final class ReplyBuffer {
     void failReplies(CallError error) {
         byte[] reply = error.encodeReply();
         ReplyBuffer failures = new ReplyBuffer(shardId);
-        for (int run = 0; run < connectionsByRun.size(); run++) {
+        for (int run = 0; run < runCount; run++) {
             ByteReader reader = new ByteReader(replies.getArray(), getOffset(run), getLength(run));
             while (reader.hasRemaining()) {
-                failures.addReply(connectionsByRun.get(run), reader.readInt(), reply, 0, reply.length);
+                failures.addReply(connectionsByRun[run], reader.readInt(), reply, 0, reply.length);
                 reader.skipBytes(reader.readLength());
             }
         }
         failures.sendReplies();
     }
 
+    private void startRun(ClientConnection connection) {
+        if (runCount == connectionsByRun.length) {
+            connectionsByRun = Arrays.copyOf(connectionsByRun, 2 * runCount);
+            startOffsetsByRun = Arrays.copyOf(startOffsetsByRun, 2 * runCount);
+        }
+        connectionsByRun[runCount] = connection;
+        startOffsetsByRun[runCount++] = replies.getLength();
+        lastConnection = connection;
+    }
+
     private boolean isLastRun(int run) {
-        return run == connectionsByRun.size() - 1;
+        return run == runCount - 1;
     }
 
     private int getOffset(int run) {
-        return startOffsetsByRun.getInt(run);
+        return startOffsetsByRun[run];
     }
 
     private int getLength(int run) {
@@ -101,8 +113,9 @@ public final class ReplyBuffer {
     }
 
     private void clearReplies() {
-        connectionsByRun.clear();
-        startOffsetsByRun.clear();
+        Arrays.fill(connectionsByRun, 0, runCount, null);
+        runCount = 0;
+        lastConnection = null;
         replyCount = 0;
         replies.clear();
         if (replies.getArray().length > MAX_RETAINED_BYTES) {

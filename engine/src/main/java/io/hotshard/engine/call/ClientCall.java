@@ -31,7 +31,7 @@ public final class ClientCall extends FunctionCall {
     /** Whether the attempt has waited for rows or for the disk. */
     public boolean waiting;
     /** Equal for all attempts at one request. */
-    public int requestHash;
+    public long requestHash;
 
     /** The index in the table of waiting calls. */
     public int waitingSlot;

@@ -75,7 +75,7 @@ final class CallPrefetcher {
 
     private void queuePrefetches(ClientCall call) {
         if (!call.function.isReadOnly()) {
-            results.queuePrefetch(call.partitionHash, call.requestIdHigh, call.requestIdLow);
+            results.queuePrefetch(call.requestHash);
             prefetchSink += requests.prefetchWaitingAttempt(call);
         }
         if (call.hintedTableId != FunctionCall.NO_TABLE) {

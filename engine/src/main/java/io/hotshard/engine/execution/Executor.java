@@ -61,6 +61,8 @@ public final class Executor {
     private final WriteLimits writeLimits;
     private final CallStatistics statistics;
     private final Ownership ownership;
+    private final HomePartitionCache homes;
+    private final SlowCallDetector slowCalls;
     private final Supplier<Directory> directory;
     private final Requests requests;
     private final CallDecoder decoder;
@@ -75,6 +77,10 @@ public final class Executor {
     private final DecodedCalls decodedCalls = new DecodedCalls();
 
     private int observedEpoch;
+
+    // These are constant during a slice.
+    private @Nullable String logRefusal;
+    private @Nullable String growthRefusal;
 
     public Executor(
             EngineContext context,
@@ -100,6 +106,8 @@ public final class Executor {
         this.decoder = new CallDecoder(runner, requests::failCaller);
         this.scheduler =
                 new Scheduler(context.shardId(), context.clock(), runner, pipeline.getEffects(), metadata, statistics);
+        this.homes = new HomePartitionCache(ownership);
+        this.slowCalls = new SlowCallDetector(requests, loans);
         this.parkedCalls = new ParkedCalls(loans);
         this.rowCache = new RowCache(pipeline.getEffects());
         this.transaction = new Transaction(rows, metadata, loans, scheduler, rowCache);
@@ -120,6 +128,10 @@ public final class Executor {
     }
 
     public void beginSlice() {
+        logRefusal = writeLimits.getLogRefusal();
+        growthRefusal = writeLimits.getGrowthRefusal();
+        homes.forgetPartition();
+        slowCalls.logSlowestCall(statistics.getTimeNs());
         if (observedEpoch != ownership.getEpoch()) {
             observedEpoch = ownership.getEpoch();
             scheduler.rewind();
@@ -264,7 +276,7 @@ public final class Executor {
 
     private void dispatchClientCall(ClientCall call) {
         call.ownershipEpoch = ownership.getEpoch();
-        if (!ownership.isServed(call.partitionHash)) {
+        if (!homes.isServed(call.partitionHash)) {
             requests.failCall(call, createRedirect(call.partitionHash));
         } else if (call.function.isReadOnly() || requests.admitCall(call)) {
             executeClientCall(call);
@@ -289,7 +301,7 @@ public final class Executor {
             requests.failCall(call, invalidCall.createError());
             return;
         }
-        String refusal = call.function.isReadOnly() ? null : writeLimits.getLogRefusal();
+        String refusal = call.function.isReadOnly() ? null : logRefusal;
         if (refusal != null) {
             refuseCall(call, refusal);
             return;
@@ -298,7 +310,7 @@ public final class Executor {
             return;
         }
         result.clear();
-        result.writeByte(ownership.getResultEpochs().getEpoch(call.partitionHash));
+        result.writeByte(homes.getResultEpoch(call.partitionHash));
         result.writeInt(call.fingerprint);
         if (call.arguments instanceof InvalidCall invalidCall) {
             result.writeBytes(invalidCall.createError().encodeReply());
@@ -318,7 +330,7 @@ public final class Executor {
             return;
         }
         if (status == Status.OK) {
-            refusal = writeApplier.findGrowthRefusal(writeLimits.getGrowthRefusal());
+            refusal = writeApplier.findGrowthRefusal(growthRefusal);
             if (refusal != null) {
                 refuseCall(call, refusal);
                 return;

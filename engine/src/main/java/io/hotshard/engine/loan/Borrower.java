@@ -47,6 +47,7 @@ final class Borrower {
     private final ByteReader valueReader = new ByteReader();
     private int changedBytes;
     private int presentRowCount;
+    private boolean hasSeenFullOwner;
 
     /** Returns what earlier leaders left in the outbox. */
     Borrower(ShardLinks links, EffectWriter effects, ShardMetadata metadata, CallTimestamps timestamps) {
@@ -75,6 +76,10 @@ final class Borrower {
 
     boolean acceptsPredictions(int ownerShardId, long timeNs) {
         return timeNs >= getOwner(ownerShardId).nextPredictionNs;
+    }
+
+    boolean hasSeenFullOwner() {
+        return hasSeenFullOwner;
     }
 
     int getPresentRowCount() {
@@ -112,7 +117,8 @@ final class Borrower {
 
     private boolean isAnyRowTracked(RowKeys keys, long rowMask) {
         for (long mask = rows.getRowCount() == 0 ? 0 : rowMask; mask != 0; mask &= mask - 1) {
-            if (rows.findRow(keys, Long.numberOfTrailingZeros(mask)) != null) {
+            int index = Long.numberOfTrailingZeros(mask);
+            if (rows.mayContainPartition(keys.getPartitionHash(index)) && rows.findRow(keys, index) != null) {
                 return true;
             }
         }
@@ -244,6 +250,7 @@ final class Borrower {
     }
 
     void handleGrant(ShardLink link, Grant grant) {
+        hasSeenFullOwner |= !grant.canGrow();
         RemoteOwner owner = getOwner(link.getShardId());
         RowGroup group = findGroup(link, grant.borrowerTerm(), grant.acquireNumber());
         long acceptedRowMask = group == null ? 0 : acceptGrant(group, grant);

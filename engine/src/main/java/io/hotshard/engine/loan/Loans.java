@@ -84,6 +84,11 @@ public final class Loans {
         return borrower.findPresentRow(partitionHash, tableId, firstKey, secondKey);
     }
 
+    /** Returns whether any row has been borrowed that cannot grow. */
+    public boolean hasSeenFullOwner() {
+        return borrower.hasSeenFullOwner();
+    }
+
     /** Returns the other shard that has the missing row with the key at index. */
     public int getHoldingShardId(RowKeys keys, int index) {
         long partitionHash = keys.getPartitionHash(index);

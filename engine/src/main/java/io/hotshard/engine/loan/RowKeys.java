@@ -59,13 +59,13 @@ public final class RowKeys {
     }
 
     void addKeys(RowKeys keys) {
-        for (int index = 0; index < keys.keyCount; index++) {
-            addKey(
-                    keys.getPartitionHash(index),
-                    keys.getTableId(index),
-                    keys.getFirstKey(index),
-                    keys.getSecondKey(index));
+        int offset = FIELD_COUNT * keyCount;
+        int length = FIELD_COUNT * keys.keyCount;
+        if (offset + length > fields.length) {
+            fields = Arrays.copyOf(fields, 2 * offset + length);
         }
+        System.arraycopy(keys.fields, 0, fields, offset, length);
+        keyCount += keys.keyCount;
     }
 
     RowKey getKey(int index) {

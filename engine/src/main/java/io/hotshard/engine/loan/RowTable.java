@@ -11,11 +11,15 @@ import org.jspecify.annotations.Nullable;
 /** A hash table of {@link TrackedRow}s by key. The rows are its nodes, and are pooled, so it allocates only to resize. */
 final class RowTable<R extends TrackedRow> {
     private static final int MIN_BUCKET_COUNT = 64;
+    private static final int PARTITION_TAG_COUNT = 128;
     private static final int MAX_SPARE_ROWS = 32 * 1024;
 
     private final Supplier<R> rowFactory;
     private final ArrayDeque<R> spareRows = new ArrayDeque<>();
     private @Nullable TrackedRow[] buckets = new TrackedRow[MIN_BUCKET_COUNT];
+    /** Most lookups miss, and this spares them the hash of a whole key. */
+    private final int[] rowCountsByPartitionTag = new int[PARTITION_TAG_COUNT];
+
     private int rowCount;
 
     RowTable(Supplier<R> rowFactory) {
@@ -26,12 +30,18 @@ final class RowTable<R extends TrackedRow> {
         return rowCount;
     }
 
-    @SuppressWarnings("unchecked")
+    /** Returns false only if no row of the partition is here. */
+    boolean mayContainPartition(long partitionHash) {
+        return rowCount != 0 && rowCountsByPartitionTag[getPartitionTag(partitionHash)] != 0;
+    }
+
     @Nullable
     R findRow(long partitionHash, int tableId, long firstKey, long secondKey) {
-        if (rowCount == 0) {
-            return null;
-        }
+        return mayContainPartition(partitionHash) ? searchBucket(partitionHash, tableId, firstKey, secondKey) : null;
+    }
+
+    @SuppressWarnings("unchecked")
+    private @Nullable R searchBucket(long partitionHash, int tableId, long firstKey, long secondKey) {
         TrackedRow row = buckets[getBucket(RowKey.hashKey(partitionHash, tableId, firstKey, secondKey))];
         while (row != null && !row.hasKey(partitionHash, tableId, firstKey, secondKey)) {
             row = row.nextInBucket;
@@ -61,6 +71,7 @@ final class RowTable<R extends TrackedRow> {
         row.keyHash = RowKey.hashKey(row.partitionHash, row.tableId, row.firstKey, row.secondKey);
         linkRow(row);
         rowCount++;
+        rowCountsByPartitionTag[getPartitionTag(row.partitionHash)]++;
         return row;
     }
 
@@ -75,6 +86,7 @@ final class RowTable<R extends TrackedRow> {
             previous.nextInBucket = row.nextInBucket;
         }
         rowCount--;
+        rowCountsByPartitionTag[getPartitionTag(row.partitionHash)]--;
         if (buckets.length > MIN_BUCKET_COUNT && 32 * rowCount < buckets.length) {
             // Every access of a lendable row probes this table, so after a burst it should fit the cache again.
             resizeTable(buckets.length / 2);
@@ -104,6 +116,10 @@ final class RowTable<R extends TrackedRow> {
     private void linkRow(R row) {
         row.nextInBucket = buckets[getBucket(row.keyHash)];
         buckets[getBucket(row.keyHash)] = row;
+    }
+
+    private static int getPartitionTag(long partitionHash) {
+        return (int) partitionHash & (PARTITION_TAG_COUNT - 1);
     }
 
     private int getBucket(int keyHash) {

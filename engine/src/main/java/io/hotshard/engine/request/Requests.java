@@ -65,7 +65,7 @@ public final class Requests {
     public void hashRequest(ClientCall call) {
         // A read has no request ID, and those of one partition must not collide.
         long requestIdLow = call.function.isReadOnly() ? readCallCount++ : call.requestIdLow;
-        call.requestHash = (int) results.hashKey(call.partitionHash, call.requestIdHigh, requestIdLow);
+        call.requestHash = results.hashKey(call.partitionHash, call.requestIdHigh, requestIdLow);
     }
 
     /** Returns true if call is its request's first attempt. Otherwise it has been answered, or will be. */
@@ -79,7 +79,7 @@ public final class Requests {
             return false;
         }
         storedResult.clear();
-        switch (results.find(call.partitionHash, call.requestIdHigh, call.requestIdLow, storedResult)) {
+        switch (results.find(call.requestHash, call.partitionHash, call.requestIdHigh, call.requestIdLow, storedResult)) {
             case ABSENT -> {
                 return true;
             }

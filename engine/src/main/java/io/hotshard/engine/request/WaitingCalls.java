@@ -41,7 +41,7 @@ final class WaitingCalls {
 
     /** Loads call's slot into the processor's cache. The caller must store the meaningless result. */
     int prefetchSlot(ClientCall call) {
-        return callCount == 0 ? 0 : hashes[wrapSlot(call.requestHash)];
+        return callCount == 0 ? 0 : hashes[wrapSlot(getHash(call))];
     }
 
     void addCall(ClientCall call) {
@@ -69,7 +69,7 @@ final class WaitingCalls {
     }
 
     private void insertCall(ClientCall call) {
-        int slot = wrapSlot(call.requestHash);
+        int slot = wrapSlot(getHash(call));
         while (hashes[slot] != EMPTY) {
             slot = wrapSlot(slot + 1);
         }
@@ -88,6 +88,6 @@ final class WaitingCalls {
 
     /** Never returns EMPTY. */
     private static int getHash(ClientCall call) {
-        return call.requestHash | Integer.MIN_VALUE;
+        return (int) call.requestHash | Integer.MIN_VALUE;
     }
 }

@@ -26,6 +26,9 @@ public final class LendableAccesses {
     private boolean[] missingFlags = new boolean[Limits.MAX_LENDABLE_ROWS];
     private int scannedKeyCount;
     private boolean hasMissingRows;
+    // The partition of the last key, which the next one usually shares.
+    private long lastPartitionHash;
+    private boolean isLastPartitionOwned;
 
     public LendableAccesses(Loans loans) {
         this.loans = loans;
@@ -76,6 +79,11 @@ public final class LendableAccesses {
     /** Copies the row's new value, or deletes the row if length is negative. Only for a call that has succeeded. */
     public void writeBorrowedValue(int accessIndex, byte[] value, int offset, int length) {
         getBorrowedRow(accessIndex).writeValue(value, offset, length);
+    }
+
+    /** Returns false only if every borrowed row can grow. */
+    public boolean mayHaveFullOwner() {
+        return loans.hasSeenFullOwner();
     }
 
     public boolean canGrow(int accessIndex) {
@@ -140,11 +148,14 @@ public final class LendableAccesses {
             missingFlags = Arrays.copyOf(missingFlags, 2 * accessIndex);
             borrowedRows = Arrays.copyOf(borrowedRows, 2 * accessIndex);
         }
-        boolean isOwned = loans.isOwned(partitionHash);
-        BorrowedValue row = isOwned ? null : loans.findBorrowedRow(partitionHash, tableId, firstKey, secondKey);
+        if (accessIndex == 0 || partitionHash != lastPartitionHash) {
+            isLastPartitionOwned = loans.isOwned(partitionHash);
+            lastPartitionHash = partitionHash;
+        }
+        BorrowedValue row = isLastPartitionOwned ? null : loans.findBorrowedRow(partitionHash, tableId, firstKey, secondKey);
         borrowedRows[accessIndex] = row;
         missingFlags[accessIndex] =
-                isOwned ? !loans.tryAccessOwnedRow(partitionHash, tableId, firstKey, secondKey) : row == null;
+                isLastPartitionOwned ? !loans.tryAccessOwnedRow(partitionHash, tableId, firstKey, secondKey) : row == null;
         hasMissingRows |= missingFlags[accessIndex];
         return accessIndex;
     }

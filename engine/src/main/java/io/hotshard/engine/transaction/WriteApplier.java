@@ -54,6 +54,10 @@ public final class WriteApplier {
         if (localRefusal != null && growsLocalRows()) {
             return localRefusal;
         }
+        return accesses.mayHaveFullOwner() ? findOwnerRefusal() : null;
+    }
+
+    private @Nullable String findOwnerRefusal() {
         long growthBytes = 0;
         int fullShardId = 0;
         for (int index = 0; index < writeSet.getWriteCount(); index++) {

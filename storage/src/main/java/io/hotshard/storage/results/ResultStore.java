@@ -19,7 +19,12 @@ public interface ResultStore {
     long hashKey(long partitionHash, long requestIdHigh, long requestIdLow);
 
     /** Looks in memory. If it returns FOUND, it has appended the result to output. */
-    Lookup find(long partitionHash, long requestIdHigh, long requestIdLow, ByteWriter output);
+    default Lookup find(long partitionHash, long requestIdHigh, long requestIdLow, ByteWriter output) {
+        return find(hashKey(partitionHash, requestIdHigh, requestIdLow), partitionHash, requestIdHigh, requestIdLow, output);
+    }
+
+    /** Does the same with the result of {@link #hashKey}. */
+    Lookup find(long keyHash, long partitionHash, long requestIdHigh, long requestIdLow, ByteWriter output);
 
     /**
      * Searches the files, after {@link #find} returned MAYBE_ON_DISK. If the callback receives an empty array, no
@@ -32,7 +37,7 @@ public interface ResultStore {
     void add(long partitionHash, long requestIdHigh, long requestIdLow, byte[] result, int offset, int length);
 
     /** Announces a {@link #find} or an {@link #add}. A prefetch affects only speed. */
-    void queuePrefetch(long partitionHash, long requestIdHigh, long requestIdLow);
+    void queuePrefetch(long keyHash);
 
     /** Loads the index slots of the queued requests into the processor's cache, with their cache misses overlapped. */
     void runPrefetches();

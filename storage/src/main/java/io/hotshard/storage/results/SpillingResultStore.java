@@ -78,8 +78,7 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
     }
 
     @Override
-    public Lookup find(long partitionHash, long requestIdHigh, long requestIdLow, ByteWriter output) {
-        long keyHash = hashKey(partitionHash, requestIdHigh, requestIdLow);
+    public Lookup find(long keyHash, long partitionHash, long requestIdHigh, long requestIdLow, ByteWriter output) {
         for (Generation generation : openGenerations) {
             if (generation != null && generation.find(keyHash, partitionHash, requestIdHigh, requestIdLow, output)) {
                 return Lookup.FOUND;
@@ -125,8 +124,8 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
     }
 
     @Override
-    public void queuePrefetch(long partitionHash, long requestIdHigh, long requestIdLow) {
-        prefetchHashes[prefetchCount++] = hashKey(partitionHash, requestIdHigh, requestIdLow);
+    public void queuePrefetch(long keyHash) {
+        prefetchHashes[prefetchCount++] = keyHash;
         if (prefetchCount == prefetchHashes.length) {
             runPrefetches();
         }

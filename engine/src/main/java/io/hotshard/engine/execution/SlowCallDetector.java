@@ -1,0 +1,42 @@
+package io.hotshard.engine.execution;
+
+import io.hotshard.engine.batch.PipelineStatistics;
+import io.hotshard.engine.call.ClientCall;
+import io.hotshard.engine.loan.Loans;
+import io.hotshard.engine.request.Requests;
+import io.hotshard.engine.statistics.RateLimitedLog;
+import io.hotshard.protocol.Frames;
+import java.util.Comparator;
+import org.slf4j.LoggerFactory;
+
+/** Logs the call that has waited longest for rows. While their shard is down, it has no reply that would be logged. */
+final class SlowCallDetector {
+    private static final long CHECK_INTERVAL_NS = 1_000_000_000;
+
+    private final RateLimitedLog log = new RateLimitedLog(LoggerFactory.getLogger(SlowCallDetector.class), "Slow call");
+    private final Requests requests;
+    private final Loans loans;
+    private long nextCheckNs = Long.MIN_VALUE;
+
+    SlowCallDetector(Requests requests, Loans loans) {
+        this.requests = requests;
+        this.loans = loans;
+    }
+
+    void logSlowestCall(long nowNs) {
+        if (nowNs >= nextCheckNs) {
+            nextCheckNs = nowNs + CHECK_INTERVAL_NS;
+            requests.listWaitingCalls().stream()
+                    .filter(call -> call.isParked() && nowNs - call.startNs >= PipelineStatistics.SLOW_CALL_NS)
+                    .min(Comparator.comparingLong(call -> call.startNs))
+                    .ifPresent(call -> log.logWarning(nowNs, () -> call.createTrace(nowNs) + describeWait(call)));
+        }
+    }
+
+    private String describeWait(ClientCall call) {
+        int shardId = loans.getAwaitedShardId(call);
+        return shardId == Frames.NO_SHARD
+                ? " waits for rows that are moving or fenced"
+                : " waits for rows of shardId=" + shardId;
+    }
+}
