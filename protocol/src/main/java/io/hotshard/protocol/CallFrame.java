@@ -1,10 +1,10 @@
 package io.hotshard.protocol;
 
-import java.lang.invoke.VarHandle;
-import java.lang.invoke.MethodHandles;
 import io.hotshard.api.Priority;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;

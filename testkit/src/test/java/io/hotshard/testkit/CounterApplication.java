@@ -19,7 +19,11 @@ final class CounterApplication implements Application {
     record CounterId(long partitionId, long key) {}
 
     /** An increment stores padding in each counter, which sets the size of its row. */
-    record Command(long homeId, List<CounterId> counterIds, String padding) {}
+    record Command(long homeId, List<CounterId> counterIds, String padding, long buyerId) {
+        Command(long homeId, List<CounterId> counterIds, String padding) {
+            this(homeId, counterIds, padding, 0);
+        }
+    }
 
     record Counts(List<Long> values) {}
 
@@ -60,6 +64,16 @@ final class CounterApplication implements Application {
                 throw new IllegalStateException("incrementAndThrow always throws");
             });
 
+    /** Also adds a row to the buyer's partition. Without counters, it is rejected before any access. */
+    static final TransactionFunction<Command, Counts> BUY = defineFunction("buy")
+            .writes((context, command) -> {
+                if (command.counterIds().isEmpty()) {
+                    return Result.reject(Rejection.ABSENT);
+                }
+                context.put(COUNTERS, new Counter(command.buyerId(), context.getTransactionId(), 1, ""));
+                return incrementCounters(context, command);
+            });
+
     /** Schedules one increment for each counter. */
     static final TransactionFunction<Command, Counts> INCREMENT_LATER =
             defineFunction("incrementLater").writes((context, command) -> scheduleCalls(context, INCREMENT, command));
@@ -81,6 +95,7 @@ final class CounterApplication implements Application {
                 INCREMENT,
                 REQUIRE_COUNTER,
                 INCREMENT_AND_THROW,
+                BUY,
                 INCREMENT_LATER,
                 THROW_LATER,
                 Cells.EDIT_CELLS);

@@ -1,8 +1,5 @@
 package io.hotshard.transport;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
-
 /**
  * Decides when each stream is answered. Replies leave as soon as they are released. An acknowledgement, a credit or a
  * refusal waits for the next commit, to share its packet, but no longer than MAX_ACK_DELAY_NS.
@@ -132,5 +129,4 @@ final class AnswerScheduler {
                 shardId,
                 stream.issueStatus(busy, overloaded, intervalNs, serviceTimer.getServiceDurationNs(nowNs), nowNs));
     }
-
 }

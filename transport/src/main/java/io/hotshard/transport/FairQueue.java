@@ -1,6 +1,5 @@
 package io.hotshard.transport;
 
-import java.util.Objects;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.protocol.CallError;
@@ -9,6 +8,7 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ReplyFrame;
 import java.util.ArrayDeque;
 import java.util.IdentityHashMap;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

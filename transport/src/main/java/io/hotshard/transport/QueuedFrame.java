@@ -1,7 +1,7 @@
 package io.hotshard.transport;
 
-import org.jspecify.annotations.Nullable;
 import io.hotshard.protocol.CallFrame;
+import org.jspecify.annotations.Nullable;
 
 /** A well-formed frame, and how far it has been served. */
 final class QueuedFrame<C extends StreamConnection> {

@@ -1,18 +1,15 @@
 package io.hotshard.engine.batch;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Arrays;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.transport.StreamReceiver;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
-import org.agrona.collections.IntArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The replies of one batch, in the order of their calls' execution, so that adding one touches only sequential memory.

@@ -55,7 +55,6 @@ public final class ClientCall extends FunctionCall {
         hintedTableId = NO_TABLE;
     }
 
-
     @Override
     public int getChargedBytes() {
         return getParkedBytes();

@@ -1,19 +1,18 @@
 package io.hotshard.engine.execution;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.LongSupplier;
-import io.hotshard.engine.transaction.Transaction;
-import io.hotshard.engine.transaction.LendableAccesses;
-import io.hotshard.engine.loan.RowKeys;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
-import io.hotshard.api.codec.Codec;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.call.FunctionCall;
+import io.hotshard.engine.loan.RowKeys;
 import io.hotshard.engine.transaction.ColdAccesses;
+import io.hotshard.engine.transaction.LendableAccesses;
+import io.hotshard.engine.transaction.Transaction;
 import java.util.Objects;
+import java.util.function.LongSupplier;
 import org.agrona.collections.Int2ObjectHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Predicts a new call's cold accesses from its arguments, so that they can be prefetched: one other partition, and one

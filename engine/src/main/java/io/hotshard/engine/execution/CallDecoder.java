@@ -17,10 +17,8 @@ import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.transaction.FunctionRunner;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
-import java.util.ArrayDeque;
 import java.util.function.BiConsumer;
 import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
 /** Turns a call's bytes into a {@link ClientCall}, and refuses the calls that are invalid in any version. */
 final class CallDecoder {
@@ -76,7 +74,6 @@ final class CallDecoder {
         }
     }
 
-
     private boolean refuseArguments(
             Catalog catalog, ClientCall call, CallFrame frame, TransactionFunction<?, ?> function, CallError error) {
         return function.isReadOnly()
@@ -85,8 +82,7 @@ final class CallDecoder {
     }
 
     /** Makes call an {@link InvalidCall}, or refuses a call without a request ID at once. */
-    private boolean deferRefusal(
-            Catalog catalog, ClientCall call, CallFrame frame, ErrorCode code, String message) {
+    private boolean deferRefusal(Catalog catalog, ClientCall call, CallFrame frame, ErrorCode code, String message) {
         if (!hasRequestId(frame)) {
             return refuseCall(call, code, message);
         }

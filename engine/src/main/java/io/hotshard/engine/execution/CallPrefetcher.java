@@ -7,7 +7,6 @@ import io.hotshard.engine.move.Ownership;
 import io.hotshard.engine.request.Requests;
 import io.hotshard.storage.results.ResultStore;
 import io.hotshard.storage.rows.RowStore;
-import java.util.ArrayDeque;
 
 /** Loads what a group of calls will access into the processor's cache, so that their cache misses overlap. */
 final class CallPrefetcher {
@@ -38,7 +37,7 @@ final class CallPrefetcher {
 
     void prefetchNewCalls(DecodedCalls calls, AccessPredictor predictor) {
         for (int index = 0; index < calls.getCallCount(); index++) {
- ClientCall call = calls.getCall(index);
+            ClientCall call = calls.getCall(index);
             predictor.predictAccesses(call);
             queuePrefetches(call);
             if (call.partitionHash != lastHomeHash) {

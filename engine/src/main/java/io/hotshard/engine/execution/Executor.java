@@ -1,6 +1,5 @@
 package io.hotshard.engine.execution;
 
-import io.hotshard.engine.loan.RowKeys;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
@@ -21,6 +20,7 @@ import io.hotshard.engine.context.EngineContext;
 import io.hotshard.engine.context.WriteLimits;
 import io.hotshard.engine.export.ExportPage;
 import io.hotshard.engine.loan.Loans;
+import io.hotshard.engine.loan.RowKeys;
 import io.hotshard.engine.loan.RowWaiters;
 import io.hotshard.engine.move.Ownership;
 import io.hotshard.engine.request.Requests;
@@ -39,11 +39,11 @@ import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.ExportFrame;
 import io.hotshard.protocol.Frames;
 import io.hotshard.storage.rows.RowStore;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a leader's calls one at a time, and never waits. A call ends with its effects and its reply in the open batch;

@@ -85,7 +85,8 @@ final class LoanPredictor {
         usesTransactionId = false;
         for (int index = 0; index < keys.getKeyCount(); index++) {
             int tableId = keys.getTableId(index);
-            PartitionKind kind = Objects.requireNonNull(catalog.findTable(tableId)).getPartitionKind();
+            PartitionKind kind =
+                    Objects.requireNonNull(catalog.findTable(tableId)).getPartitionKind();
             List<Integer> indexes = List.of(
                     operands.findIndex(kind.getPartitionId(keys.getPartitionHash(index))),
                     operands.findIndex(keys.getFirstKey(index)),
@@ -98,5 +99,4 @@ final class LoanPredictor {
         }
         return true;
     }
-
 }

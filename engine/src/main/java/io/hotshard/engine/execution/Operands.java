@@ -13,7 +13,8 @@ final class Operands {
     private int argumentCount;
 
     <A extends Record> void readCall(TransactionFunction<A, ?> function, Record arguments, long transactionId) {
-        argumentCount = function.getArgumentCodec().copyIntegers(function.getArgumentType().cast(arguments), values);
+        argumentCount = function.getArgumentCodec()
+                .copyIntegers(function.getArgumentType().cast(arguments), values);
         values[TRANSACTION_ID_INDEX] = transactionId;
     }
 

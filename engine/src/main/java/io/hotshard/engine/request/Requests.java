@@ -79,7 +79,8 @@ public final class Requests {
             return false;
         }
         storedResult.clear();
-        switch (results.find(call.requestHash, call.partitionHash, call.requestIdHigh, call.requestIdLow, storedResult)) {
+        switch (results.find(
+                call.requestHash, call.partitionHash, call.requestIdHigh, call.requestIdLow, storedResult)) {
             case ABSENT -> {
                 return true;
             }

@@ -1,12 +1,12 @@
 package io.hotshard.engine.transaction;
 
-import io.hotshard.protocol.Frames;
 import io.hotshard.api.Limits;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.loan.BorrowedValue;
 import io.hotshard.engine.loan.Loans;
 import io.hotshard.engine.loan.RowKeys;
+import io.hotshard.protocol.Frames;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -152,10 +152,12 @@ public final class LendableAccesses {
             isLastPartitionOwned = loans.isOwned(partitionHash);
             lastPartitionHash = partitionHash;
         }
-        BorrowedValue row = isLastPartitionOwned ? null : loans.findBorrowedRow(partitionHash, tableId, firstKey, secondKey);
+        BorrowedValue row =
+                isLastPartitionOwned ? null : loans.findBorrowedRow(partitionHash, tableId, firstKey, secondKey);
         borrowedRows[accessIndex] = row;
-        missingFlags[accessIndex] =
-                isLastPartitionOwned ? !loans.tryAccessOwnedRow(partitionHash, tableId, firstKey, secondKey) : row == null;
+        missingFlags[accessIndex] = isLastPartitionOwned
+                ? !loans.tryAccessOwnedRow(partitionHash, tableId, firstKey, secondKey)
+                : row == null;
         hasMissingRows |= missingFlags[accessIndex];
         return accessIndex;
     }

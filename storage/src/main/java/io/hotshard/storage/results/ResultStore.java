@@ -20,7 +20,12 @@ public interface ResultStore {
 
     /** Looks in memory. If it returns FOUND, it has appended the result to output. */
     default Lookup find(long partitionHash, long requestIdHigh, long requestIdLow, ByteWriter output) {
-        return find(hashKey(partitionHash, requestIdHigh, requestIdLow), partitionHash, requestIdHigh, requestIdLow, output);
+        return find(
+                hashKey(partitionHash, requestIdHigh, requestIdLow),
+                partitionHash,
+                requestIdHigh,
+                requestIdLow,
+                output);
     }
 
     /** Does the same with the result of {@link #hashKey}. */
