@@ -20,7 +20,7 @@ with TCP. The node's clock advances as a task is charged, so the executor's time
 | Disk task | 110 us | The CPU time of a sync (threading.md) |
 | Byte of a frame | 2 ns | A node receives at most 340 to 550 MB/s. This also prices refusals, loans and a follower's work. |
 | Frame | 2 us | An estimate |
-| Execution | 1 us | With its bytes, a call costs about what the executor aims at, and less than the 4 to 8 us of b3c411d |
+| Execution | 2 us | With its bytes, a call costs about what the executor aims at, and less than the 4 to 8 us of b3c411d. It was 1 us while every purchase executed twice. |
 | Stall | 10 to 100 ms, every 2 s on average | Observed on rented machines; the interval is an estimate |
 
 Tests multiply the costs per call and per byte by 10 and divide the hot rate by 10. Packets and fsyncs keep their real

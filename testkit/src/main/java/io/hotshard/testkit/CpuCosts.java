@@ -14,7 +14,7 @@ record CpuCosts(long callNs, long byteNs, long frameNs, long packetNs, long disk
     static final CpuCosts NONE = new CpuCosts(0, 0, 0, 0, 0, 0);
 
     /** A rented two-core machine, which can use about one core without being throttled. */
-    static final CpuCosts TWO_CORE_MACHINE = new CpuCosts(1_000, 2, 2_000, 24_000, 110_000, 2_000);
+    static final CpuCosts TWO_CORE_MACHINE = new CpuCosts(2_000, 2, 2_000, 24_000, 110_000, 2_000);
 
     /** Makes one call cost as much as factor calls, so that a test saturates a node with fewer of them. */
     CpuCosts scaleCalls(int factor) {

@@ -69,7 +69,7 @@ final class PredictedLoanScenarioTest {
         DirectCall purchase = sendPurchase(wallet);
         scenario.runForRoundTrip();
         assertFalse(rejection.isAnswered());
-        scenario.cluster.runFor(100);
+        scenario.cluster.runFor(250);
         assertTrue(rejection.hasResult());
         assertFalse(purchase.isAnswered());
         grants.releaseFrames();
@@ -77,12 +77,15 @@ final class PredictedLoanScenarioTest {
     }
 
     @Test
-    void predictsNoRowsOfOwnerWhoseGrantWasLate() {
+    void predictsNoRowsOfOwnerUntilItsGrantIsOnTime() {
         HeldFrames grants = scenario.network.holdMessages(Grant.class);
         assertFalse(sendCall(List.of()).awaitResult().isOk());
         grants.releaseFrames();
         scenario.runForRoundTrip();
         assertEquals(0, countAcquiresOfRejection());
+        sendPurchase(wallet).awaitResult();
+        scenario.runForRoundTrip();
+        assertEquals(1, countAcquiresOfRejection());
     }
 
     @Test

@@ -74,8 +74,8 @@ final class Borrower {
         return owner == null ? 0 : owner.chargedBytes;
     }
 
-    boolean acceptsPredictions(int ownerShardId, long timeNs) {
-        return timeNs >= getOwner(ownerShardId).nextPredictionNs;
+    boolean isOwnerLate(int ownerShardId) {
+        return getOwner(ownerShardId).isLate;
     }
 
     boolean hasSeenFullOwner() {

@@ -161,13 +161,13 @@ public final class Loans {
     public boolean tryRequestPredictedRows(RowWaiter call, RowKeys keys) {
         int ownerShardId = findSoleOwnerShardId(keys);
         if (ownerShardId == Frames.NO_SHARD
-                || !borrower.acceptsPredictions(ownerShardId, nowNs)
+                || borrower.isOwnerLate(ownerShardId)
                 || !borrower.tryRequestOptimistically(call, keys, ownerShardId)) {
             return false;
         }
         call.timestamp = timestamps.issueTimestamp(nowNs);
         call.isPredicted = true;
-        predictedAcquires.addGroup(Objects.requireNonNull(call.group), nowNs);
+        predictedAcquires.recordRequest(call, nowNs);
         return true;
     }
 
@@ -178,6 +178,7 @@ public final class Loans {
             call.timestamp = timestamps.issueTimestamp(nowNs);
             int ownerShardId = findSoleOwnerShardId(keys);
             if (ownerShardId != Frames.NO_SHARD && borrower.tryRequestOptimistically(call, keys, ownerShardId)) {
+                predictedAcquires.recordRequest(call, nowNs);
                 return;
             }
             call.reservation = new Reservation(call, getWaiters(), false);

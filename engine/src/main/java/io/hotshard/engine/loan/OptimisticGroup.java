@@ -20,7 +20,8 @@ final class OptimisticGroup extends RowGroup {
     /** The timestamp of the oldest known call of another shard that waits for any of the rows. */
     long contenderTimestamp = CallTimestamps.NONE;
 
-    /** See {@link PredictedAcquires}. */
+    // See PredictedAcquires.
+    boolean hasPredictedCalls;
     long deadlineNs = Long.MAX_VALUE;
 
     private @Nullable Grant grant;

@@ -1,35 +1,36 @@
 package io.hotshard.engine.loan;
 
 import java.util.ArrayDeque;
+import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
  * Limits the wait of calls that requested rows before their first execution. Such a call may need no row at all, so an
- * unavailable owner must not hold it up.
+ * unavailable owner must not delay it. An owner whose grant is late gets no such calls until one is on time again.
  */
 final class PredictedAcquires {
-    /** Several times the round trip of an acquire between small, busy machines. */
-    private static final long TIMEOUT_NS = 100_000_000;
-    /** After a timeout a call acquires its rows again. With this pause, a slow owner gets at most 2% more acquires. */
-    private static final long BACKOFF_NS = 50 * TIMEOUT_NS;
+    /** Longer than the stalls of a small machine, since a call acquires its rows again after a timeout. */
+    private static final long TIMEOUT_NS = 250_000_000;
 
     /** In the order of their deadlines. */
     private final ArrayDeque<OptimisticGroup> groups = new ArrayDeque<>();
 
-    /** Starts the timeout of a group that has received a predicted call, unless it is running. */
-    void addGroup(OptimisticGroup group, long nowNs) {
-        if (group.deadlineNs == Long.MAX_VALUE) {
+    /** Follows the addition of call to its group. */
+    void recordRequest(RowWaiter call, long nowNs) {
+        OptimisticGroup group = Objects.requireNonNull(call.group);
+        group.hasPredictedCalls |= call.isPredicted;
+        if ((call.isPredicted || group.owner.isLate) && group.deadlineNs == Long.MAX_VALUE) {
             group.deadlineNs = nowNs + TIMEOUT_NS;
             groups.add(group);
         }
     }
 
-    /** Passes each group whose grant is late to onTimeout. */
+    /** Passes each group with predicted calls whose grant is late to onTimeout. */
     void expireGroups(long nowNs, Consumer<OptimisticGroup> onTimeout) {
         while (!groups.isEmpty() && (groups.getFirst().pendingRowMask == 0 || groups.getFirst().deadlineNs <= nowNs)) {
             OptimisticGroup group = groups.removeFirst();
-            if (group.pendingRowMask != 0) {
-                group.owner.nextPredictionNs = nowNs + BACKOFF_NS;
+            group.owner.isLate = group.pendingRowMask != 0;
+            if (group.owner.isLate && group.hasPredictedCalls) {
                 onTimeout.accept(group);
             }
         }

@@ -18,7 +18,7 @@ final class RemoteOwner {
     int chargedBytes;
 
     /** See {@link PredictedAcquires}. */
-    long nextPredictionNs = Long.MIN_VALUE;
+    boolean isLate;
 
     private final ShardLink link;
     private final Long2ObjectHashMap<RowGroup> groupsByAcquireNumber = new Long2ObjectHashMap<>();
