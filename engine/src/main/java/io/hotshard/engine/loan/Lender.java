@@ -51,7 +51,7 @@ final class Lender {
 
     private final Long2ObjectHashMap<Loan> loansById = new Long2ObjectHashMap<>();
     private final Int2IntCounterMap loanCountsByShardId = new Int2IntCounterMap(0);
-    private final OwnedRows ownedRows = new OwnedRows(this, loansById::get);
+    private final OwnedRows ownedRows = new OwnedRows(this);
     private final List<OwnedRow> returnedRows = new ArrayList<>();
 
     private final ByteWriter scratch = new ByteWriter();
@@ -186,7 +186,6 @@ final class Lender {
                     keys.getSecondKey(index));
         }
         rows.runPrefetches();
-        ownedRows.prefetchPartitions(keys);
     }
 
     private static boolean isRepetition(@Nullable Loan loan, ShardLink link, Acquire acquire) {

@@ -40,7 +40,7 @@ final class LendingEpochs {
     private final EffectWriter effects;
     private final ShardMetadata metadata;
     private final Ownership ownership;
-    private final UncommittedRows uncommittedRows;
+    private final UncommittedRows uncommittedRows = new UncommittedRows();
     private final Int2ObjectHashMap<Epoch> epochsByShardId = new Int2ObjectHashMap<>();
     private int observedOwnershipEpoch;
     /** At least the ID counter when the served ranges last changed. */
@@ -51,7 +51,6 @@ final class LendingEpochs {
         this.effects = pipeline.getEffects();
         this.metadata = metadata;
         this.ownership = ownership;
-        this.uncommittedRows = new UncommittedRows(pipeline, metadata);
     }
 
     int getEpochCount() {
@@ -83,7 +82,7 @@ final class LendingEpochs {
     /** Reports that the open batch may write a row, or ends its loan. An epoch that opens later commits no earlier. */
     void markUncommitted(int keyHash) {
         if (!epochsByShardId.isEmpty()) {
-            uncommittedRows.addRow(keyHash);
+            uncommittedRows.addRow(keyHash, metadata.getLastId(), pipeline.getCommittedLastId());
         }
     }
 
@@ -103,6 +102,6 @@ final class LendingEpochs {
                 && epoch.openingId < committedId
                 && rangeChangeId < committedId
                 && loan.loanId <= committedId + ShardMetadata.RESERVED_ID_COUNT
-                && !uncommittedRows.containsAny(loan.keys, loan.rowMask);
+                && !uncommittedRows.containsAny(loan.keys, loan.rowMask, committedId);
     }
 }

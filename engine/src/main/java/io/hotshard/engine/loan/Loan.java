@@ -11,10 +11,10 @@ import java.util.stream.Stream;
  * returned by itself. The LOANS system table holds:
  *
  * <pre>
- * borrowerShardId:var borrowerTerm:var acquireNumber:var 0:1 rowMask:var key*
+ * borrowerShardId:var borrowerTerm:var acquireNumber:var 0:1 rowMask:var keys
  * </pre>
  *
- * System schema 1 has the number of keys in place of the 0, no rowMask, and consecutive indexes.
+ * keys is in {@link RowKeysFormat}. System schema 1 has the number of keys in place of the 0, and then each {@link RowKey}.
  */
 final class Loan {
     final long loanId;
@@ -70,8 +70,18 @@ final class Loan {
         long acquireNumber = reader.readVarLong();
         int keyCount = reader.readVarInt();
         long rowMask = keyCount == 0 ? reader.readVarLong() : LoanMessage.getMaskOfFirstRows(keyCount);
-        Loan loan = new Loan(loanId, borrowerShardId, borrowerTerm, acquireNumber, RowKeys.decode(reader, rowMask));
+        RowKeys keys = keyCount == 0 ? RowKeys.decode(reader, rowMask) : decodeWholeKeys(reader, rowMask);
+        Loan loan = new Loan(loanId, borrowerShardId, borrowerTerm, acquireNumber, keys);
         loan.rowMask = rowMask;
         return loan;
+    }
+
+    private static RowKeys decodeWholeKeys(ByteReader reader, long rowMask) {
+        RowKeys keys = new RowKeys(1);
+        while (keys.getKeyCount() < Long.bitCount(rowMask)) {
+            RowKey key = RowKey.decode(reader);
+            keys.addKey(key.partitionHash(), key.tableId(), key.firstKey(), key.secondKey());
+        }
+        return keys;
     }
 }

@@ -3,9 +3,7 @@ package io.hotshard.engine.loan;
 import io.hotshard.engine.batch.RowKey;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.LongFunction;
-import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,21 +14,13 @@ import org.jspecify.annotations.Nullable;
  * contention a partition has thousands.
  */
 final class OwnedRows {
-    private static final long NO_LOAN_ID = 0;
-
-    private final LongFunction<@Nullable Loan> loanFinder;
-    private final Long2LongHashMap loanIdsByPartition = new Long2LongHashMap(64, 0.4f, NO_LOAN_ID);
+    private final Long2ObjectHashMap<Loan> loansByPartition = new Long2ObjectHashMap<>(64, 0.25f);
     private final RowTable<OwnedRow> rowsByKey;
 
     /** Each bucket is a doubly linked list. */
     private @Nullable OwnedRow[] rowsByTable = new OwnedRow[64];
 
-    /** Written so that the compiler keeps the prefetching loads. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSink;
-
-    OwnedRows(Lender lender, LongFunction<@Nullable Loan> loanFinder) {
-        this.loanFinder = loanFinder;
+    OwnedRows(Lender lender) {
         rowsByKey = new RowTable<>(() -> new OwnedRow(lender));
     }
 
@@ -45,7 +35,7 @@ final class OwnedRows {
         if (row != null) {
             return row.loan;
         }
-        Loan loan = findIndexedLoan(partitionHash);
+        Loan loan = loansByPartition.get(partitionHash);
         return loan != null && loan.findRowIndex(partitionHash, tableId, firstKey, secondKey) >= 0 ? loan : null;
     }
 
@@ -53,7 +43,7 @@ final class OwnedRows {
     @Nullable
     OwnedRow findBusyRow(RowKeys keys, int index) {
         OwnedRow row = rowsByKey.findRow(keys, index);
-        Loan loan = row == null ? findIndexedLoan(keys.getPartitionHash(index)) : null;
+        Loan loan = row == null ? loansByPartition.get(keys.getPartitionHash(index)) : null;
         if (loan != null) {
             int rowIndex = loan.findRowIndex(
                     keys.getPartitionHash(index),
@@ -79,26 +69,17 @@ final class OwnedRows {
             row.markLent(loan, rowIndex);
             return;
         }
-        long indexedLoanId = loanIdsByPartition.putIfAbsent(loan.keys.getPartitionHash(rowIndex), loan.loanId);
-        if (indexedLoanId == NO_LOAN_ID) {
+        Loan indexedLoan = loansByPartition.putIfAbsent(loan.keys.getPartitionHash(rowIndex), loan);
+        if (indexedLoan == null) {
             loan.indexedRowMask |= 1L << rowIndex;
-        } else if (indexedLoanId != loan.loanId) {
+        } else if (indexedLoan != loan) {
             addRow(loan.keys, rowIndex).markLent(loan, rowIndex);
         }
     }
 
-    /** Loads the partitions' entries into the processor's cache. In this short loop their misses overlap. */
-    void prefetchPartitions(RowKeys keys) {
-        long sum = 0;
-        for (int index = 0; index < keys.getKeyCount(); index++) {
-            sum += loanIdsByPartition.get(keys.getPartitionHash(index));
-        }
-        prefetchSink = sum;
-    }
-
     void removeLoan(Loan loan) {
         for (long mask = loan.indexedRowMask; mask != 0; mask &= mask - 1) {
-            loanIdsByPartition.remove(loan.keys.getPartitionHash(Long.numberOfTrailingZeros(mask)));
+            loansByPartition.remove(loan.keys.getPartitionHash(Long.numberOfTrailingZeros(mask)));
         }
     }
 
@@ -116,7 +97,7 @@ final class OwnedRows {
 
     /** Returns the rows that are lent, claimed or waited for, and tracks them from now on. */
     List<OwnedRow> listRowsOfTable(long partitionHash, int tableId) {
-        Loan loan = findIndexedLoan(partitionHash);
+        Loan loan = loansByPartition.get(partitionHash);
         for (int index = 0; loan != null && index < loan.keys.getKeyCount(); index++) {
             if (loan.keys.getPartitionHash(index) == partitionHash) {
                 findBusyRow(loan.keys, index);
@@ -129,13 +110,6 @@ final class OwnedRows {
             }
         }
         return rows;
-    }
-
-    private @Nullable Loan findIndexedLoan(long partitionHash) {
-        long loanId = loanIdsByPartition.isEmpty() ? NO_LOAN_ID : loanIdsByPartition.get(partitionHash);
-        return loanId == NO_LOAN_ID
-                ? null
-                : Objects.requireNonNull(loanFinder.apply(loanId), "an ended loan is still indexed");
     }
 
     private OwnedRow addRow(RowKeys keys, int index) {

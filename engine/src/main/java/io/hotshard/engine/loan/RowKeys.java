@@ -4,13 +4,18 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.RowKey;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A reusable list of row keys, without an object per key. */
 public final class RowKeys {
     private static final int FIELD_COUNT = 4;
 
+    private record Encoding(long rowMask, byte[] bytes) {}
+
     private long[] fields;
     private int keyCount;
+    /** A loan's record usually has all the keys of its acquire. */
+    private @Nullable Encoding lastEncoding;
 
     public RowKeys(int initialCapacity) {
         fields = new long[FIELD_COUNT * initialCapacity];
@@ -22,6 +27,7 @@ public final class RowKeys {
 
     public void clear() {
         keyCount = 0;
+        lastEncoding = null;
     }
 
     /** Returns the index of the new key. */
@@ -94,22 +100,20 @@ public final class RowKeys {
 
     /** Writes the keys whose index has a bit in rowMask. */
     void encode(ByteWriter writer, long rowMask) {
-        for (long mask = rowMask; mask != 0; mask &= mask - 1) {
-            int index = Long.numberOfTrailingZeros(mask);
-            writer.writeLong(getPartitionHash(index));
-            writer.writeByte(getTableId(index));
-            writer.writeSignedVarLong(getFirstKey(index));
-            writer.writeSignedVarLong(getSecondKey(index));
+        if (lastEncoding != null && lastEncoding.rowMask == rowMask) {
+            writer.writeBytes(lastEncoding.bytes);
+            return;
         }
+        int offset = writer.getLength();
+        RowKeysFormat.writeKeys(this, rowMask, writer);
+        lastEncoding = new Encoding(rowMask, Arrays.copyOfRange(writer.getArray(), offset, writer.getLength()));
     }
 
     /** Reads the keys whose index has a bit in rowMask. The others are zero. */
     static RowKeys decode(ByteReader reader, long rowMask) {
-        RowKeys keys = new RowKeys(Long.SIZE - Long.numberOfLeadingZeros(rowMask));
-        for (long mask = rowMask; mask != 0; mask &= mask - 1) {
-            keys.keyCount = Long.numberOfTrailingZeros(mask);
-            keys.addKey(reader.readLong(), reader.readByte(), reader.readSignedVarLong(), reader.readSignedVarLong());
-        }
+        int offset = reader.getPosition();
+        RowKeys keys = RowKeysFormat.readKeys(reader, rowMask);
+        keys.lastEncoding = new Encoding(rowMask, Arrays.copyOfRange(reader.getArray(), offset, reader.getPosition()));
         return keys;
     }
 }

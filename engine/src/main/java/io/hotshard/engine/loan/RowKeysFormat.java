@@ -1,0 +1,76 @@
+package io.hotshard.engine.loan;
+
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+
+/**
+ * The encoding of the keys in an acquire and in a loan record:
+ *
+ * <pre>
+ * { flags:1 tableId:1 [partitionHash:8] [firstKey:var] [secondKey:var] }*
+ * </pre>
+ *
+ * An omitted partitionHash repeats the previous one, and an omitted key is 0. Any other key is stored as its difference
+ * from the last such key, since the calls of a hot partition name similar rows.
+ */
+final class RowKeysFormat {
+    private static final int HAS_PARTITION_HASH = 1;
+    private static final int HAS_FIRST_KEY = 2;
+    private static final int HAS_SECOND_KEY = 4;
+
+    private RowKeysFormat() {}
+
+    static void writeKeys(RowKeys keys, long rowMask, ByteWriter writer) {
+        long lastPartitionHash = 0;
+        long lastFirstKey = 0;
+        long lastSecondKey = 0;
+        for (long mask = rowMask; mask != 0; mask &= mask - 1) {
+            int index = Long.numberOfTrailingZeros(mask);
+            long partitionHash = keys.getPartitionHash(index);
+            long firstKey = keys.getFirstKey(index);
+            long secondKey = keys.getSecondKey(index);
+            int flags = (partitionHash != lastPartitionHash ? HAS_PARTITION_HASH : 0)
+                    | (firstKey != 0 ? HAS_FIRST_KEY : 0)
+                    | (secondKey != 0 ? HAS_SECOND_KEY : 0);
+            writer.writeChar((char) (flags | keys.getTableId(index) << Byte.SIZE));
+            if (partitionHash != lastPartitionHash) {
+                writer.writeLong(partitionHash);
+                lastPartitionHash = partitionHash;
+            }
+            if (firstKey != 0) {
+                writer.writeSignedVarLong(firstKey - lastFirstKey);
+                lastFirstKey = firstKey;
+            }
+            if (secondKey != 0) {
+                writer.writeSignedVarLong(secondKey - lastSecondKey);
+                lastSecondKey = secondKey;
+            }
+        }
+    }
+
+    /** The keys whose index has no bit in rowMask are zero. */
+    static RowKeys readKeys(ByteReader reader, long rowMask) {
+        RowKeys keys = new RowKeys(Long.SIZE - Long.numberOfLeadingZeros(rowMask));
+        long partitionHash = 0;
+        long lastFirstKey = 0;
+        long lastSecondKey = 0;
+        for (long mask = rowMask; mask != 0; mask >>>= 1) {
+            if ((mask & 1) == 0) {
+                keys.addKey(0, 0, 0, 0);
+                continue;
+            }
+            int header = reader.readChar();
+            boolean hasFirstKey = (header & HAS_FIRST_KEY) != 0;
+            boolean hasSecondKey = (header & HAS_SECOND_KEY) != 0;
+            partitionHash = (header & HAS_PARTITION_HASH) != 0 ? reader.readLong() : partitionHash;
+            lastFirstKey += hasFirstKey ? reader.readSignedVarLong() : 0;
+            lastSecondKey += hasSecondKey ? reader.readSignedVarLong() : 0;
+            keys.addKey(
+                    partitionHash,
+                    header >>> Byte.SIZE,
+                    hasFirstKey ? lastFirstKey : 0,
+                    hasSecondKey ? lastSecondKey : 0);
+        }
+        return keys;
+    }
+}
