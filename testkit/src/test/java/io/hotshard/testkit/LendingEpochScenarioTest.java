@@ -163,6 +163,25 @@ final class LendingEpochScenarioTest extends EarlyGrantScenario {
     }
 
     @Test
+    void postponesCommitOfLoansUntilACallWaitsForIt() {
+        for (int homeShardId : List.of(OWNER, THIRD)) {
+            sendIncrement(homeShardId, counter);
+            openEpoch(HOME, OWNER);
+            scenario.runForRoundTrip();
+            long batchCount = scenario.getStatistics(OWNER).batchCount();
+
+            scenario.sendCall(INCREMENT, HOME, scenario.getCounterId(OWNER, 1)).awaitResult();
+            scenario.cluster.runFor(2);
+            assertEquals(batchCount, scenario.getStatistics(OWNER).batchCount());
+
+            // The row's return is uncommitted, so THIRD gets no early grant.
+            DirectCall read = scenario.sendCall(READ, homeShardId, scenario.getCounterId(OWNER, 1));
+            scenario.cluster.runFor(3);
+            assertTrue(read.isAnswered(), "read on homeShardId=" + homeShardId);
+        }
+    }
+
+    @Test
     void closesEpochOfUnreachableBorrower() {
         openEpoch(HOME, OWNER);
         holdLinkFrames(HOME, OWNER);

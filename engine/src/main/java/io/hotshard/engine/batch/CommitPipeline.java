@@ -58,6 +58,10 @@ public final class CommitPipeline {
     private long openBatchNumber;
     private long lastLoggedIndex;
     private long committedLastId;
+    /** Until when the open batch may stay open while no call waits for it, or 0. */
+    private long postponedUntilNs;
+
+    private boolean isOpenBatchAwaited;
 
     public CommitPipeline(
             int shardId,
@@ -105,6 +109,18 @@ public final class CommitPipeline {
         pacer.shortenInterval();
     }
 
+    /** Keeps the open batch open until a call waits for it, or until the first deadlineNs that it was given. */
+    public void postponeBatch(long deadlineNs) {
+        if (postponedUntilNs == 0) {
+            postponedUntilNs = deadlineNs;
+        }
+    }
+
+    /** Reports that another shard waits for the open batch. */
+    public void markBatchAwaited() {
+        isOpenBatchAwaited = true;
+    }
+
     public long getOpenBatchNumber() {
         return openBatchNumber;
     }
@@ -145,7 +161,12 @@ public final class CommitPipeline {
         if (isOpenBatchFull()) {
             return batchesInFlight.size() < MAX_BATCHES_IN_FLIGHT ? 0 : Long.MAX_VALUE;
         }
-        return batchesInFlight.size() < MAX_PACED_BATCHES_IN_FLIGHT ? pacer.getCloseTimeNs() : Long.MAX_VALUE;
+        if (batchesInFlight.size() >= MAX_PACED_BATCHES_IN_FLIGHT) {
+            return Long.MAX_VALUE;
+        }
+        // A checkpoint advances only between batches.
+        boolean isAwaited = isOpenBatchAwaited || !openBatch.replies.isEmpty() || store.isCheckpointInProgress();
+        return isAwaited ? pacer.getCloseTimeNs() : Math.max(pacer.getCloseTimeNs(), postponedUntilNs);
     }
 
     public void closeBatch(long nowNs) {
@@ -169,6 +190,8 @@ public final class CommitPipeline {
         batch.requiredIndex = lastLoggedIndex;
         batchesInFlight.add(batch);
         openBatchNumber++;
+        postponedUntilNs = 0;
+        isOpenBatchAwaited = false;
         openBatch = spareBatches.isEmpty() ? new Batch(shardId) : spareBatches.pop();
         pacer.startInterval(nowNs);
         streams.setIntervalNs(pacer.getBaseIntervalNs());

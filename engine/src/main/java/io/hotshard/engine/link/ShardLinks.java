@@ -105,6 +105,9 @@ public final class ShardLinks {
         HeldMessages held = holdMessage(link, message);
         held.needsFrame = true;
         held.awaitedRowCount += awaitedRowCount;
+        if (awaitedRowCount > 0) {
+            pipeline.markBatchAwaited();
+        }
         if (held.awaitedRowCount >= BURST_ROW_COUNT) {
             pipeline.closeBatchEarly();
         }

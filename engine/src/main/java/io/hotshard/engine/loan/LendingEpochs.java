@@ -20,6 +20,9 @@ final class LendingEpochs {
     /** A borrower that misses two requests is idle, or cannot commit. */
     private static final long TIMEOUT_NS = 3 * EpochRequester.REQUEST_INTERVAL_NS;
 
+    /** At most 100 commits/s for loans alone, while a returned row is rarely requested again this soon. */
+    private static final long MAX_COMMIT_DELAY_NS = 10_000_000;
+
     private static final class Epoch {
         final int borrowerShardId;
         /** A later leader of the borrower may not know of a fence, and so would accept a deposed owner's grant. */
@@ -76,6 +79,13 @@ final class LendingEpochs {
         for (Epoch epoch : expiredEpochs) {
             epochsByShardId.remove(epoch.borrowerShardId);
             effects.deleteSystemRow(SystemTables.LENDING_EPOCHS, epoch.borrowerShardId, 0);
+        }
+    }
+
+    /** Lets a hot borrower's loan records and returns, for which no call waits, share a later commit. */
+    void postponeCommit(ShardLink link, long nowNs) {
+        if (epochsByShardId.containsKey(link.getShardId())) {
+            pipeline.postponeBatch(nowNs + MAX_COMMIT_DELAY_NS);
         }
     }
 

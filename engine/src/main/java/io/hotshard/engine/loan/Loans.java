@@ -340,6 +340,7 @@ public final class Loans {
             case LoanMessage.Acquire acquire -> {
                 timestamps.observeTimestamp(acquire.timestamp());
                 lender.handleAcquire(link, acquire);
+                epochs.postponeCommit(link, nowNs);
             }
             case LoanMessage.Grant grant -> {
                 epochRequester.recordGrant(link, Long.bitCount(grant.rowMask()), nowNs);
@@ -350,7 +351,10 @@ public final class Loans {
                 timestamps.observeTimestamp(contention.timestamp());
                 borrower.handleContention(link, contention);
             }
-            case LoanMessage.Return loanReturn -> lender.handleReturn(link, loanReturn);
+            case LoanMessage.Return loanReturn -> {
+                lender.handleReturn(link, loanReturn);
+                epochs.postponeCommit(link, nowNs);
+            }
             case LoanMessage.ReturnAck ack -> borrower.handleReturnAck(link, ack.outboxKey());
             case LoanMessage.Recall recall -> borrower.handleRecall(link, recall);
             case LoanMessage.Redirect redirect -> handleRedirect(link, redirect);
