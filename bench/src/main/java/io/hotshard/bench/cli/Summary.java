@@ -29,6 +29,11 @@ final class Summary {
                 hot.paidOrderCount(),
                 100 * hot.crossShardFraction());
         text.format("  paid          %s%n  rejected      %s%n", hot.paidLatencyMs(), hot.rejectedLatencyMs());
+        if (hot.paidOrderCount() > 0) {
+            text.format(
+                    "  longest gap   %,d ms between paid orders; %,d ms for one client%n",
+                    hot.maxSuccessGapMs(), hot.maxClientGapMs());
+        }
         Report.Background background = report.background();
         if (background.transactionsPerSecond() > 0) {
             text.format("  background    %,d/s; %s%n", background.transactionsPerSecond(), background.latencyMs());
@@ -70,9 +75,12 @@ final class Summary {
         Report.Overload overload = report.overload();
         if (overload != null) {
             text.format(
-                    "  overload      goodput %,d decisions/s (before: %,d); latency normal %s%n",
+                    "  overload      goodput %,d decisions/s (lowest second %,d; best other phase %,d)%n"
+                            + "                HIGH p99 %.2f ms; latency normal %s%n",
                     overload.goodputDecisionsPerSecond(),
-                    overload.baselineDecisionsPerSecond(),
+                    overload.minWindowDecisionsPerSecond(),
+                    overload.peakDecisionsPerSecond(),
+                    overload.highPriorityP99Ms(),
                     overload.recoverySeconds() < 0
                             ? "not within the run"
                             : "after " + overload.recoverySeconds() + " s");

@@ -14,6 +14,8 @@ final class PendingCall extends CallRecord implements CallCallback<Result<?>> {
     final TrafficSender sender;
     final List<FollowUp> followUps;
     long scheduledUs;
+    /** The client of the latest attempt, among those of sender. */
+    int clientIndex;
     /** The other call with the same request ID. */
     @Nullable
     PendingCall twin;

@@ -28,6 +28,9 @@ final class TrafficSender {
     private final RunClock clock;
     private final boolean isHot;
     private final HotshardClient[] clients;
+    /** By client index; 0 before a client's first paid order. */
+    private final long[] lastPaidTimesUs;
+
     private final Directory directory;
     private final int maxRequestIdAgeMs;
     private final ArrivalSchedule schedule;
@@ -61,6 +64,7 @@ final class TrafficSender {
         this.maxRequestIdAgeMs =
                 context.dataset().getWorkload().getTraffic(isHot).maxRequestIdAgeMs();
         this.clients = clients.toArray(HotshardClient[]::new);
+        this.lastPaidTimesUs = new long[clients.size()];
         this.directory = clients.getFirst().getDirectory();
         this.schedule = schedule;
         this.sampler = sampler;
@@ -143,6 +147,7 @@ final class TrafficSender {
     private void submitCall(PendingCall call) {
         outstandingCount++;
         nextClientIndex = nextClientIndex + 1 == clients.length ? 0 : nextClientIndex + 1;
+        call.clientIndex = nextClientIndex;
         context.calls().submitCall(clients[nextClientIndex], call, call);
     }
 
@@ -207,15 +212,23 @@ final class TrafficSender {
     }
 
     private void measureCall(PendingCall call, long nowUs) {
-        boolean isCrossShard = isHot
-                && call.isOk()
-                && call.operation.createsOrder()
-                && context.calls().isCrossShard(call, directory);
+        boolean isHotOrder = isHot && call.isOk() && call.operation.createsOrder();
+        boolean isCrossShard = isHotOrder && context.calls().isCrossShard(call, directory);
+        if (isHotOrder) {
+            measureClientGap(call.clientIndex, nowUs);
+        }
         FaultPeriod fault = context.faultPeriod().get();
         if (!fault.pausedShardIds().isEmpty() && isHot && call.operation == Operation.PURCHASE_SEATS) {
             measurePurchaseInPause(call, nowUs, fault);
         }
         measurements.recordCall(call, isHot, isCrossShard, call.scheduledUs, nowUs, fault);
+    }
+
+    private void measureClientGap(int clientIndex, long nowUs) {
+        if (lastPaidTimesUs[clientIndex] > 0) {
+            measurements.recordClientGap(lastPaidTimesUs[clientIndex], nowUs);
+        }
+        lastPaidTimesUs[clientIndex] = nowUs;
     }
 
     private void measurePurchaseInPause(PendingCall call, long nowUs, FaultPeriod fault) {

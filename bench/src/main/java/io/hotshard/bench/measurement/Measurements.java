@@ -49,6 +49,11 @@ public final class Measurements {
         getWindowAt(nowUs).recordLatency(Latency.SEND_LAG, nowUs - scheduledUs);
     }
 
+    /** Records that one client had paid orders at previousUs and nowUs, and none between. */
+    public void recordClientGap(long previousUs, long nowUs) {
+        getWindowAt(nowUs).recordLatency(Latency.CLIENT_GAP, nowUs - previousUs);
+    }
+
     /** Records a call that was scheduled at scheduledUs and ended at nowUs. */
     public void recordCall(
             CallRecord call, boolean isHot, boolean isCrossShard, long scheduledUs, long nowUs, FaultPeriod fault) {
@@ -77,6 +82,9 @@ public final class Measurements {
         window.incrementCountIf(isWrite, Counter.DECISIONS);
         window.incrementCountIf(isWrite && call.isOk(), Counter.STATE_CHANGES);
         recordLatency(window, period, Latency.RESULT, latencyUs);
+        if (call.operation.isHighPriority()) {
+            window.recordLatency(Latency.HIGH_PRIORITY, latencyUs);
+        }
         if (!call.isOk()) {
             recordLatency(window, period, Latency.REJECTED, latencyUs);
         } else if (call.operation.createsOrder()) {

@@ -1,6 +1,7 @@
 package io.hotshard.bench.measurement;
 
 import io.hotshard.bench.workload.Workload.Phase;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -13,12 +14,13 @@ final class OverloadAnalysis {
 
     private OverloadAnalysis() {}
 
-    static Report.Overload summarizeOverload(List<Phase> phases, List<Window> timeline) {
-        Phase peakPhase = Collections.max(phases, Comparator.comparingDouble(Phase::hotRateFactor));
-        int startSecond = phases.subList(0, phases.indexOf(peakPhase)).stream()
+    static Report.Overload summarizeOverload(
+            List<Phase> phases, List<Report.Phase> phaseReports, List<Window> timeline) {
+        int overloadIndex = phases.indexOf(Collections.max(phases, Comparator.comparingDouble(Phase::hotRateFactor)));
+        int startSecond = phases.subList(0, overloadIndex).stream()
                 .mapToInt(Phase::durationSeconds)
                 .sum();
-        int endSecond = startSecond + peakPhase.durationSeconds();
+        int endSecond = startSecond + phases.get(overloadIndex).durationSeconds();
         List<Window> before = timeline.subList(0, startSecond);
         List<Window> during = timeline.subList(startSecond, endSecond);
         List<Window> after = timeline.subList(endSecond, timeline.size() - 1);
@@ -29,10 +31,18 @@ final class OverloadAnalysis {
                 .findFirst()
                 .orElse(0);
         double normalP99Ms = NORMAL_LATENCY_FACTOR * medianP99Ms;
+        List<Report.Phase> otherReports = new ArrayList<>(phaseReports);
+        Report.Phase overloadReport = otherReports.remove(overloadIndex);
         return new Report.Overload(
                 computeMean(before, Window::decisions),
-                computeMean(during, Window::decisions),
-                computeMean(during, Window::paidOrders),
+                otherReports.stream()
+                        .mapToLong(Report.Phase::decisionsPerSecond)
+                        .max()
+                        .orElse(0),
+                overloadReport.decisionsPerSecond(),
+                during.stream().mapToLong(Window::decisions).min().orElse(0),
+                overloadReport.paidOrdersPerSecond(),
+                overloadReport.highPriorityLatencyMs().p99(),
                 normalP99Ms,
                 findFirstNormalWindow(after, normalP99Ms));
     }

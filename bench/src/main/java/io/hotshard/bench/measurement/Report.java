@@ -53,6 +53,7 @@ public record Report(
             double crossShardFraction,
             double refusedFraction,
             long maxSuccessGapMs,
+            long maxClientGapMs,
             LatencyMs latencyMs,
             LatencyMs paidLatencyMs,
             LatencyMs rejectedLatencyMs) {}
@@ -98,8 +99,11 @@ public record Report(
     /** recoverySeconds is -1 if latency did not return to normal. */
     public record Overload(
             long baselineDecisionsPerSecond,
+            long peakDecisionsPerSecond,
             long goodputDecisionsPerSecond,
+            long minWindowDecisionsPerSecond,
             long goodputPaidOrdersPerSecond,
+            double highPriorityP99Ms,
             double normalP99Ms,
             int recoverySeconds) {}
 
@@ -112,6 +116,7 @@ public record Report(
             long backgroundTransactionsPerSecond,
             long errorCount,
             LatencyMs paidLatencyMs,
+            LatencyMs highPriorityLatencyMs,
             LatencyMs backgroundLatencyMs,
             LatencyMs sendLagMs) {}
 

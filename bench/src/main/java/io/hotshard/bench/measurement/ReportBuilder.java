@@ -45,6 +45,7 @@ public final class ReportBuilder {
         List<Window> timeline = IntStream.rangeClosed(0, durationSeconds)
                 .mapToObj(second -> Window.summarizeTally(second, measurements.getWindow(second)))
                 .toList();
+        List<Report.Phase> phases = summarizePhases();
         return new Report(
                 Report.VERSION,
                 workload.name(),
@@ -56,9 +57,11 @@ public final class ReportBuilder {
                 summarizeLatency(total, Latency.SEND_LAG, findWorstP99(Latency.SEND_LAG, false)),
                 audit,
                 summarizeFault(),
-                workload.allowRefusals() ? OverloadAnalysis.summarizeOverload(workload.phases(), timeline) : null,
+                workload.allowRefusals()
+                        ? OverloadAnalysis.summarizeOverload(workload.phases(), phases, timeline)
+                        : null,
                 null,
-                summarizePhases(),
+                phases,
                 summarizeFunctions(),
                 timeline,
                 new Report.Configuration(plan, environment));
@@ -92,6 +95,7 @@ public final class ReportBuilder {
                 computeErrorFraction(Counter.HOT_ERRORS, Counter.HOT_RESULTS),
                 findLongestGap(measurements.getPaidMilliseconds().nextSetBit(0), Integer.MAX_VALUE)
                         .getLengthMs(),
+                Math.round(total.getPercentileMs(Latency.CLIENT_GAP, 100)),
                 summarizePeriod(Latency.RESULT, false),
                 summarizePeriod(Latency.PAID, false),
                 summarizePeriod(Latency.REJECTED, false));
@@ -158,6 +162,7 @@ public final class ReportBuilder {
                     tally.getCount(Counter.BACKGROUND_RESULTS) / phase.durationSeconds(),
                     tally.getCount(Counter.HOT_ERRORS) + tally.getCount(Counter.BACKGROUND_ERRORS),
                     summarizeLatency(tally, Latency.PAID, null),
+                    summarizeLatency(tally, Latency.HIGH_PRIORITY, null),
                     summarizeLatency(tally, Latency.BACKGROUND, null),
                     summarizeLatency(tally, Latency.SEND_LAG, null)));
         }

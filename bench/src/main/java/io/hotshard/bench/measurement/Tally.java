@@ -32,6 +32,10 @@ public final class Tally {
         RESULT,
         PAID,
         REJECTED,
+        /** The hot traffic's results of functions with HIGH priority. */
+        HIGH_PRIORITY,
+        /** The time between two paid orders of one client. */
+        CLIENT_GAP,
         BACKGROUND,
         /** From the scheduled send time to the call of the client. */
         SEND_LAG

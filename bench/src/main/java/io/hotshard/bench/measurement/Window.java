@@ -16,7 +16,8 @@ public record Window(
         double paidP99Ms,
         double rejectedP99Ms,
         double backgroundP99Ms,
-        double sendLagP99Ms) {
+        double sendLagP99Ms,
+        double maxClientGapMs) {
     public static final String PROGRESS_HEADER =
             "second  decisions/s     paid/s  paid p99  rejected p99  background/s       p99    errors";
 
@@ -32,7 +33,8 @@ public record Window(
                 tally.getPercentileMs(Latency.PAID, 99),
                 tally.getPercentileMs(Latency.REJECTED, 99),
                 tally.getPercentileMs(Latency.BACKGROUND, 99),
-                tally.getPercentileMs(Latency.SEND_LAG, 99));
+                tally.getPercentileMs(Latency.SEND_LAG, 99),
+                tally.getPercentileMs(Latency.CLIENT_GAP, 100));
     }
 
     public String formatProgress() {

@@ -146,8 +146,11 @@ final class FaultInjector {
     }
 
     private List<Integer> selectNodes(int hotShardId, int hotLeaderId, List<ShardSummary> shards) throws IOException {
+        List<Integer> hotNodeIds = getNodeIds(shards.get(hotShardId));
         return switch (fault.target()) {
             case HOT_LEADER -> List.of(hotLeaderId);
+            case HOT_FOLLOWER -> selectFirstNode(hotNodeIds, List.of(hotLeaderId));
+            case RELAY -> selectFirstNode(cluster.getNodeIds(), hotNodeIds);
             case ALL_NODES -> cluster.getNodeIds();
             // Fans are spread by hash, so every shard holds wallets.
             case WALLET_LEADER ->
@@ -161,11 +164,19 @@ final class FaultInjector {
             case WALLET_SHARD ->
                 shards.stream()
                         .map(FaultInjector::getNodeIds)
-                        .filter(nodeIds -> Collections.disjoint(nodeIds, getNodeIds(shards.get(hotShardId))))
+                        .filter(nodeIds -> Collections.disjoint(nodeIds, hotNodeIds))
                         .findFirst()
                         .orElseThrow(() -> new IOException("every shard shares a node with the hot shardId="
                                 + hotShardId + "; use 6 nodes or more"));
         };
+    }
+
+    private List<Integer> selectFirstNode(List<Integer> nodeIds, List<Integer> excludedNodeIds) throws IOException {
+        return List.of(nodeIds.stream()
+                .filter(nodeId -> !excludedNodeIds.contains(nodeId))
+                .findFirst()
+                .orElseThrow(() -> new IOException(
+                        "fault.target=" + fault.target() + " needs another node than nodeIds=" + excludedNodeIds)));
     }
 
     /** The paused nodes also hold replicas of the wallet shard's neighbors. */

@@ -31,6 +31,9 @@ public record Fault(
 
     public enum Target {
         HOT_LEADER,
+        HOT_FOLLOWER,
+        /** A node without a replica of the hot shard. In a small cluster, each relays a part of a crowd's calls. */
+        RELAY,
         /** The leader of a shard that holds wallets, on another node than the hot leader. */
         WALLET_LEADER,
         /** All replicas of a shard that shares no node with the hot shard. Only for PAUSE. */

@@ -1,6 +1,8 @@
 package io.hotshard.bench.workload;
 
 import com.fasterxml.jackson.annotation.JsonValue;
+import io.hotshard.api.Priority;
+import io.hotshard.ticketing.TicketingApplication;
 
 /** The ticketing functions that a workload can call. Ordinals are stored in histories. */
 public enum Operation {
@@ -20,10 +22,15 @@ public enum Operation {
 
     private final String functionName;
     private final boolean write;
+    private final boolean highPriority;
 
     Operation(String functionName, boolean write) {
         this.functionName = functionName;
         this.write = write;
+        this.highPriority = new TicketingApplication()
+                .getFunctions().stream()
+                        .anyMatch(function ->
+                                function.getName().equals(functionName) && function.getPriority() == Priority.HIGH);
     }
 
     @JsonValue
@@ -33,6 +40,10 @@ public enum Operation {
 
     public boolean isWrite() {
         return write;
+    }
+
+    public boolean isHighPriority() {
+        return highPriority;
     }
 
     public boolean takesSeats() {

@@ -18,8 +18,16 @@ import java.util.stream.Collectors;
 
 /** The JSON of a workload, which options can edit before it is validated. Errors are IllegalArgumentException. */
 public final class WorkloadFile {
-    public static final List<String> BUILT_IN_NAMES =
-            List.of("onsale", "churn", "sellout", "sales", "overload", "background", "transfers");
+    public static final List<String> BUILT_IN_NAMES = List.of(
+            "onsale",
+            "churn",
+            "double-churn",
+            "sellout",
+            "sales",
+            "overload",
+            "long-overload",
+            "background",
+            "transfers");
 
     /** Under "workload", the defaults of the root; under the name of an array, the defaults of its elements. */
     private static final ObjectNode DEFAULTS = readDefaults();

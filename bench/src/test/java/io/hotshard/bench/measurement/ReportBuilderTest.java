@@ -93,6 +93,33 @@ class ReportBuilderTest {
         assertEquals(1, buildReport("overload").overload().recoverySeconds());
     }
 
+    @Test
+    void comparesOverloadWithBestOtherPhase() {
+        int[] callCounts = {1, 1, 4, 2, 5, 5};
+        for (int second = 0; second < DURATION_SECONDS; second++) {
+            long timeMs = second * 1_000L;
+            recordCall(Operation.REFUND_ORDER, Status.OK, timeMs, timeMs + 10L * second);
+            for (int count = 1; count < callCounts[second]; count++) {
+                recordCall(Operation.PURCHASE_SEATS, Status.OK, timeMs, timeMs + 500);
+            }
+        }
+        Report.Overload overload = buildReport("overload").overload();
+        assertEquals(5, overload.peakDecisionsPerSecond());
+        assertEquals(3, overload.goodputDecisionsPerSecond());
+        assertEquals(2, overload.minWindowDecisionsPerSecond());
+        assertEquals(30, overload.highPriorityP99Ms(), 0.3);
+    }
+
+    @Test
+    void reportsLongestGapOfOneClientInTheSecondOfItsEnd() {
+        measurements.recordClientGap(100_000, 110_000);
+        measurements.recordClientGap(900_000, 1_150_000);
+        Report report = buildReport("churn");
+        assertEquals(250, (double) report.hotEvent().maxClientGapMs(), 2.5);
+        assertEquals(10, report.timeline().get(0).maxClientGapMs(), 0.1);
+        assertEquals(250, report.timeline().get(1).maxClientGapMs(), 2.5);
+    }
+
     private void recordCall(Operation operation, Status status, long scheduledMs, long replyMs) {
         CallRecord call = new CallRecord(operation);
         call.status = status;
