@@ -6,6 +6,9 @@ package io.hotshard.transport;
  */
 final class BacklogMonitor {
     private static final long MIN_GROWTH_NS = 500_000_000;
+    /** A backlog fluctuates, so its growth ends only after this long without a new peak. */
+    private static final long PEAK_TIMEOUT_NS = 300_000_000;
+    /** Calls that wait for less work than this are served. */
     private static final long MAX_BACKLOG_WORK_NS = 600_000_000;
     /** The usual cause of a smaller backlog is uncompiled code, after which it is cleared at once. */
     private static final int MIN_BACKLOG_CALLS = 10_000;
@@ -23,7 +26,8 @@ final class BacklogMonitor {
     /** The calls refused since the last sample without a refusal. Longer timeouts would have kept them in the backlog. */
     private long recentRefusedCallCount;
 
-    private long lastExcessCallCount;
+    private long peakExcessCallCount;
+    private long peakTimeNs;
     private long growthStartNs;
     private long termStartEndNs = Long.MIN_VALUE;
     private long overloadEndNs = Long.MIN_VALUE;
@@ -47,17 +51,27 @@ final class BacklogMonitor {
         lastRefusedCallCount = refusedCallCount;
         recentRefusedCallCount = newRefusedCallCount == 0 ? 0 : recentRefusedCallCount + newRefusedCallCount;
         long excessCallCount = backlogCallCount + recentRefusedCallCount;
-        if (excessCallCount <= lastExcessCallCount) {
-            growthStartNs = nowNs;
-        }
-        lastExcessCallCount = excessCallCount;
-
+        long growthNs = measureGrowthNs(excessCallCount, nowNs);
         boolean startsOverload = nowNs >= termStartEndNs
-                && Math.min(nowNs - growthStartNs, serviceDurationNs) >= MIN_GROWTH_NS
+                && Math.min(growthNs, serviceDurationNs) >= MIN_GROWTH_NS
                 && excessCallCount >= Math.max(MIN_BACKLOG_CALLS, capacityCallsPerNs * MAX_BACKLOG_WORK_NS);
         if (startsOverload || (isOverloaded(nowNs) && newRefusedCallCount > 0)) {
             overloadEndNs = nowNs + HOLD_NS;
         }
+    }
+
+    /** Returns how long the excess has grown to reach excessCallCount, or 0 if that is no new peak. */
+    private long measureGrowthNs(long excessCallCount, long nowNs) {
+        if (excessCallCount > peakExcessCallCount) {
+            peakExcessCallCount = excessCallCount;
+            peakTimeNs = nowNs;
+            return nowNs - growthStartNs;
+        }
+        if (nowNs - peakTimeNs >= PEAK_TIMEOUT_NS) {
+            peakExcessCallCount = excessCallCount;
+            growthStartNs = nowNs;
+        }
+        return 0;
     }
 
     private void updateCapacity(long nowNs) {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The unsent calls of one priority to one shard. Those that a burst leaves behind for lack of credit are the backlog,
  * in which partitions take turns. While a few partitions make up the backlog, the calls of all others overtake it.
  *
- * <p>A backlog is served in order, however large, unless it grows while the shard reports overload. The newest calls are
+ * <p>A backlog is served in order, however large, unless it gains calls while the shard reports overload. The newest calls are
  * then sent first, since they have the most time left, and any that has waited OVERLOAD_WAIT_NS is refused. An outage
  * does not count as waiting.
  */
@@ -43,7 +43,10 @@ final class CallQueue {
     private int callCount;
     private int peakCallCount;
     private int unreportedRefusalCount;
-    private boolean growing;
+    private boolean hasGainedCalls;
+    /** The wait that starts shedding during this burst. */
+    private long detectionWaitNs;
+
     private boolean shardOverloaded;
     private long sheddingEndNs = Long.MIN_VALUE;
     /** A moving average of the time from sending a call to its reply. */
@@ -79,13 +82,19 @@ final class CallQueue {
             addToBacklog(call);
         }
         callCount++;
+        hasGainedCalls = true;
     }
 
     /** Reports that status has credit for a burst. */
     void beginBurst(StreamStatus status) {
         serviceDurationNs = MILLISECONDS.toNanos(status.serviceDurationMs());
         shardOverloaded = status.overloaded();
-        growing = callCount > peakCallCount;
+        if (shardOverloaded && hasGainedCalls) {
+            detectionWaitNs = overloadDetectionWaitNs;
+        } else {
+            detectionWaitNs = callCount > peakCallCount ? MAX_DETECTION_WAIT_NS : Long.MAX_VALUE;
+        }
+        hasGainedCalls = false;
         peakCallCount = Math.max(peakCallCount, callCount);
     }
 
@@ -163,9 +172,7 @@ final class CallQueue {
         long waitNs = Math.min(nowNs - call.queuedNs, serviceDurationNs);
         long allowanceNs = Math.min(Math.max(2 * waitNs, replyTimeNs * 3 / 2), serviceDurationNs);
         boolean tooLate = call.deadlineNs - nowNs < Math.min(allowanceNs, MAX_REPLY_ALLOWANCE_NS);
-        boolean excess = isShedding(nowNs)
-                ? waitNs > OVERLOAD_WAIT_NS
-                : growing && waitNs > (shardOverloaded ? overloadDetectionWaitNs : MAX_DETECTION_WAIT_NS);
+        boolean excess = waitNs > (isShedding(nowNs) ? OVERLOAD_WAIT_NS : detectionWaitNs);
         if (excess || (tooLate && shardOverloaded)) {
             sheddingEndNs = nowNs + SHEDDING_HOLD_NS;
         }

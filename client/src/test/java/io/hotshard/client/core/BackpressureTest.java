@@ -236,6 +236,18 @@ final class BackpressureTest {
     }
 
     @Test
+    void shedsBacklogThatGrowsUnevenly() {
+        createClients(4);
+        timeoutMs = 30_000;
+        for (int period = 0; period < 12; period++) {
+            callsPerMs = period % 2 == 0 ? CALLS_PER_MS / 5 : CALLS_PER_MS;
+            runFor(200, ms -> hot.submitCalls(ms, CALLS_PER_MS * 95 / 100));
+        }
+        assertTrue(hot.refusedCount > 0);
+        assertAtMost(1_000, hot.maxLatencyMs);
+    }
+
+    @Test
     void servesRepeatedSlowdownsButShedsLastingOne() {
         createClients(1);
         IntConsumer load = ms -> hot.submitCalls(0, CALLS_PER_MS * 9 / 10);

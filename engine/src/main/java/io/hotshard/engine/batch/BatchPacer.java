@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
  */
 final class BatchPacer {
     /** Commits that take longer are due to distance or to a slow disk, and fewer batches would not shorten them. */
-    private static final long MAX_COMMIT_INTERVAL_NS = 8_000_000;
+    private static final long MAX_COMMIT_INTERVAL_NS = 12_000_000;
 
     private final LongSupplier commitLatencyNs;
     private final long minIntervalNs;

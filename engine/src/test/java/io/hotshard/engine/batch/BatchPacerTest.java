@@ -16,7 +16,7 @@ class BatchPacerTest {
         commitLatencyNs = 2 * MS;
         assertEquals(3 * MS, startInterval());
         commitLatencyNs = 50 * MS;
-        assertEquals(8 * MS, startInterval());
+        assertEquals(12 * MS, startInterval());
     }
 
     @Test
