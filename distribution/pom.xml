@@ -9,10 +9,6 @@
   <artifactId>hotshard-distribution</artifactId>
   <description>The release archive, and the tests of the module structure</description>
 
-  <properties>
-    <archive.skip>false</archive.skip>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>io.hotshard</groupId>

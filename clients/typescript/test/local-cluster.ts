@@ -25,17 +25,15 @@ export class LocalCluster {
   private constructor(
     readonly directory: string,
     readonly config: LocalClusterFile,
-    /** What `local start` printed. */
-    readonly output: string,
   ) {}
 
   static async startCluster(): Promise<LocalCluster> {
     const directory = await createTemporaryDirectory();
     const basePort = String(await findFreePorts(2 * NODE_COUNT));
     const options = ["--directory", directory, "--base-port", basePort, "--set", "warmUpMs=0"];
-    const { stdout } = await runProgram(LAUNCHER, ["local", "start", ...options]);
+    await runProgram(LAUNCHER, ["local", "start", ...options]);
     const config = JSON.parse(await readFile(join(directory, "cluster.json"), "utf8")) as LocalClusterFile;
-    return new LocalCluster(directory, config, stdout);
+    return new LocalCluster(directory, config);
   }
 
   getFilePath(): string {
@@ -80,9 +78,9 @@ export async function findFreePorts(portCount: number): Promise<number> {
   }
 }
 
-export async function waitUntil(description: string, condition: () => boolean): Promise<void> {
+export async function waitUntil(description: string, condition: () => boolean | Promise<boolean>): Promise<void> {
   const deadlineMs = performance.now() + WAIT_TIMEOUT_MS;
-  while (!condition()) {
+  while (!(await condition())) {
     if (performance.now() > deadlineMs) {
       throw new Error(`timeout after ${WAIT_TIMEOUT_MS} ms while waiting until ${description}`);
     }

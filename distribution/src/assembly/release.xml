@@ -7,6 +7,21 @@
       <outputDirectory>lib</outputDirectory>
       <useProjectArtifact>false</useProjectArtifact>
     </dependencySet>
+    <!-- Netty would otherwise unpack these into the temporary directory, which can be read-only or noexec. -->
+    <dependencySet>
+      <outputDirectory>lib</outputDirectory>
+      <useProjectArtifact>false</useProjectArtifact>
+      <includes>
+        <include>io.netty:netty-transport-native-epoll:jar:linux-*:*</include>
+        <include>io.netty:netty-tcnative-boringssl-static:jar:linux-*:*</include>
+      </includes>
+      <unpack>true</unpack>
+      <unpackOptions>
+        <includes>
+          <include>META-INF/native/*.so</include>
+        </includes>
+      </unpackOptions>
+    </dependencySet>
     <dependencySet>
       <outputDirectory>maven/io/hotshard</outputDirectory>
       <outputFileNameMapping>${artifact.artifactId}/${artifact.baseVersion}/${artifact.artifactId}-${artifact.baseVersion}.jar</outputFileNameMapping>
@@ -18,13 +33,13 @@
       <excludes>
         <exclude>*:hotshard-bench</exclude>
         <exclude>*:hotshard-server</exclude>
-        <exclude>*:hotshard-ticketing</exclude>
       </excludes>
     </dependencySet>
   </dependencySets>
   <files>
     <file>
-      <source>../README.md</source>
+      <source>src/assembly/alerts.yml</source>
+      <outputDirectory>prometheus</outputDirectory>
     </file>
     <file>
       <source>../bin/hotshard</source>
@@ -85,11 +100,56 @@
       <source>../testkit/pom.xml</source>
       <destName>maven/io/hotshard/hotshard-testkit/${project.version}/hotshard-testkit-${project.version}.pom</destName>
     </file>
+    <file>
+      <source>../ticketing/pom.xml</source>
+      <destName>maven/io/hotshard/hotshard-ticketing/${project.version}/hotshard-ticketing-${project.version}.pom</destName>
+    </file>
   </files>
   <fileSets>
     <fileSet>
-      <directory>../docs</directory>
-      <outputDirectory>docs</outputDirectory>
+      <directory>..</directory>
+      <outputDirectory></outputDirectory>
+      <includes>
+        <include>*.md</include>
+        <include>docs/*</include>
+        <include>journal/*</include>
+        <include>bench/peers/**</include>
+      </includes>
+      <excludes>
+        <exclude>**/target/**</exclude>
+      </excludes>
+    </fileSet>
+    <fileSet>
+      <directory>../api/target</directory>
+      <outputDirectory>maven/io/hotshard/hotshard-api/${project.version}</outputDirectory>
+      <includes>
+        <include>*-sources.jar</include>
+        <include>*-javadoc.jar</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>../client/target</directory>
+      <outputDirectory>maven/io/hotshard/hotshard-client/${project.version}</outputDirectory>
+      <includes>
+        <include>*-sources.jar</include>
+        <include>*-javadoc.jar</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>../testkit/target</directory>
+      <outputDirectory>maven/io/hotshard/hotshard-testkit/${project.version}</outputDirectory>
+      <includes>
+        <include>*-sources.jar</include>
+        <include>*-javadoc.jar</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>../ticketing/target</directory>
+      <outputDirectory>maven/io/hotshard/hotshard-ticketing/${project.version}</outputDirectory>
+      <includes>
+        <include>*-sources.jar</include>
+        <include>*-javadoc.jar</include>
+      </includes>
     </fileSet>
     <fileSet>
       <directory>../examples</directory>

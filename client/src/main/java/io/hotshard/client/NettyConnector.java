@@ -1,7 +1,9 @@
 package io.hotshard.client;
 
+import io.netty.channel.ChannelHandler;
 import io.hotshard.client.core.Connector;
 import io.hotshard.client.net.Addresses;
+import io.hotshard.client.net.ConnectionFailures;
 import io.hotshard.client.net.FrameDecoder;
 import io.hotshard.client.net.FrameEncoder;
 import io.hotshard.client.net.Transports;
@@ -23,6 +25,7 @@ import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -36,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored")
 final class NettyConnector implements Connector {
     private static final WriteBufferWaterMark WATER_MARK = new WriteBufferWaterMark(512 * 1024, 1024 * 1024);
+    /** The wait for one address of a host that has others. Several must fit into the core's response timeout. */
+    private static final int ALTERNATIVE_CONNECT_TIMEOUT_MS = 500;
+
     /** A name lookup blocks, so it must not run on an event loop. */
     private static final Executor RESOLVER =
             Executors.newCachedThreadPool(new DefaultThreadFactory("hotshard-resolver", true));
@@ -55,7 +61,7 @@ final class NettyConnector implements Connector {
     @Override
     public Connection openConnection(int nodeId, String address, Listener listener) {
         SocketConnection connection = new SocketConnection(listener);
-        CompletableFuture.supplyAsync(() -> resolveAddress(address), RESOLVER)
+        CompletableFuture.supplyAsync(() -> resolveAddresses(address), RESOLVER)
                 .thenAcceptAsync(connection::connectSocket, eventLoop)
                 .exceptionallyAsync(
                         failure -> {
@@ -72,21 +78,26 @@ final class NettyConnector implements Connector {
         }
     }
 
-    private static InetSocketAddress resolveAddress(String address) {
+    private static List<InetSocketAddress> resolveAddresses(String address) {
         InetSocketAddress unresolved = Addresses.parseAddress(address);
         try {
-            return new InetSocketAddress(InetAddress.getAllByName(unresolved.getHostString())[0], unresolved.getPort());
+            return Arrays.stream(InetAddress.getAllByName(unresolved.getHostString()))
+                    .map(host -> new InetSocketAddress(host, unresolved.getPort()))
+                    .toList();
         } catch (UnknownHostException e) {
             throw new UncheckedIOException(e);
         }
     }
 
+    /** Sharable, because each address of a host gets a new channel. Only the one that connects becomes active. */
+    @ChannelHandler.Sharable
     private final class SocketConnection extends ChannelInboundHandlerAdapter implements Connection {
         private final Listener listener;
         private final List<byte[]> framesAwaitingConnect = new ArrayList<>();
         private @Nullable Channel channel;
         private boolean unflushed;
         private boolean closed;
+        private boolean hasReceivedFrame;
 
         SocketConnection(Listener listener) {
             this.listener = listener;
@@ -127,6 +138,7 @@ final class NettyConnector implements Connector {
 
         @Override
         public void channelRead(ChannelHandlerContext context, Object frame) {
+            hasReceivedFrame = true;
             listener.receiveFrame((byte[]) frame);
         }
 
@@ -137,7 +149,8 @@ final class NettyConnector implements Connector {
 
         @Override
         public void channelInactive(ChannelHandlerContext context) {
-            reportClose("the node closed the connection");
+            reportClose("the node closed the connection"
+                    + (tlsContext == null && !hasReceivedFrame ? "; if it uses TLS, set caCertificate" : ""));
         }
 
         @Override
@@ -145,13 +158,18 @@ final class NettyConnector implements Connector {
             reportFailure(cause);
         }
 
-        void connectSocket(InetSocketAddress remoteAddress) {
+        void connectSocket(List<InetSocketAddress> addresses) {
             if (closed) {
                 return;
             }
+            InetSocketAddress remoteAddress = addresses.get(0);
+            List<InetSocketAddress> alternatives = addresses.subList(1, addresses.size());
             ChannelFuture connect = new Bootstrap()
                     .group(eventLoop)
                     .channel(Transports.getSocketChannelType())
+                    .option(
+                            ChannelOption.CONNECT_TIMEOUT_MILLIS,
+                            alternatives.isEmpty() ? 0 : ALTERNATIVE_CONNECT_TIMEOUT_MS)
                     .option(ChannelOption.TCP_NODELAY, true)
                     .option(ChannelOption.SO_KEEPALIVE, true)
                     .option(ChannelOption.WRITE_BUFFER_WATER_MARK, WATER_MARK)
@@ -159,8 +177,10 @@ final class NettyConnector implements Connector {
                     .connect(remoteAddress);
             channel = connect.channel();
             connect.addListener(future -> {
-                if (!future.isSuccess()) {
+                if (!future.isSuccess() && alternatives.isEmpty()) {
                     reportFailure(future.cause());
+                } else if (!future.isSuccess()) {
+                    connectSocket(alternatives);
                 }
             });
         }
@@ -189,7 +209,7 @@ final class NettyConnector implements Connector {
         }
 
         private void reportFailure(Throwable cause) {
-            reportClose(Objects.requireNonNullElse(cause.getMessage(), cause.toString()));
+            reportClose(ConnectionFailures.describeFailure(cause));
         }
 
         /** A write can fail inside sendFrame, where the listener must not be called. */

@@ -146,7 +146,9 @@ class HotshardClientTest {
                 HotshardClient tlsClient = HotshardClient.connect(createTlsCluster(validNode, authority))) {
             assertEquals(MESSAGE, tlsClient.call(ECHO, MESSAGE).getValue());
             assertConnectFails("subject alternative names", createTlsCluster(misnamedNode, authority));
-            assertConnectFails("SSLHandshakeException", createTlsCluster(validNode, createAuthority()));
+            assertConnectFails("caCertificate did not issue", createTlsCluster(validNode, createAuthority()));
+            assertConnectFails(
+                    "if it uses TLS, set caCertificate", validNode.createClusterFile(MockNode.TOKEN, null, null));
         }
     }
 

@@ -37,6 +37,7 @@ final class Replicator {
     private boolean outOfMemory;
     private long competingLoad;
     private boolean diskFull;
+    private final long termStartIndex;
     private long durableIndex;
     private long answeredSequence;
 
@@ -70,6 +71,7 @@ final class Replicator {
         log = context.log;
         throttle = new CatchUpThrottle(context);
         adoptionSequence = context.getLastSequence();
+        this.termStartIndex = termStartIndex;
         nextIndex = termStartIndex;
         lastSendNs = context.getNowNs();
         lastResponseNs = context.getNowNs();
@@ -185,7 +187,9 @@ final class Replicator {
     }
 
     FollowerStatus getStatus() {
-        return new FollowerStatus(nodeId, isReachable(), isVerified(), isCaughtUp(), log.getLastIndex() - durableIndex);
+        // A follower that has acknowledged nothing is only known to lack this leader's entries.
+        long heldIndex = durableIndex == 0 && checkpointSender == null ? termStartIndex - 1 : durableIndex;
+        return new FollowerStatus(nodeId, isReachable(), isVerified(), isCaughtUp(), log.getLastIndex() - heldIndex);
     }
 
     /** Returns the index after which the follower will need the log. */

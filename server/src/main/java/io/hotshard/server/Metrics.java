@@ -1,6 +1,7 @@
 package io.hotshard.server;
 
 import io.hotshard.api.Catalog;
+import io.hotshard.api.ErrorCode;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.directory.DirectoryShard;
@@ -61,6 +62,13 @@ final class Metrics {
                     "When the certificate of the node or of its authority expires",
                     certificateExpiry.getEpochSecond());
         }
+        addNodeGauge("warming_up", "1 until the node has compiled its request paths", status.warmingUp() ? 1 : 0);
+        addNodeGauge("application_version", "The version that the node's shards run", status.applicationVersion());
+        addNodeGauge(
+                "quarantined_functions",
+                "Functions that the node refuses to run",
+                status.quarantines().size());
+        addHttpErrorCounter(status.httpErrorCounts());
         addReplicaMetrics();
         addEngineMetrics();
         addReplyCounter();
@@ -140,6 +148,13 @@ final class Metrics {
                 "failing_scheduled_calls",
                 "Scheduled calls that have failed and await a retry",
                 shard -> shard.engine().failingScheduledCalls().callCount());
+    }
+
+    private void addHttpErrorCounter(Map<ErrorCode, Long> counts) {
+        CounterSnapshot.Builder counter =
+                CounterSnapshot.builder().name(PREFIX + "http_errors").help("HTTP calls that ended without a result");
+        counts.forEach((code, count) -> counter.dataPoint(createCounterPoint(Labels.of("error", code.name()), count)));
+        snapshots.metricSnapshot(counter.build());
     }
 
     /** Includes zeros, because Prometheus computes no increase from the first sample of a series. */

@@ -6,7 +6,6 @@ import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.protocol.json.RecordJson;
 import io.hotshard.server.admin.AdminPaths;
-import io.hotshard.server.admin.NodeStatus;
 import io.hotshard.server.http.Access;
 import io.hotshard.server.http.ApiRequest;
 import io.hotshard.server.http.ApiResponse;
@@ -38,11 +37,6 @@ final class OperatorRoutes {
     }
 
     void addTo(HttpRouter router) {
-        router.addRoute(
-                HttpMethod.GET,
-                "/health",
-                Access.PUBLIC,
-                _ -> node.collectStatus().thenApply(this::createHealthResponse));
         // Formatting takes too long for an event loop.
         router.addRoute(
                 HttpMethod.GET,
@@ -64,15 +58,6 @@ final class OperatorRoutes {
         router.addRoute(HttpMethod.POST, AdminPaths.FORCE_VERIFICATION, Access.ADMIN, this::forceVerification);
         router.addRoute(HttpMethod.POST, AdminPaths.ADOPT_VOTERS, Access.ADMIN, this::adoptVoters);
         router.addRoute(HttpMethod.POST, AdminPaths.ACCEPT_DATA_LOSS, Access.ADMIN, this::acceptDataLoss);
-    }
-
-    private ApiResponse createHealthResponse(NodeStatus status) {
-        if (!node.isDraining() && status.closedShards().isEmpty()) {
-            return createOkResponse();
-        }
-        return ApiResponse.createJson(
-                HttpResponseStatus.SERVICE_UNAVAILABLE,
-                Map.of("status", node.isDraining() ? "DRAINING" : "REPLICA_CLOSED"));
     }
 
     private CompletionStage<ApiResponse> getClusterState() {

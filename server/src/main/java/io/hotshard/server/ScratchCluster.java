@@ -12,7 +12,6 @@ import io.hotshard.server.config.Setting;
 import io.hotshard.server.config.Transport;
 import io.hotshard.server.http.FrontEndCatalogs;
 import io.hotshard.server.http.FunctionRoutes;
-import io.hotshard.server.http.HttpPipeline;
 import io.hotshard.server.http.HttpRouter;
 import io.hotshard.server.node.DataDirectory;
 import io.hotshard.server.node.Node;
@@ -124,9 +123,13 @@ final class ScratchCluster implements AutoCloseable {
         nodes.add(new RunningNode(node, forwardingClients));
         HttpRouter router =
                 new HttpRouter(config.getIdentity(), credentials.applicationToken(), credentials.adminToken());
-        new FunctionRoutes(() -> new FrontEndCatalogs(catalog), forwardingClients::getCurrentLoopClient).addTo(router);
+        new FunctionRoutes(
+                        () -> new FrontEndCatalogs(catalog),
+                        forwardingClients::getCurrentLoopClient,
+                        node.getHttpCallMonitor())
+                .addTo(router);
         new OperatorRoutes(node, null).addTo(router);
-        node.bindHttpPort(pipeline -> HttpPipeline.installHandlers(pipeline, router));
+        node.bindHttpPort(router);
     }
 
     private NodeConfig createConfig(int nodeId) {

@@ -3,6 +3,7 @@ package io.hotshard.server;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.protocol.NodeIdentity;
 import io.hotshard.replication.ReplicaStatus;
+import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.NodeStatus;
 import io.hotshard.server.application.QuarantineExchange;
 import io.hotshard.server.backup.BackupRoute;
@@ -10,12 +11,13 @@ import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.config.Credentials;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.NodeDirectory;
+import io.hotshard.server.config.Setting;
 import io.hotshard.server.console.ConsoleRoutes;
 import io.hotshard.server.deploy.ApplicationCode;
 import io.hotshard.server.deploy.ApplicationHost;
 import io.hotshard.server.http.FunctionRoutes;
-import io.hotshard.server.http.HttpPipeline;
 import io.hotshard.server.http.HttpRouter;
+import io.hotshard.server.net.ConnectionLimit;
 import io.hotshard.server.node.DataDirectory;
 import io.hotshard.server.node.Node;
 import io.hotshard.server.node.NodeTls;
@@ -51,6 +53,7 @@ public final class Server implements AutoCloseable {
     private final WarmUps warmUps;
     private final Node node;
     private final ConsoleRoutes console;
+    private final HealthRoutes health;
     private final ForwardingClients forwardingClients;
 
     private Server(
@@ -68,6 +71,7 @@ public final class Server implements AutoCloseable {
                 config, applications.getEngineApplication(), tls, data.getPath().resolve("warm-up"));
         this.node = Node.startNode(
                 "node-" + config.nodeId(), config, applications.getEngineCatalog(), data, tls, warmUps::isFirstPending);
+        this.health = new HealthRoutes(node, new AdminClient(cluster), console::getVerdict);
         this.forwardingClients = new ForwardingClients(node, cluster);
     }
 
@@ -102,7 +106,18 @@ public final class Server implements AutoCloseable {
                 config.nodeId(),
                 config.getAddress().formatAddress(),
                 config.getAddress().formatHttpUrl(tls != null));
+        warnOfLoweredLimit(config.getIntSetting(Setting.MAX_CLIENT_CONNECTIONS));
         return server;
+    }
+
+    private static void warnOfLoweredLimit(int configuredLimit) {
+        int limit = new ConnectionLimit(configuredLimit).getMaxClientCount();
+        if (limit < configuredLimit) {
+            LOGGER.warn(
+                    "The limit of open files lowers maxClientConnections={} to {}; raise 'ulimit -Hn'",
+                    configuredLimit,
+                    limit);
+        }
     }
 
     /** See {@link Node#getFatalError}. */
@@ -110,9 +125,9 @@ public final class Server implements AutoCloseable {
         return node.getFatalError();
     }
 
-    /** Hands the node's leaderships to other nodes, so that {@link #close} interrupts no shard. */
-    public void drainReplicas() {
-        node.drainReplicas();
+    /** Hands over the node's leaderships and answers its HTTP requests, so that {@link #close} interrupts neither. */
+    public void drainNode() {
+        node.drainNode();
     }
 
     @Override
@@ -138,13 +153,18 @@ public final class Server implements AutoCloseable {
 
     private void serveHttp(NodeIdentity identity, Credentials credentials, @Nullable Instant certificateExpiry) {
         HttpRouter router = new HttpRouter(identity, credentials.applicationToken(), credentials.adminToken());
-        new FunctionRoutes(applications::getFrontEndCatalogs, forwardingClients::getCurrentLoopClient).addTo(router);
+        new FunctionRoutes(
+                        applications::getFrontEndCatalogs,
+                        forwardingClients::getCurrentLoopClient,
+                        node.getHttpCallMonitor())
+                .addTo(router);
         applications.addRoutes(router);
         quarantines.addRoutes(router);
         new BackupRoute(node).addTo(router);
         new OperatorRoutes(node, certificateExpiry).addTo(router);
         console.addTo(router);
-        node.bindHttpPort(pipeline -> HttpPipeline.installHandlers(pipeline, router));
+        health.addTo(router);
+        node.bindHttpPort(router);
     }
 
     private static ApplicationCode loadApplication(NodeDirectory directory, NodeConfig config) throws IOException {

@@ -5,13 +5,19 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.client.ClusterFile;
+import io.hotshard.client.HotshardClient;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.server.admin.ClusterStatus;
 import io.hotshard.server.admin.ClusterStatus.NodeSummary;
 import io.hotshard.server.admin.ClusterStatus.ReplicaState;
+import io.hotshard.server.admin.ClusterStatus.ReplicaSummary;
+import io.hotshard.server.admin.ClusterStatus.ShardSummary;
 import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.config.Transport;
+import io.hotshard.ticketing.DepositRequest;
+import io.hotshard.ticketing.Functions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,7 +50,7 @@ final class NodeLifecycleTest {
                 .shards()
                 .getFirst()
                 .leaderNodeId();
-        cluster.getServer(nodeId).drainReplicas();
+        cluster.getServer(nodeId).drainNode();
         assertFalse(cluster.admin.getNodeStatus(nodeId).shards().stream().anyMatch(ShardStatus::serving));
         NodeHttpClient http = new NodeHttpClient(cluster.file, "", TestCluster.TIMEOUT);
         assertEquals(503, http.sendGet(cluster.file.getNode(nodeId), "/health").statusCode());
@@ -87,6 +93,48 @@ final class NodeLifecycleTest {
                 status.shards().stream().allMatch(shard -> shard.neededNodeIds().equals(List.of(2))));
         cluster.startAllNodes();
         assertEquals(TestCluster.getFundedBalances(), cluster.readBalances());
+    }
+
+    @Test
+    void lagOfFormerLeaderExcludesEntriesBeforeFailover() throws IOException {
+        cluster.startAllNodes().fundWallets();
+        ShardSummary before =
+                cluster.admin.waitUntilHealthy(TestCluster.TIMEOUT).shards().getFirst();
+        cluster.stopNode(before.leaderNodeId());
+        ShardSummary after = cluster.waitForStatus(
+                        status -> status.shards().getFirst().leaderNodeId() != null)
+                .shards()
+                .getFirst();
+
+        long newEntryCount = getReplica(after, after.leaderNodeId()).lastIndex()
+                - getReplica(before, before.leaderNodeId()).commitIndex();
+        long lagEntries = getReplica(after, before.leaderNodeId()).lagEntries();
+        assertTrue(
+                lagEntries > 0 && lagEntries <= newEntryCount,
+                "lagEntries=" + lagEntries + " newEntryCount=" + newEntryCount);
+    }
+
+    @Test
+    void clientReplacesOutdatedAddressByThatOfDirectory(@TempDir Path otherDirectory) throws IOException {
+        try (TestCluster unreplicated =
+                new TestCluster(otherDirectory, 2, 1, Transport.LOOPBACK, Map.of(), null).startAllNodes()) {
+            ClusterFile.Node first = unreplicated.file.getNode(0);
+            ClusterFile.Node outdated = new ClusterFile.Node(1, first.address(), first.httpUrl(), null, null);
+            try (HotshardClient client = HotshardClient.connect(
+                    new ClusterFile(unreplicated.file.token(), null, null, List.of(first, outdated)))) {
+                for (int fanId = 0; fanId < TestCluster.FAN_COUNT; fanId++) {
+                    assertTrue(client.call(Functions.DEPOSIT_FUNDS, new DepositRequest(fanId, 1))
+                            .isOk());
+                }
+            }
+        }
+    }
+
+    private static ReplicaSummary getReplica(ShardSummary shard, int nodeId) {
+        return shard.replicas().stream()
+                .filter(replica -> replica.nodeId() == nodeId)
+                .findFirst()
+                .orElseThrow();
     }
 
     @Test

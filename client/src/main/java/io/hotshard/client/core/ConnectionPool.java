@@ -13,6 +13,7 @@ import io.hotshard.protocol.ShardRange;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -62,6 +63,7 @@ final class ConnectionPool {
     private final Map<Integer, NodeConnection> nodesById = new LinkedHashMap<>();
     private final Set<Long> connectedPartitionHashes = new LinkedHashSet<>();
     private final Map<NodeConnection, Long> relayRanksByNode = new HashMap<>();
+    private final Set<Integer> failedSeedNodeIds = new HashSet<>();
     private @Nullable Directory directory;
     private long nextRefreshTimeNs;
     private int refreshNodeId;
@@ -196,6 +198,9 @@ final class ConnectionPool {
     }
 
     Connector.Connection openConnection(int nodeId, Connector.Listener listener) {
+        if (getNode(nodeId).hasFailedToConnect() && !failedSeedNodeIds.remove(nodeId)) {
+            failedSeedNodeIds.add(nodeId);
+        }
         Connector.Connection connection = connector.openConnection(nodeId, getAddress(nodeId), listener);
         connection.sendFrame(Hello.createForClient(new NodeIdentity(clusterId, nodeId), token)
                 .encodeFrame());
@@ -274,10 +279,16 @@ final class ConnectionPool {
         scheduleCheck(nextSeedTimeNs);
     }
 
-    /** A seed address overrides the directory's, because the client may reach the node through address translation. */
+    /**
+     * A seed address comes first, because the client may reach the node through address translation. It can also be
+     * outdated, so failed attempts alternate between it and the directory's.
+     */
     private String getAddress(int nodeId) {
         String seedAddress = seedAddresses.get(nodeId);
         return seedAddress != null
+                        && (directory == null
+                                || nodeId >= directory.getNodeCount()
+                                || !failedSeedNodeIds.contains(nodeId))
                 ? seedAddress
                 : Objects.requireNonNull(directory).getNodeAddress(nodeId);
     }

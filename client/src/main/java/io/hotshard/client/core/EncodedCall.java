@@ -41,6 +41,10 @@ public final class EncodedCall {
                 function.getId(), function.getPriority(), function.isReadOnly(), partitionHash, writer.toByteArray());
     }
 
+    public long getPartitionHash() {
+        return partitionHash;
+    }
+
     /** Appends this call to a {@link CallFrame}. */
     public void writeAttempt(ByteWriter writer, int callId, @Nullable RequestId requestId) {
         long highBits = requestId == null ? 0 : requestId.highBits();

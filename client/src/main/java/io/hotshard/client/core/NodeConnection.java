@@ -27,6 +27,7 @@ final class NodeConnection implements ReplicaNode {
     private Connector.@Nullable Listener listener;
     private CallTable calls = new CallTable();
     private boolean ready;
+    private boolean failedToConnect;
     private boolean directoryRequested;
     private int failureCount;
     private @Nullable String lastFailure;
@@ -58,6 +59,11 @@ final class NodeConnection implements ReplicaNode {
     /** Returns whether the first connection has neither succeeded nor failed yet. */
     boolean isConnecting() {
         return isOpen() && !ready && lastFailure == null;
+    }
+
+    /** Returns whether the last connection ended before the node had answered HELLO. */
+    boolean hasFailedToConnect() {
+        return failedToConnect;
     }
 
     boolean isWritable() {
@@ -137,6 +143,7 @@ final class NodeConnection implements ReplicaNode {
         connection.close();
         connection = null;
         listener = null;
+        failedToConnect = !ready;
         ready = false;
         directoryRequested = false;
         responseDeadlineNs = Long.MAX_VALUE;

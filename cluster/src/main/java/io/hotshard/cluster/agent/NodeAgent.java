@@ -15,6 +15,7 @@ import io.hotshard.cluster.directory.StateDelta;
 import io.hotshard.cluster.tree.ControlMessage;
 import io.hotshard.cluster.tree.ControlMessage.CommandReply;
 import io.hotshard.cluster.tree.ControlMessage.CommandRequest;
+import io.hotshard.cluster.tree.ControlMessage.HotPartitions;
 import io.hotshard.cluster.tree.ControlMessage.LostRecords;
 import io.hotshard.cluster.tree.ControlMessage.Poll;
 import io.hotshard.cluster.tree.ControlMessage.RemovalConfirmation;
@@ -65,6 +66,7 @@ public final class NodeAgent {
     private final Subtree subtree;
     private final Uplink uplink;
     private final CommandSender commands;
+    private final HotPartitionCopies hotPartitions;
     private final DirectoryConnection directoryConnection = new DirectoryConnection();
     private final Map<String, Long> announcedSettingVersions = new HashMap<>();
     private final SortedMap<String, Long> pendingSettingVersions = new TreeMap<>();
@@ -93,6 +95,7 @@ public final class NodeAgent {
         reports = new ReportBuilder(nodeId, incarnation, options);
         subtree = new Subtree(nodeId, environment.network(), options);
         uplink = new Uplink(nodeId, incarnation, subtree, environment.network(), options);
+        hotPartitions = new HotPartitionCopies(environment.network());
         commands = new CommandSender(environment.network(), options, incarnation >> 1);
         state = Objects.requireNonNullElse(files.readState(foundingState), foundingState);
         cachedVersion = state.getVersion();
@@ -101,6 +104,11 @@ public final class NodeAgent {
 
     public ClusterState getState() {
         return state;
+    }
+
+    /** Returns the hot partitions that leaders last reported to this node. */
+    public List<HotPartitions> getHotPartitions() {
+        return hotPartitions.getCopies();
     }
 
     /** Handles a CONTROL frame. A malformed frame throws MalformedDataException and changes nothing. */
@@ -142,6 +150,7 @@ public final class NodeAgent {
                 }
             }
             case CommandReply reply -> commands.handleReply(reply);
+            case HotPartitions copy -> hotPartitions.putCopy(copy);
         }
     }
 
@@ -195,7 +204,10 @@ public final class NodeAgent {
             host.submitToReplica(shardId, replica -> {
                 directReplica(replica, shard, directory);
                 ShardStatus status = replica.getStatus();
-                host.executeTask(() -> reports.addStatus(status, getTimeMs()));
+                host.executeTask(() -> {
+                    reports.addStatus(status, getTimeMs());
+                    hotPartitions.sendCopies(status, state);
+                });
             });
         }
         nextSampleMs = nowMs + options.pollIntervalMs() / (operationInProgress ? 10 : 2);

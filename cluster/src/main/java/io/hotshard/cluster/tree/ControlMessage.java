@@ -21,7 +21,8 @@ public sealed interface ControlMessage {
             CommandReply.class,
             LostRecords.class,
             RemovalQuery.class,
-            RemovalConfirmation.class));
+            RemovalConfirmation.class,
+            HotPartitions.class));
 
     /** Parent to child. The parent has the child's reports through sequence of the child's process incarnation. */
     record Poll(boolean fromRoot, long version, long incarnation, long sequence) implements ControlMessage {}
@@ -59,6 +60,12 @@ public sealed interface ControlMessage {
 
     /** From the shard's leader, whose history includes the commit point of query. */
     record RemovalConfirmation(RemovalQuery query) implements ControlMessage {}
+
+    /** From the shard's leader in term. Without rates, it withdraws the previous message. */
+    record HotPartitions(int shardId, long term, List<Rate> rates) implements ControlMessage {
+        /** A partition such as event:42. */
+        public record Rate(String partition, long callsPerSecond) {}
+    }
 
     default byte[] encodeFrame() {
         ByteWriter writer = new ByteWriter();

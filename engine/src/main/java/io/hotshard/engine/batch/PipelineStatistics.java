@@ -9,8 +9,6 @@ import org.slf4j.LoggerFactory;
 
 /** Counts logged batches and released replies, and logs slow calls. */
 public final class PipelineStatistics {
-    /** Several times the p99 latency of a busy shard on small machines. */
-    public static final long SLOW_CALL_NS = 250_000_000;
 
     private final RateLimitedLog slowCallLog =
             new RateLimitedLog(LoggerFactory.getLogger(PipelineStatistics.class), "Slow call");
@@ -26,7 +24,7 @@ public final class PipelineStatistics {
     void recordRelease(int releasedReplyCount, PendingLatencies latencies, long nowNs) {
         replyCount += releasedReplyCount;
         CallTrace call = latencies.recordRelease(nowNs);
-        if (call != null && nowNs - call.arrivalNs() >= SLOW_CALL_NS) {
+        if (call != null && nowNs - call.arrivalNs() >= CallTrace.SLOW_CALL_NS) {
             slowCallLog.logWarning(nowNs, () -> call + " commitMs=" + NANOSECONDS.toMillis(nowNs - call.endNs()));
         }
     }

@@ -1,9 +1,9 @@
 package io.hotshard.engine.execution;
 
-import io.hotshard.engine.batch.PipelineStatistics;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.loan.Loans;
 import io.hotshard.engine.request.Requests;
+import io.hotshard.engine.statistics.CallTrace;
 import io.hotshard.engine.statistics.RateLimitedLog;
 import io.hotshard.protocol.Frames;
 import java.util.Comparator;
@@ -27,7 +27,7 @@ final class SlowCallDetector {
         if (nowNs >= nextCheckNs) {
             nextCheckNs = nowNs + CHECK_INTERVAL_NS;
             requests.listWaitingCalls().stream()
-                    .filter(call -> call.isParked() && nowNs - call.startNs >= PipelineStatistics.SLOW_CALL_NS)
+                    .filter(call -> call.isParked() && nowNs - call.startNs >= CallTrace.SLOW_CALL_NS)
                     .min(Comparator.comparingLong(call -> call.startNs))
                     .ifPresent(call -> log.logWarning(nowNs, () -> call.createTrace(nowNs) + describeWait(call)));
         }

@@ -18,6 +18,9 @@ public record CallTrace(
         long startNs,
         long endNs,
         boolean parked) {
+    /** Several times the p99 latency of a busy shard on small machines. */
+    public static final long SLOW_CALL_NS = 250_000_000;
+
     @Override
     public String toString() {
         return "requestId=" + (function.isReadOnly() ? "none" : requestId) + " function=" + function + " partition="

@@ -7,6 +7,7 @@ import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.Isolation;
+import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.protocol.json.RecordJson;
@@ -63,6 +64,11 @@ public final class AdminClient {
     /** Returns a node of the cluster file, or of a cluster state that was fetched before. */
     public ClusterFile.Node getNode(int nodeId) {
         return surveyor.getNode(nodeId);
+    }
+
+    /** Returns the verdict of a recent survey that node has made. */
+    public Verdict getVerdict(NodeRecord node) throws IOException {
+        return surveyor.getVerdict(node);
     }
 
     public NodeStatus getNodeStatus(int nodeId) throws IOException {

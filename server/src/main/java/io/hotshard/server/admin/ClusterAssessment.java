@@ -5,7 +5,7 @@ import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
-import io.hotshard.engine.statistics.HotPartition;
+import io.hotshard.server.admin.ClusterStatus.HotPartitionSummary;
 import io.hotshard.server.admin.ClusterStatus.IsolationSummary;
 import io.hotshard.server.admin.ClusterStatus.NodeSummary;
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;
@@ -46,13 +46,18 @@ final class ClusterAssessment {
                 .map(ShardAssessment::createSummary)
                 .map(histories::addProblem)
                 .toList();
-        List<HotPartition> hotPartitions = leaders.stream()
-                .flatMap(leader -> leader.engine().hotPartitions().stream())
-                .sorted(Comparator.comparingLong(HotPartition::callsPerSecond).reversed())
+        List<String> quarantines = reportsByNodeId.values().stream()
+                .flatMap(report -> report.quarantines().stream())
+                .distinct()
+                .toList();
+        List<HotPartitionSummary> hotPartitions = shardsById.values().stream()
+                .flatMap(ShardAssessment::listHotPartitions)
+                .sorted(Comparator.comparingLong(HotPartitionSummary::callsPerSecond)
+                        .reversed())
                 .limit(MAX_HOT_PARTITIONS)
                 .toList();
         return new ClusterStatus(
-                shardSummaries.stream().allMatch(ShardSummary::healthy),
+                Verdict.judgeCluster(shardSummaries, quarantines),
                 state.getNodes().stream()
                         .filter(node -> !node.isRemoved())
                         .map(this::summarizeNode)
@@ -63,10 +68,7 @@ final class ClusterAssessment {
                 listIsolations(),
                 describeOperations(),
                 hotPartitions,
-                reportsByNodeId.values().stream()
-                        .flatMap(report -> report.quarantines().stream())
-                        .distinct()
-                        .toList());
+                quarantines);
     }
 
     private NodeSummary summarizeNode(NodeRecord node) {
@@ -80,9 +82,11 @@ final class ClusterAssessment {
         return new NodeSummary(
                 node.nodeId(),
                 node.address(),
+                node.httpUrl(),
                 node.reserved(),
                 error == null,
                 report != null && report.warmingUp(),
+                report == null ? null : report.applicationVersion(),
                 error,
                 dependentShardIds.isEmpty(),
                 dependentShardIds);

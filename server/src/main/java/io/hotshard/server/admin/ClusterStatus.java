@@ -1,5 +1,6 @@
 package io.hotshard.server.admin;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.hotshard.engine.statistics.HotPartition;
 import java.util.List;
 import java.util.function.Predicate;
@@ -9,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * The state of a cluster, combined from the reports of its nodes.
  *
- * @param healthy whether every shard has a leader, all its replicas are verified and caught up, and it has the history on which other shards depend
  * @param shards indexed by shard ID; empty if no node is reachable
  * @param directory the shard that stores the placement; null if no node is reachable
  * @param historyConflicts the shards that serve, but need a recovery
@@ -19,15 +19,21 @@ import org.jspecify.annotations.Nullable;
  * @param quarantines describes each function that is refused because it blocked a node
  */
 public record ClusterStatus(
-        boolean healthy,
+        Verdict verdict,
         List<NodeSummary> nodes,
         List<ShardSummary> shards,
         @Nullable ShardSummary directory,
         List<HistoryConflict> historyConflicts,
         List<IsolationSummary> isolations,
         List<String> operations,
-        List<HotPartition> hotPartitions,
+        List<HotPartitionSummary> hotPartitions,
         List<String> quarantines) {
+    /** Returns whether every shard serves, has its history, and has only verified replicas that have caught up. */
+    @JsonProperty
+    public boolean healthy() {
+        return verdict.health().isFullyReplicated();
+    }
+
     public boolean hasWarmingNode() {
         return nodes.stream().anyMatch(NodeSummary::warmingUp);
     }
@@ -45,6 +51,7 @@ public record ClusterStatus(
      * One node.
      *
      * @param warmingUp whether the JIT is still compiling the request path, so that the node would be a slow leader
+     * @param applicationVersion 0 until the first deploy; null if the node gave no report
      * @param error why the node gave no report, or null
      * @param restartSafe whether every shard of the node has a majority of verified replicas on other nodes
      * @param dependentShardIds the shards that have no such majority
@@ -52,9 +59,11 @@ public record ClusterStatus(
     public record NodeSummary(
             int nodeId,
             String address,
+            String httpUrl,
             boolean reserved,
             boolean reachable,
             boolean warmingUp,
+            @Nullable Long applicationVersion,
             @Nullable String error,
             boolean restartSafe,
             List<Integer> dependentShardIds) {}
@@ -69,7 +78,7 @@ public record ClusterStatus(
      */
     public record ShardSummary(
             int shardId,
-            boolean healthy,
+            Health health,
             @Nullable Integer leaderNodeId,
             long term,
             long rowCount,
@@ -85,11 +94,16 @@ public record ClusterStatus(
                             voters -> voters.stream().filter(nodeIds::contains).count() > voters.size() / 2);
         }
 
-        /** Returns this shard as unhealthy, with newProblem ahead of any other. */
-        ShardSummary withProblem(String newProblem) {
+        @JsonProperty
+        public boolean healthy() {
+            return health.isFullyReplicated();
+        }
+
+        /** Returns this shard with newProblem, of the given severity, ahead of any other. */
+        ShardSummary withProblem(Health severity, String newProblem) {
             return new ShardSummary(
                     shardId,
-                    false,
+                    health.selectWorse(severity),
                     leaderNodeId,
                     term,
                     rowCount,
@@ -113,6 +127,14 @@ public record ClusterStatus(
             return isMajority(voterSets, selectNodeIds(condition));
         }
     }
+
+    /** While the shard has no leader, leaderNodeId and replies are null, and callsPerSecond is the last known rate. */
+    public record HotPartitionSummary(
+            String partition,
+            long callsPerSecond,
+            int shardId,
+            @Nullable Integer leaderNodeId,
+            HotPartition.@Nullable Replies replies) {}
 
     /** shardId has lost committed history on which dependentShardIds depend. */
     public record HistoryConflict(int shardId, List<Integer> dependentShardIds) {}

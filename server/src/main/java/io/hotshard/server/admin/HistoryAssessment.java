@@ -33,15 +33,22 @@ final class HistoryAssessment {
         }
         List<Integer> dependentShardIds = listDependentShardIds(leader);
         if (!dependentShardIds.isEmpty()) {
-            return shard.withProblem("missing history that is required by " + formatShardIds(dependentShardIds)
-                    + ", so they exchange no loans; see 'hotshard recover --shard " + shard.shardId() + "'");
+            return shard.withProblem(
+                    Health.DEGRADED,
+                    "missing history that is required by " + formatShardIds(dependentShardIds)
+                            + ", so they exchange no loans; see 'hotshard recover --shard " + shard.shardId() + "'");
         }
         RangeStatus ranges = leader.ranges();
+        if (ranges != null && ranges.restoring()) {
+            return shard.withProblem(Health.UNAVAILABLE, "being restored; if 'hotshard restore' has stopped, run it again");
+        }
         if (ranges != null && ranges.recovering()) {
-            return shard.withProblem("recovering: it serves once it has compared its ranges with all shards"
-                    + (ranges.awaitedShardIds().isEmpty()
-                            ? ""
-                            : ", and waits for " + formatShardIds(ranges.awaitedShardIds())));
+            return shard.withProblem(
+                    Health.UNAVAILABLE,
+                    "recovering: it serves once it has compared its ranges with all shards"
+                            + (ranges.awaitedShardIds().isEmpty()
+                                    ? ""
+                                    : ", and waits for " + formatShardIds(ranges.awaitedShardIds())));
         }
         // A shard without a leader is reported as that, and not again by each of its peers.
         List<Integer> uncheckedShardIds = leader.history().uncheckedShardIds().stream()
@@ -50,7 +57,7 @@ final class HistoryAssessment {
                 .toList();
         return uncheckedShardIds.isEmpty()
                 ? shard
-                : shard.withProblem("comparing its history with " + formatShardIds(uncheckedShardIds));
+                : shard.withProblem(Health.DEGRADED, "comparing its history with " + formatShardIds(uncheckedShardIds));
     }
 
     private boolean dependsOnLostHistory(int shardId, int peerShardId) {

@@ -1,7 +1,10 @@
 package io.hotshard.server.admin;
 
+import io.hotshard.api.ErrorCode;
 import io.hotshard.cluster.ShardStatus;
+import io.hotshard.cluster.tree.ControlMessage.HotPartitions;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -12,17 +15,21 @@ import java.util.Optional;
  * @param shards the open replicas in the order of their IDs, so that a replica of the directory is last
  * @param closedShards the replicas that are loading, or waiting to reopen after a failure
  * @param quarantines describes each function that the node refuses to run
+ * @param lastHotPartitions what the leaders of shards last told this node
  */
 public record NodeStatus(
         int nodeId,
         long directoryVersion,
+        long applicationVersion,
         boolean warmingUp,
         int clientConnectionCount,
         List<Integer> relayNodeIds,
         List<String> partitionKinds,
         List<ShardStatus> shards,
         List<ClosedShard> closedShards,
-        List<String> quarantines) {
+        List<String> quarantines,
+        List<HotPartitions> lastHotPartitions,
+        Map<ErrorCode, Long> httpErrorCounts) {
     /** A replica that is not open, and why. */
     public record ClosedShard(int shardId, String reason) {}
 

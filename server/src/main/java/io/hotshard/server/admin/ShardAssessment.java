@@ -3,10 +3,12 @@ package io.hotshard.server.admin;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.tree.ControlMessage.HotPartitions;
 import io.hotshard.engine.scheduling.FailingCalls;
 import io.hotshard.replication.MembershipStatus;
 import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.replication.ReplicaStatus.FollowerStatus;
+import io.hotshard.server.admin.ClusterStatus.HotPartitionSummary;
 import io.hotshard.server.admin.ClusterStatus.ReplicaState;
 import io.hotshard.server.admin.ClusterStatus.ReplicaSummary;
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;
@@ -57,51 +59,72 @@ final class ShardAssessment {
     ShardSummary createSummary() {
         if (replicas.isEmpty()) {
             // Its founding was abandoned, and it never held anything.
-            return new ShardSummary(shardId, true, null, 0, 0, 0, replicas, voterSets, List.of(), null);
+            return new ShardSummary(shardId, Health.HEALTHY, null, 0, 0, 0, replicas, voterSets, List.of(), null);
         }
-        Optional<String> conflict = describeConflict();
-        if (leader == null) {
-            List<Integer> neededNodeIds = isMajority(selectNodeIds(ReplicaSummary::verified))
-                    ? List.of()
-                    : selectNodeIds(replica -> !replica.hasOpenState() && isVoter(replica.nodeId()));
-            return new ShardSummary(
-                    shardId,
-                    false,
-                    null,
-                    0,
-                    0,
-                    0,
-                    replicas,
-                    voterSets,
-                    neededNodeIds,
-                    conflict.orElseGet(() -> describeOutage(neededNodeIds)));
+        return leader == null ? summarizeOutage() : summarizeServingShard(leader);
+    }
+
+    Stream<HotPartitionSummary> listHotPartitions() {
+        if (leader != null) {
+            int leaderNodeId = leader.nodeId();
+            return leader.engine().hotPartitions().stream()
+                    .map(hot -> new HotPartitionSummary(
+                            hot.partition(), hot.callsPerSecond(), shardId, leaderNodeId, hot.replies()));
         }
-        String degradation = replicas.stream()
-                .filter(replica -> !replica.verified() || !replica.caughtUp())
-                .map(this::describeDegradedReplica)
-                .collect(Collectors.joining("; "));
-        String problem = Stream.of(
-                        leader.writeRefusal() == null ? degradation : "refuses writes: " + leader.writeRefusal(),
-                        describeFailingCalls(leader.engine().failingScheduledCalls()))
-                .filter(part -> !part.isEmpty())
-                .collect(Collectors.joining("; "));
+        return reportsByNodeId.values().stream()
+                .flatMap(report -> report.lastHotPartitions().stream())
+                .filter(copy -> copy.shardId() == shardId)
+                .max(Comparator.comparingLong(HotPartitions::term))
+                .stream()
+                .flatMap(copy -> copy.rates().stream())
+                .map(rate -> new HotPartitionSummary(rate.partition(), rate.callsPerSecond(), shardId, null, null));
+    }
+
+    private ShardSummary summarizeOutage() {
+        List<Integer> neededNodeIds = isMajority(selectNodeIds(ReplicaSummary::verified))
+                ? List.of()
+                : selectNodeIds(replica -> !replica.hasOpenState() && isVoter(replica.nodeId()));
+        String problem = describeConflict().orElseGet(() -> describeOutage(neededNodeIds));
         return new ShardSummary(
+                shardId, Health.UNAVAILABLE, null, 0, 0, 0, replicas, voterSets, neededNodeIds, problem);
+    }
+
+    /** Adds the problems in ascending order of urgency. */
+    private ShardSummary summarizeServingShard(ShardStatus status) {
+        ShardSummary summary = new ShardSummary(
                 shardId,
-                degradation.isEmpty() && conflict.isEmpty(),
-                leader.nodeId(),
-                leader.replica().term(),
-                leader.rowCount(),
-                leader.engine().queuedCallCount(),
+                Health.HEALTHY,
+                status.nodeId(),
+                status.replica().term(),
+                status.rowCount(),
+                status.engine().queuedCallCount(),
                 replicas,
                 voterSets,
                 List.of(),
-                conflict.orElse(problem.isEmpty() ? null : problem));
-    }
-
-    private static String describeFailingCalls(FailingCalls calls) {
-        return calls.callCount() == 0
-                ? ""
-                : "failed scheduled calls that await a retry: " + calls.callCount() + " (" + calls.lastError() + ")";
+                null);
+        FailingCalls calls = status.engine().failingScheduledCalls();
+        if (calls.callCount() > 0) {
+            summary = summary.withProblem(
+                    Health.WARNING,
+                    "failed scheduled calls that await a retry: " + calls.callCount() + " (" + calls.lastError() + ")");
+        }
+        for (ReplicaSummary replica : replicas.reversed()) {
+            if (!replica.verified() || !replica.caughtUp()) {
+                summary = summary.withProblem(Health.DEGRADED, describeDegradedReplica(replica));
+            }
+        }
+        List<Integer> borrowerShardIds = status.engine().earlyGrants().awaitedShardIds();
+        if (!borrowerShardIds.isEmpty()) {
+            summary = summary.withProblem(
+                    Health.DEGRADED,
+                    "its lendable rows are unavailable until shards " + borrowerShardIds
+                            + " have reported their loans");
+        }
+        if (status.writeRefusal() != null) {
+            summary = summary.withProblem(Health.WARNING, "refuses writes: " + status.writeRefusal());
+        }
+        Optional<String> conflict = describeConflict();
+        return conflict.isPresent() ? summary.withProblem(Health.DEGRADED, conflict.get()) : summary;
     }
 
     /** Also reads the reports of nodes that the directory no longer lists for this shard. */

@@ -2,6 +2,7 @@ package io.hotshard.server.admin;
 
 import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.engine.statistics.HotPartition;
+import io.hotshard.server.admin.ClusterStatus.HotPartitionSummary;
 import io.hotshard.server.admin.ClusterStatus.NodeSummary;
 import io.hotshard.server.admin.ClusterStatus.ReplicaSummary;
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;
@@ -9,10 +10,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Formats a cluster's status for a terminal. */
 public final class StatusReport {
-    private static final String NODE_ROW = "%-5s %-24s %-12s %s";
+    private static final String NODE_ROW = "%-5s %-24s %-12s %-8s %s";
+    private static final String HOT_PARTITION_ROW = "%-30s %-6s %-7s %9s %9s %11s %9s %7s %7s";
     private static final String SHARD_ROW = "%-8s %-7s %-6s %-12s %-7s %s";
 
     private StatusReport() {}
@@ -20,15 +23,24 @@ public final class StatusReport {
     public static String formatStatus(ClusterStatus status) {
         List<String> lines = new ArrayList<>();
         lines.add(formatVerdict(status));
-        for (ShardSummary shard : status.listAllShards()) {
-            if (shard.problem() != null) {
-                lines.add("  " + formatShardName(shard.shardId()) + ": " + shard.problem());
-            }
-        }
-        status.quarantines().forEach(quarantine -> lines.add("  " + quarantine));
+        status.verdict().problems().forEach(problem -> lines.add("  " + problem));
         status.operations().forEach(operation -> lines.add("  in progress: " + operation));
+        if (!status.hotPartitions().isEmpty()) {
+            lines.add("");
+            lines.add(HOT_PARTITION_ROW.formatted(
+                    "HOT PARTITION",
+                    "SHARD",
+                    "LEADER",
+                    "CALLS/S",
+                    "OK/S",
+                    "REJECTED/S",
+                    "ERRORS/S",
+                    "P50 MS",
+                    "P99 MS"));
+            status.hotPartitions().forEach(hot -> lines.add(formatHotPartition(hot)));
+        }
         lines.add("");
-        lines.add(NODE_ROW.formatted("NODE", "ADDRESS", "STATE", "RESTART"));
+        lines.add(NODE_ROW.formatted("NODE", "ADDRESS", "STATE", "VERSION", "RESTART"));
         status.nodes().forEach(node -> lines.add(formatNode(node)));
         if (!status.shards().isEmpty()) {
             lines.add("");
@@ -45,13 +57,6 @@ public final class StatusReport {
                                     isolation.shardId(),
                                     isolation.automatic() ? " (automatic)" : "")));
         }
-        if (!status.hotPartitions().isEmpty()) {
-            lines.add("");
-            lines.add("HOT PARTITIONS");
-            for (HotPartition hot : status.hotPartitions()) {
-                lines.add(String.format(Locale.ROOT, "%-30s %,d calls/s", hot.partition(), hot.callsPerSecond()));
-            }
-        }
         return String.join("\n", lines);
     }
 
@@ -63,26 +68,49 @@ public final class StatusReport {
         if (status.nodes().stream().noneMatch(NodeSummary::reachable)) {
             return "The cluster's state is unknown: no node gave its status.";
         }
-        if (!status.healthy()) {
-            return "The cluster is NOT healthy.";
-        }
-        if (!status.quarantines().isEmpty()) {
-            return "All replicas are up to date, but a function is quarantined.";
-        }
-        return status.shards().stream().allMatch(shard -> shard.problem() == null)
-                ? "The cluster is healthy."
-                : "All replicas are up to date, but a shard needs attention.";
+        return switch (status.verdict().health()) {
+            case HEALTHY -> "The cluster is healthy.";
+            case WARNING -> "The cluster needs attention: " + status.verdict().summary() + ".";
+            case DEGRADED, UNAVAILABLE ->
+                "The cluster is NOT healthy: " + status.verdict().summary() + ".";
+        };
+    }
+
+    private static String formatHotPartition(HotPartitionSummary hot) {
+        HotPartition.Replies replies = hot.replies();
+        String callRate = formatCount(hot.callsPerSecond());
+        return replies == null
+                ? HOT_PARTITION_ROW.formatted(
+                        hot.partition(), hot.shardId(), "none", callRate, "-", "-", "all", "-", "-")
+                : HOT_PARTITION_ROW.formatted(
+                        hot.partition(),
+                        hot.shardId(),
+                        hot.leaderNodeId(),
+                        callRate,
+                        formatCount(replies.okPerSecond()),
+                        formatCount(replies.rejectionsPerSecond()),
+                        formatCount(replies.errorsPerSecond()),
+                        formatLatency(replies.p50Ms()),
+                        formatLatency(replies.p99Ms()));
+    }
+
+    private static String formatCount(long count) {
+        return String.format(Locale.ROOT, "%,d", count);
+    }
+
+    private static String formatLatency(@Nullable Double latencyMs) {
+        return latencyMs == null ? "-" : String.format(Locale.ROOT, "%.1f", latencyMs);
     }
 
     private static String formatNode(NodeSummary node) {
         if (!node.reachable()) {
-            return NODE_ROW.formatted(node.nodeId(), node.address(), "unreachable", "- (" + node.error() + ")");
+            return NODE_ROW.formatted(node.nodeId(), node.address(), "unreachable", "-", "- (" + node.error() + ")");
         }
         String restart = node.restartSafe()
                 ? "safe"
                 : "NOT safe: shards " + node.dependentShardIds() + " have no verified majority without it";
         String state = node.warmingUp() ? "warming up" : node.reserved() ? "up, reserved" : "up";
-        return NODE_ROW.formatted(node.nodeId(), node.address(), state, restart);
+        return NODE_ROW.formatted(node.nodeId(), node.address(), state, node.applicationVersion(), restart);
     }
 
     private static String formatShard(ShardSummary shard) {

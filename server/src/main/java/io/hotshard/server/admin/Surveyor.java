@@ -2,16 +2,22 @@ package io.hotshard.server.admin;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.HotshardException;
+import io.hotshard.api.Outcome;
 import io.hotshard.client.ClusterFile;
+import io.hotshard.client.net.ConnectionFailures;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.StateDelta;
 import io.hotshard.server.admin.ClusterStatus.NodeSummary;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
@@ -33,13 +39,16 @@ final class Surveyor {
     /** The nodes of the cluster file, and the other nodes of the cluster states fetched so far. */
     private final Map<Integer, ClusterFile.Node> nodesById = new ConcurrentSkipListMap<>();
 
+    /** The nodes that refused the token of their latest request. */
+    private final Set<Integer> refusingNodeIds = ConcurrentHashMap.newKeySet();
+
     Surveyor(ClusterFile cluster, NodeHttpClient http) {
         this.cluster = cluster;
         this.http = http;
         cluster.nodes().forEach(node -> nodesById.put(node.id(), node));
     }
 
-    /** A node that gives no report appears as unreachable. */
+    /** A node that gives no report appears as unreachable. Throws PERMISSION_DENIED if all that answer refuse the token. */
     ClusterSurvey surveyCluster() {
         Map<Integer, String> errors = new ConcurrentHashMap<>();
         try {
@@ -51,16 +60,26 @@ final class Surveyor {
                     .map(node -> new NodeSummary(
                             node.id(),
                             node.address(),
+                            node.httpUrl(),
                             false,
                             false,
                             false,
+                            null,
                             errors.getOrDefault(node.id(), e.getMessage()),
                             false,
                             List.of()))
                     .toList();
             return new ClusterSurvey(
                     new ClusterStatus(
-                            false, nodes, List.of(), null, List.of(), List.of(), List.of(), List.of(), List.of()),
+                            Verdict.UNKNOWN,
+                            nodes,
+                            List.of(),
+                            null,
+                            List.of(),
+                            List.of(),
+                            List.of(),
+                            List.of(),
+                            List.of()),
                     Map.of());
         }
     }
@@ -73,6 +92,11 @@ final class Surveyor {
         return MAPPER.readValue(fetchBody(nodeId, AdminPaths.STATUS), NodeStatus.class);
     }
 
+    Verdict getVerdict(NodeRecord node) throws IOException {
+        return MAPPER.readValue(
+                http.sendGet(convertNode(node), AdminPaths.VERDICT).requireOk().body(), Verdict.class);
+    }
+
     Collection<ClusterFile.Node> getNodes() {
         return nodesById.values();
     }
@@ -83,20 +107,36 @@ final class Surveyor {
     }
 
     private byte[] fetchBody(int nodeId, String path) throws IOException {
-        return http.sendGet(getNode(nodeId), path).requireOk().body();
+        NodeHttpClient.Response response = http.sendGet(getNode(nodeId), path);
+        switch (response.statusCode()) {
+            case HttpURLConnection.HTTP_UNAUTHORIZED, HttpURLConnection.HTTP_FORBIDDEN -> refusingNodeIds.add(nodeId);
+            default -> refusingNodeIds.remove(nodeId);
+        }
+        return response.requireOk().body();
+    }
+
+    private static ClusterFile.Node convertNode(NodeRecord node) {
+        return new ClusterFile.Node(node.nodeId(), node.address(), node.httpUrl(), null, null);
     }
 
     /** Asks the known nodes, and then those that only their newest cluster state lists. Needs no directory leader. */
     private Survey surveyNodes(Map<Integer, String> errors) throws IOException {
         Map<Integer, NodeStatus> reports = new ConcurrentHashMap<>();
         collectReports(reports, errors);
+        if (reports.isEmpty() && !refusingNodeIds.isEmpty()) {
+            throw new HotshardException(
+                    ErrorCode.PERMISSION_DENIED,
+                    Outcome.NOT_APPLIED,
+                    cluster.adminToken() == null
+                            ? "the cluster is running, but this command needs adminToken; use cluster.json, not client.json"
+                            : "the cluster is running, but refuses the cluster file's adminToken");
+        }
         ClusterState state = fetchNewestState(reports, errors);
         for (NodeRecord node : state.getNodes()) {
             if (node.isRemoved()) {
                 nodesById.remove(node.nodeId());
             } else {
-                nodesById.putIfAbsent(
-                        node.nodeId(), new ClusterFile.Node(node.nodeId(), node.address(), node.httpUrl(), null, null));
+                nodesById.putIfAbsent(node.nodeId(), convertNode(node));
             }
         }
         collectReports(reports, errors);
@@ -119,7 +159,7 @@ final class Surveyor {
         try {
             reports.put(nodeId, getNodeStatus(nodeId));
         } catch (IOException | IllegalArgumentException e) {
-            errors.put(nodeId, e.getClass().getSimpleName() + ": " + e.getMessage());
+            errors.put(nodeId, ConnectionFailures.describeFailure(e));
         }
     }
 

@@ -5,6 +5,7 @@ import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.RequestId;
 import io.hotshard.client.ClusterFile;
+import io.hotshard.client.net.ConnectionFailures;
 import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.admin.NodeHttpClient.Response;
 import java.io.IOException;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -59,8 +61,10 @@ final class CallCommand extends ClusterCommand {
                         http.sendPostOnce(node, path, Map.of("Idempotency-Key", requestId.toString()), argumentsJson);
                 return printResponse(response, requestId, hasUnansweredAttempt);
             } catch (IOException e) {
-                errors.add(node.httpUrl() + ": " + e.getMessage());
-                hasUnansweredAttempt |= !(e instanceof ConnectException || e instanceof UnknownHostException);
+                errors.add(node.httpUrl() + ": " + ConnectionFailures.describeFailure(e));
+                hasUnansweredAttempt |= !(e instanceof ConnectException
+                        || e instanceof UnknownHostException
+                        || e instanceof SSLHandshakeException);
             }
         }
         throw new IOException("no node answered " + errors + "; retry with --request-id " + requestId);

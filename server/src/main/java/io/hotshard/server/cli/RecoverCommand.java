@@ -16,17 +16,21 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(
         name = "recover",
-        description = "Resumes a shard that is unavailable or has lost history. Can lose acknowledged transactions.")
+        description = "Resumes shards that are unavailable or have lost history. Can lose acknowledged transactions.")
 final class RecoverCommand extends ClusterCommand {
     private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(30);
 
-    @Option(names = "--shard", paramLabel = "ID", required = true, description = "The shard that status names.")
-    private int shardId;
+    @Option(
+            names = "--shard",
+            paramLabel = "ID",
+            description = "One shard that status names. Default: all that need it.")
+    private @Nullable Integer shardId;
 
     @Option(names = "--accept-data-loss", description = "Confirms the risk. Without this, nothing changes.")
     private boolean dataLossAccepted;
@@ -34,50 +38,87 @@ final class RecoverCommand extends ClusterCommand {
     @Override
     public Integer call() throws IOException {
         AdminClient admin = new AdminClient(readClusterFile());
-        ClusterSurvey initialSurvey = admin.surveyCluster();
-        ClusterStatus status = initialSurvey.status();
+        ClusterSurvey survey = admin.surveyCluster();
+        if (survey.status().shards().isEmpty()) {
+            throw new IOException("no node gave its status: "
+                    + survey.status().nodes().getFirst().error());
+        }
+        List<ShardSummary> shards = shardId == null
+                ? listShardsInNeed(survey.status())
+                : List.of(getRecoverableShard(survey.status(), shardId));
+        if (shards.isEmpty()) {
+            throw new ConfigurationException("no shard needs a recovery");
+        }
+        if (!recoverShards(admin, survey, shards)) {
+            return FAILURE;
+        }
+        List<Integer> shardIds = shards.stream().map(ShardSummary::shardId).toList();
+        ClusterSurvey result = admin.waitForSurvey(
+                current -> shardIds.stream().allMatch(id -> hasRecoveredRanges(current, id))
+                        || !listOtherLeaderlessShardIds(current, shardIds).isEmpty(),
+                ELECTION_TIMEOUT);
+        for (int id : shardIds) {
+            getOutput()
+                    .println("Shard " + id
+                            + (hasRecoveredRanges(result, id)
+                                    ? " serves again."
+                                    : " will serve once shards " + listOtherLeaderlessShardIds(result, shardIds)
+                                            + " have leaders; see 'hotshard status'."));
+        }
+        return SUCCESS;
+    }
+
+    /** Prints the risks, and returns false unless they are accepted. */
+    private boolean recoverShards(AdminClient admin, ClusterSurvey survey, List<ShardSummary> selectedShards)
+            throws IOException {
         List<ShardSummary> shards = Stream.concat(
-                        Stream.ofNullable(status.directory()).filter(RecoverCommand::needsAndAllowsRecovery),
-                        Stream.of(getRecoverableShard(status)))
+                        Stream.ofNullable(survey.status().directory()).filter(RecoverCommand::needsAndAllowsRecovery),
+                        selectedShards.stream())
                 .distinct()
                 .toList();
         for (ShardSummary shard : shards) {
             getErrorOutput().print(describeRisk(shard));
-            if (hasOnlyEmptyReplicas(shard, initialSurvey) && shard.shardId() != DirectoryShard.SHARD_ID) {
+            if (hasOnlyEmptyReplicas(shard, survey) && shard.shardId() != DirectoryShard.SHARD_ID) {
                 getErrorOutput().println("No replica has data, so the shard resumes WITHOUT ANY ROWS.");
             }
         }
         if (!dataLossAccepted) {
             getErrorOutput().println("Nothing was changed. To proceed, repeat the command with --accept-data-loss.");
-            return FAILURE;
+            return false;
         }
         getErrorOutput().flush();
         for (ShardSummary shard : shards) {
-            recoverShard(admin, shard, hasOnlyEmptyReplicas(shard, initialSurvey));
+            recoverShard(admin, shard, hasOnlyEmptyReplicas(shard, survey));
         }
-        ClusterSurvey survey = admin.waitForSurvey(
-                current -> hasRecoveredRanges(current)
-                        || !listOtherLeaderlessShardIds(current).isEmpty(),
-                ELECTION_TIMEOUT);
-        getOutput()
-                .println("Shard " + shardId
-                        + (hasRecoveredRanges(survey)
-                                ? " serves again."
-                                : " will serve once shards " + listOtherLeaderlessShardIds(survey)
-                                        + " have leaders; see 'hotshard status'."));
-        return SUCCESS;
+        return true;
     }
 
-    private boolean hasRecoveredRanges(ClusterSurvey survey) {
+    /** Omits a shard that is only electing a leader. */
+    private static List<ShardSummary> listShardsInNeed(ClusterStatus status) {
+        return status.listAllShards().stream()
+                .filter(shard -> lacksQuorum(shard) || status.hasHistoryConflict(shard.shardId()))
+                .toList();
+    }
+
+    /** After a full restart, a shard whose replicas all run with their data resumes by itself. */
+    private static boolean lacksQuorum(ShardSummary shard) {
+        return shard.leaderNodeId() == null
+                && !shard.hasMajority(ReplicaSummary::verified)
+                && shard.replicas().stream()
+                        .anyMatch(replica -> !replica.hasOpenState() || replica.state() == ReplicaState.REJOINING);
+    }
+
+    private static boolean hasRecoveredRanges(ClusterSurvey survey, int shardId) {
         return survey.reportsByNodeId().values().stream()
                 .flatMap(report -> report.findShard(shardId).stream())
                 .anyMatch(
                         replica -> replica.ranges() != null && !replica.ranges().recovering());
     }
 
-    private List<Integer> listOtherLeaderlessShardIds(ClusterSurvey survey) {
+    private static List<Integer> listOtherLeaderlessShardIds(ClusterSurvey survey, List<Integer> shardIds) {
         return survey.status().shards().stream()
-                .filter(shard -> shard.shardId() != shardId && shard.leaderNodeId() == null && !shard.healthy())
+                .filter(shard ->
+                        !shardIds.contains(shard.shardId()) && shard.leaderNodeId() == null && !shard.healthy())
                 .map(ShardSummary::shardId)
                 .toList();
     }
@@ -168,11 +209,7 @@ final class RecoverCommand extends ClusterCommand {
             """.formatted(shard.shardId(), shard.problem(), selectTrustedNodeIds(shard));
     }
 
-    private ShardSummary getRecoverableShard(ClusterStatus status) throws IOException {
-        if (status.shards().isEmpty()) {
-            throw new IOException(
-                    "no node gave its status: " + status.nodes().getFirst().error());
-        }
+    private static ShardSummary getRecoverableShard(ClusterStatus status, int shardId) {
         ShardSummary shard = status.listAllShards().stream()
                 .filter(candidate -> candidate.shardId() == shardId)
                 .findFirst()

@@ -40,7 +40,7 @@ final class ServerCommand extends BaseCommand {
             throw e;
         }
         // Everything acknowledged is on disk, so the process exits without closing its replicas.
-        Runtime.getRuntime().addShutdownHook(new Thread(server::drainReplicas, "drain"));
+        Runtime.getRuntime().addShutdownHook(new Thread(server::drainNode, "drain"));
         return reportPermanentFailure(server.getFatalError().join());
     }
 

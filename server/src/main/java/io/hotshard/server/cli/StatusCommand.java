@@ -2,6 +2,7 @@ package io.hotshard.server.cli;
 
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.ClusterStatus;
+import io.hotshard.server.admin.Health;
 import io.hotshard.server.admin.StatusReport;
 import java.io.IOException;
 import picocli.CommandLine.Command;
@@ -12,7 +13,12 @@ final class StatusCommand extends ClusterCommand {
     @Option(names = "--json", description = "Prints JSON.")
     private boolean json;
 
-    /** A report of an unhealthy cluster is a success, unless no node contributed to it. */
+    @Option(
+            names = "--check",
+            description = "Exits with code 1 unless the verdict is HEALTHY and no node is warming up.")
+    private boolean check;
+
+    /** Without --check, a report of an unhealthy cluster is a success, unless no node contributed to it. */
     @Override
     public Integer call() throws IOException {
         ClusterStatus status = new AdminClient(readClusterFile()).getClusterStatus();
@@ -21,6 +27,7 @@ final class StatusCommand extends ClusterCommand {
         } else {
             getOutput().println(StatusReport.formatStatus(status));
         }
-        return status.shards().isEmpty() ? FAILURE : SUCCESS;
+        boolean ready = status.verdict().health() == Health.HEALTHY && !status.hasWarmingNode();
+        return status.shards().isEmpty() || (check && !ready) ? FAILURE : SUCCESS;
     }
 }

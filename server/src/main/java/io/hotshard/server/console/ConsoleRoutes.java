@@ -2,6 +2,8 @@ package io.hotshard.server.console;
 
 import io.hotshard.client.ClusterFile;
 import io.hotshard.server.admin.AdminClient;
+import io.hotshard.server.admin.SharedResult;
+import io.hotshard.server.admin.Verdict;
 import io.hotshard.server.http.Access;
 import io.hotshard.server.http.ApiResponse;
 import io.hotshard.server.http.HttpRouter;
@@ -33,14 +35,20 @@ public final class ConsoleRoutes {
             "cache-control",
             "no-cache");
 
-    private final SnapshotCache snapshots;
+    private final SharedResult<Snapshot> snapshots;
 
     /** cluster must have all nodes and the admin token. */
     public ConsoleRoutes(ClusterFile cluster, int servingNodeId) {
-        this.snapshots = new SnapshotCache(
-                new AdminClient(cluster, NODE_TIMEOUT)::surveyCluster,
-                new SnapshotBuilder(cluster, servingNodeId),
-                System::nanoTime);
+        AdminClient admin = new AdminClient(cluster, NODE_TIMEOUT);
+        SnapshotBuilder builder = new SnapshotBuilder(servingNodeId);
+        // A page that polls once per interval must find the snapshot expired, despite jitter.
+        this.snapshots = new SharedResult<>(
+                () -> takeSnapshot(admin, builder), () -> builder.getIntervalMs() * 9 / 10, System::nanoTime);
+    }
+
+    /** Returns the verdict that the console shows. */
+    public CompletableFuture<Verdict> getVerdict() {
+        return snapshots.getResult().thenApply(Snapshot::verdict);
     }
 
     /** Returns the console's address on node. */
@@ -49,11 +57,25 @@ public final class ConsoleRoutes {
     }
 
     public void addTo(HttpRouter router) {
-        router.addRoute(HttpMethod.GET, "/v1/console/snapshot", Access.APPLICATION, _ -> snapshots.getResponse());
+        router.addRoute(
+                HttpMethod.GET,
+                "/v1/console/snapshot",
+                Access.APPLICATION,
+                _ -> snapshots.getResult().thenApplyAsync(ConsoleRoutes::createResponse));
         addFile(router, PATH, "index.html", "text/html");
         addFile(router, PATH + "/console.css", "console.css", "text/css");
         addFile(router, PATH + "/icon.svg", "icon.svg", "image/svg+xml");
         SCRIPTS.forEach(name -> addFile(router, PATH + "/" + name, name, "text/javascript"));
+    }
+
+    private static Snapshot takeSnapshot(AdminClient admin, SnapshotBuilder builder) {
+        long timeNs = System.nanoTime();
+        long timeMs = System.currentTimeMillis();
+        return builder.buildSnapshot(admin.surveyCluster(), timeNs, timeMs);
+    }
+
+    private static ApiResponse createResponse(Snapshot snapshot) {
+        return ApiResponse.createJson(snapshot).withHeader("cache-control", "no-store");
     }
 
     private static void addFile(HttpRouter router, String path, String resourceName, String mediaType) {

@@ -25,6 +25,9 @@ final class IntervalCounts {
     /** A shard refuses calls by the frame, without decoding their functions. */
     private static final String REFUSED_FUNCTION = "(not admitted)";
 
+    /** Calls that a node forwarded and had to give up. */
+    private static final String FORWARDED_FUNCTION = "(HTTP, no result)";
+
     private static final String REFUSED_STATUS = "REFUSED";
     private static final Set<String> ERROR_NAMES =
             Arrays.stream(ErrorCode.values()).map(ErrorCode::name).collect(Collectors.toUnmodifiableSet());
@@ -40,6 +43,7 @@ final class IntervalCounts {
         for (NodeStatus report : laterReports.values()) {
             NodeStatus earlierReport = earlierReports.get(report.nodeId());
             if (earlierReport != null) {
+                addHttpErrors(earlierReport, report);
                 for (ShardStatus replica : report.shards()) {
                     earlierReport.findShard(replica.shardId()).ifPresent(earlier -> addReplica(earlier, replica));
                 }
@@ -62,6 +66,19 @@ final class IntervalCounts {
         return new Traffic(rates, latencies.estimateQuantileMs(0.5), latencies.estimateQuantileMs(0.99));
     }
 
+    private void addHttpErrors(NodeStatus earlier, NodeStatus later) {
+        later.httpErrorCounts().forEach((code, total) -> {
+            long count = total - earlier.httpErrorCounts().getOrDefault(code, 0L);
+            if (code.isRetryable() && count > 0) {
+                addFunctionCount(FORWARDED_FUNCTION, code.name(), count);
+            }
+        });
+    }
+
+    private void addFunctionCount(String function, String status, long count) {
+        countsByFunction.computeIfAbsent(function, _ -> new TreeMap<>()).merge(status, count, Long::sum);
+    }
+
     private void addReplica(ShardStatus earlier, ShardStatus later) {
         // Counters restart when a replica reopens.
         if (later.engine().batchCount() < earlier.engine().batchCount()) {
@@ -79,7 +96,7 @@ final class IntervalCounts {
 
     private void addReplies(ShardStatus replica, String function, String status, long count) {
         if (count > 0) {
-            countsByFunction.computeIfAbsent(function, _ -> new TreeMap<>()).merge(status, count, Long::sum);
+            addFunctionCount(function, status, count);
             countsByNodeId.merge(replica.nodeId(), count, Long::sum);
             countsByShardId.merge(replica.shardId(), count, Long::sum);
         }

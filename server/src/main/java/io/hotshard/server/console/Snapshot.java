@@ -1,7 +1,9 @@
 package io.hotshard.server.console;
 
-import io.hotshard.engine.statistics.HotPartition;
+import io.hotshard.server.admin.ClusterStatus.HotPartitionSummary;
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;
+import io.hotshard.server.admin.Health;
+import io.hotshard.server.admin.Verdict;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,18 +21,13 @@ record Snapshot(
         int servingNodeId,
         List<String> otherNodeUrls,
         @Nullable Traffic traffic,
-        List<HotPartition> hotPartitions,
+        Verdict verdict,
+        Maintenance maintenance,
+        List<HotPartitionSummary> hotPartitions,
         List<NodeCell> nodes,
         List<ShardCell> shards,
         List<ShardSummary> worstShards) {
-    static final int VERSION = 1;
-
-    /** In ascending order of severity. */
-    enum Health {
-        HEALTHY,
-        DEGRADED,
-        UNAVAILABLE
-    }
+    static final int VERSION = 2;
 
     enum ReplyKind {
         OK,
@@ -43,6 +40,10 @@ record Snapshot(
             List<ReplyRate> replyRates,
             @Nullable Double p50Ms,
             @Nullable Double p99Ms) {}
+
+    /** Covers the reachable nodes. */
+    record Maintenance(
+            List<Long> applicationVersions, List<Integer> warmingNodeIds, List<Integer> restartUnsafeNodeIds) {}
 
     record ReplyRate(String function, String status, ReplyKind kind, double perSecond) {}
 

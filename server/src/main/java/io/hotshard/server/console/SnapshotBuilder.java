@@ -1,13 +1,14 @@
 package io.hotshard.server.console;
 
-import io.hotshard.client.ClusterFile;
 import io.hotshard.server.admin.ClusterStatus;
 import io.hotshard.server.admin.ClusterStatus.NodeSummary;
 import io.hotshard.server.admin.ClusterStatus.ReplicaSummary;
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;
 import io.hotshard.server.admin.ClusterSurvey;
+import io.hotshard.server.admin.Health;
 import io.hotshard.server.admin.NodeStatus;
-import io.hotshard.server.console.Snapshot.Health;
+import io.hotshard.server.admin.Verdict;
+import io.hotshard.server.console.Snapshot.Maintenance;
 import io.hotshard.server.console.Snapshot.NodeCell;
 import io.hotshard.server.console.Snapshot.ShardCell;
 import java.util.Comparator;
@@ -17,11 +18,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Turns consecutive surveys into snapshots. Not thread-safe. */
 final class SnapshotBuilder {
     static final int MAX_WORST_SHARDS = 8;
-    private static final int MAX_OTHER_NODE_URLS = 3;
+    private static final int MAX_OTHER_NODE_URLS = 12;
+    private static final int MAX_PROBLEMS = 4;
     private static final long MIN_INTERVAL_MS = 1_000;
     /** Limits a large cluster's serving node to 200 status requests a second. */
     private static final long INTERVAL_MS_PER_NODE = 5;
@@ -35,18 +39,17 @@ final class SnapshotBuilder {
             .thenComparingInt(shard -> Long.SIZE - Long.numberOfLeadingZeros(shard.repliesPerSecond()))
             .reversed();
 
-    private final ClusterFile cluster;
     private final int servingNodeId;
+    private int nodeCount;
     private Map<Integer, NodeStatus> baselineReports = Map.of();
     private long baselineTimeNs;
 
-    SnapshotBuilder(ClusterFile cluster, int servingNodeId) {
-        this.cluster = cluster;
+    SnapshotBuilder(int servingNodeId) {
         this.servingNodeId = servingNodeId;
     }
 
     long getIntervalMs() {
-        return Math.max(MIN_INTERVAL_MS, INTERVAL_MS_PER_NODE * cluster.nodes().size());
+        return Math.max(MIN_INTERVAL_MS, INTERVAL_MS_PER_NODE * nodeCount);
     }
 
     /** timeNs (monotonic) and timeMs (since the epoch) are both the time at which survey started. */
@@ -60,6 +63,7 @@ final class SnapshotBuilder {
         baselineTimeNs = timeNs;
 
         ClusterStatus status = survey.status();
+        nodeCount = status.nodes().size();
         List<ShardCell> shards = status.shards().stream()
                 .map(shard -> createShardCell(shard, counts))
                 .toList();
@@ -68,8 +72,10 @@ final class SnapshotBuilder {
                 timeMs,
                 getIntervalMs(),
                 servingNodeId,
-                selectOtherNodeUrls(survey),
+                selectOtherNodeUrls(status),
                 hasBaseline ? counts.createTraffic() : null,
+                abridgeVerdict(status.verdict()),
+                summarizeMaintenance(status),
                 status.hotPartitions(),
                 createNodeCells(status, counts),
                 shards,
@@ -80,20 +86,54 @@ final class SnapshotBuilder {
                         .toList());
     }
 
-    private List<String> selectOtherNodeUrls(ClusterSurvey survey) {
-        return cluster.nodes().stream()
-                .filter(node ->
-                        node.id() != servingNodeId && survey.reportsByNodeId().containsKey(node.id()))
-                .limit(MAX_OTHER_NODE_URLS)
-                .map(ClusterFile.Node::httpUrl)
+    /** Spreads them over the cluster, since nodes with adjacent IDs often fail together. */
+    private List<String> selectOtherNodeUrls(ClusterStatus status) {
+        List<String> urls = status.nodes().stream()
+                .filter(node -> node.reachable() && node.nodeId() != servingNodeId)
+                .map(NodeSummary::httpUrl)
+                .toList();
+        int count = Math.min(urls.size(), MAX_OTHER_NODE_URLS);
+        return IntStream.range(0, count)
+                .mapToObj(index -> urls.get(index * urls.size() / count))
                 .toList();
     }
 
+    private static Maintenance summarizeMaintenance(ClusterStatus status) {
+        List<NodeSummary> nodes =
+                status.nodes().stream().filter(NodeSummary::reachable).toList();
+        return new Maintenance(
+                nodes.stream()
+                        .map(NodeSummary::applicationVersion)
+                        .distinct()
+                        .sorted()
+                        .toList(),
+                nodes.stream()
+                        .filter(NodeSummary::warmingUp)
+                        .map(NodeSummary::nodeId)
+                        .toList(),
+                nodes.stream()
+                        .filter(node -> !node.restartSafe())
+                        .map(NodeSummary::nodeId)
+                        .toList());
+    }
+
+    private static Verdict abridgeVerdict(Verdict verdict) {
+        int omittedCount = verdict.problems().size() - MAX_PROBLEMS;
+        if (omittedCount <= 1) {
+            return verdict;
+        }
+        Stream<String> remark = Stream.of("'hotshard status' lists " + omittedCount + " more problems");
+        return new Verdict(
+                verdict.health(),
+                verdict.summary(),
+                Stream.concat(verdict.problems().stream().limit(MAX_PROBLEMS), remark)
+                        .toList());
+    }
+
     private static ShardCell createShardCell(ShardSummary shard, IntervalCounts counts) {
-        Health healthWithLeader = shard.problem() == null ? Health.HEALTHY : Health.DEGRADED;
         return new ShardCell(
                 shard.shardId(),
-                shard.leaderNodeId() == null ? Health.UNAVAILABLE : healthWithLeader,
+                shard.health(),
                 shard.leaderNodeId(),
                 counts.getShardRate(shard.shardId()),
                 shard.queuedCallCount(),

@@ -24,15 +24,20 @@ public final class FunctionRoutes {
 
     private final Supplier<FrontEndCatalogs> catalogSupplier;
     private final FunctionCaller caller;
+    private final HttpCallMonitor monitor;
 
     /** Both suppliers are called for each request, on the connection's event loop. */
-    public FunctionRoutes(Supplier<FrontEndCatalogs> catalogSupplier, Supplier<HotshardClient> clientSupplier) {
-        this(catalogSupplier, (call, requestId) -> clientSupplier.get().forwardCall(call, requestId));
+    public FunctionRoutes(
+            Supplier<FrontEndCatalogs> catalogSupplier,
+            Supplier<HotshardClient> clientSupplier,
+            HttpCallMonitor monitor) {
+        this(catalogSupplier, (call, requestId) -> clientSupplier.get().forwardCall(call, requestId), monitor);
     }
 
-    FunctionRoutes(Supplier<FrontEndCatalogs> catalogSupplier, FunctionCaller caller) {
+    FunctionRoutes(Supplier<FrontEndCatalogs> catalogSupplier, FunctionCaller caller, HttpCallMonitor monitor) {
         this.catalogSupplier = catalogSupplier;
         this.caller = caller;
+        this.monitor = monitor;
     }
 
     public void addTo(HttpRouter router) {
@@ -48,7 +53,11 @@ public final class FunctionRoutes {
     private CompletionStage<ApiResponse> serveCall(ApiRequest request) {
         FrontEndCatalogs catalogs = catalogSupplier.get();
         JsonCall call = new JsonCall(request);
-        return fetchResult(call, catalogs)
+        long startNs = System.nanoTime();
+        return CompletableFuture.completedFuture(call)
+                .thenCompose(_ -> fetchResult(call, catalogs))
+                .whenComplete(
+                        (_, failure) -> monitor.recordCall(call, startNs, failure == null ? null : failure.getCause()))
                 .thenApply(result -> new ApiResponse(
                         HttpResponseStatus.OK,
                         ApiResponse.JSON_CONTENT_TYPE,

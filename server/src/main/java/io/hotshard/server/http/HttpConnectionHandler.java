@@ -48,13 +48,15 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     }
 
     private final HttpRouter router;
+    private final HttpAdmission admission;
     private final Queue<Object> waitingMessages = new ArrayDeque<>();
     private State state = State.IDLE;
     private long idleDeadlineNs;
     private @Nullable Future<?> idleTimer;
 
-    HttpConnectionHandler(HttpRouter router) {
+    HttpConnectionHandler(HttpRouter router, HttpAdmission admission) {
         this.router = router;
+        this.admission = admission;
     }
 
     @Override
@@ -110,7 +112,8 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     }
 
     private void serveRequest(ChannelHandlerContext context, FullHttpRequest request) {
-        Throwable failure = request.decoderResult().cause();
+        Throwable refusal = admission.startRequest(context.channel(), request.uri());
+        Throwable failure = refusal != null ? refusal : request.decoderResult().cause();
         boolean keepAlive = failure == null && HttpUtil.isKeepAlive(request);
         boolean omitBody = request.method().equals(HttpMethod.HEAD);
         HttpVersion requestVersion = request.protocolVersion();
@@ -119,11 +122,13 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
                 : CompletableFuture.completedFuture(ErrorResponses.createDecoderRefusal(failure));
         source.thenApply(response -> encodeResponse(response, requestVersion, keepAlive))
                 .thenAcceptAsync(
-                        response ->
-                                writeResponse(context, omitBody ? response.replace(Unpooled.EMPTY_BUFFER) : response),
+                        response -> writeResponse(
+                                        context, omitBody ? response.replace(Unpooled.EMPTY_BUFFER) : response)
+                                .addListener(_ -> admission.finishRequest()),
                         context.executor())
                 .exceptionally(cause -> {
                     LOGGER.error("cannot send an HTTP response", cause);
+                    admission.finishRequest();
                     context.close();
                     return null;
                 });
@@ -143,12 +148,12 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
         return response;
     }
 
-    private void writeResponse(ChannelHandlerContext context, FullHttpResponse response) {
+    private ChannelFuture writeResponse(ChannelHandlerContext context, FullHttpResponse response) {
         state = State.WRITING;
         idleDeadlineNs = context.executor().ticker().nanoTime() + HttpPipeline.IDLE_TIMEOUT.toNanos();
         boolean keepAlive = HttpUtil.isKeepAlive(response);
         ChannelFuture write = context.writeAndFlush(response);
-        write.addListener(_ -> {
+        return write.addListener(_ -> {
             if (keepAlive && write.isSuccess()) {
                 serveNextMessage(context);
             } else {

@@ -21,7 +21,8 @@ public final class HttpPipeline {
     private HttpPipeline() {}
 
     /** Appends the HTTP handlers to the pipeline of a new connection. */
-    public static void installHandlers(ChannelPipeline pipeline, HttpRouter router) {
+    public static void installHandlers(ChannelPipeline pipeline, HttpRouter router, HttpAdmission admission) {
+        admission.addChannel(pipeline.channel());
         // HttpServerCodec would fail a connection with a long pipeline, where backpressure is enough.
         pipeline.addLast(
                 new HttpConnectionHandler.ReadGate(),
@@ -31,6 +32,6 @@ public final class HttpPipeline {
                 new BodyLimiter(router),
                 new RequestAggregator(AdminPaths.BACKUP, MAX_RESTORE_BODY_BYTES),
                 new RequestAggregator("", MAX_BODY_BYTES),
-                new HttpConnectionHandler(router));
+                new HttpConnectionHandler(router, admission));
     }
 }

@@ -5,14 +5,26 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.FunctionMonitor.Phase;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
+import io.hotshard.api.PartitionKind;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.client.core.EncodedCall;
 import io.hotshard.protocol.json.RecordJson;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A call as it arrives over HTTP. Each version of the application can encode it differently, or refuse it. */
-record JsonCall(ApiRequest request) {
+final class JsonCall {
+    private final ApiRequest request;
+    // For the log: what has been parsed so far.
+    private @Nullable RequestId requestId;
+    private @Nullable PartitionKind homeKind;
+    private long partitionHash;
+
+    JsonCall(ApiRequest request) {
+        this.request = request;
+    }
+
     String getFunctionName() {
         return request.pathSuffix();
     }
@@ -52,10 +64,21 @@ record JsonCall(ApiRequest request) {
         // The header's specification quotes the value, while most clients do not.
         String value = values.getFirst();
         boolean quoted = value.length() > 1 && value.startsWith("\"") && value.endsWith("\"");
-        return RequestId.parse(quoted ? value.substring(1, value.length() - 1) : value);
+        requestId = RequestId.parse(quoted ? value.substring(1, value.length() - 1) : value);
+        return requestId;
+    }
+
+    @Override
+    public String toString() {
+        return "requestId=" + (requestId == null ? "none" : requestId) + " function=" + getFunctionName()
+                + " partition=" + (homeKind == null ? "unknown" : homeKind.formatPartition(partitionHash));
     }
 
     private <A extends Record> EncodedCall encodeArguments(TransactionFunction<A, ?> function) {
-        return EncodedCall.encodeCall(function, RecordJson.parseRecord(function.getArgumentType(), request.body()));
+        EncodedCall call =
+                EncodedCall.encodeCall(function, RecordJson.parseRecord(function.getArgumentType(), request.body()));
+        homeKind = function.getHomeKind();
+        partitionHash = call.getPartitionHash();
+        return call;
     }
 }

@@ -9,16 +9,27 @@ import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.RecordSchema;
 import io.hotshard.api.codec.ValueType;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 
 /** Describes a catalog's public functions in OpenAPI 3.1. */
 final class OpenApiDocument {
     private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
+    /** A record's schema depends on its role: arguments allow no other property, and a result has a status. */
+    private record RecordUse(Class<?> recordType, String role) {}
+
+    private final Map<String, RecordUse> usesByTitle = new HashMap<>();
+
     private OpenApiDocument() {}
 
     static ObjectNode describeCatalog(Catalog catalog) {
+        return new OpenApiDocument().createDocument(catalog);
+    }
+
+    private ObjectNode createDocument(Catalog catalog) {
         ObjectNode document = NODES.objectNode().put("openapi", "3.1.0");
         document.putObject("info").put("title", "Hotshard functions").put("version", "1");
         document.putArray("security").addObject().putArray("token");
@@ -39,7 +50,7 @@ final class OpenApiDocument {
         return document;
     }
 
-    private static ObjectNode describeFunction(TransactionFunction<?, ?> function) {
+    private ObjectNode describeFunction(TransactionFunction<?, ?> function) {
         ObjectNode operation = NODES.objectNode().put("operationId", function.getName());
         if (!function.isReadOnly()) {
             operation
@@ -51,7 +62,8 @@ final class OpenApiDocument {
                     .put("description", "A UUIDv7. A retry with the same value returns the original result.")
                     .set("schema", createSchema("string").put("format", "uuid"));
         }
-        ObjectNode arguments = describeRecord(function.getArgumentType()).put("additionalProperties", false);
+        ObjectNode arguments =
+                describeRecord(function.getArgumentType(), "Arguments").put("additionalProperties", false);
         operation.set("requestBody", describeBody("The arguments.", arguments).put("required", true));
         ObjectNode responses = operation.putObject("responses");
         responses.set("200", describeBody("A value or a business rejection.", describeResult(function)));
@@ -59,9 +71,9 @@ final class OpenApiDocument {
         return operation;
     }
 
-    private static ObjectNode describeResult(TransactionFunction<?, ?> function) {
-        ObjectNode value =
-                addRequiredProperty(describeRecord(function.getValueType()), "status", describeEnum(List.of("OK")));
+    private ObjectNode describeResult(TransactionFunction<?, ?> function) {
+        ObjectNode value = addRequiredProperty(
+                describeRecord(function.getValueType(), "Result"), "status", describeEnum(List.of("OK")));
         if (function.getRejections().isEmpty()) {
             return value;
         }
@@ -72,12 +84,13 @@ final class OpenApiDocument {
         return result;
     }
 
-    private static ObjectNode describeErrorResponse() {
+    private ObjectNode describeErrorResponse() {
         String statuses = Arrays.stream(ErrorCode.values())
                 .map(code -> code + " (" + ErrorResponses.getStatus(code).code() + ")")
                 .collect(Collectors.joining(", "));
         return describeBody(
-                "The call has no result: " + statuses + ".", describeRecord(ErrorResponses.ErrorBody.class));
+                "The call has no result: " + statuses + ".",
+                describeRecord(ErrorResponses.ErrorBody.class, "Response"));
     }
 
     private static ObjectNode describeBody(String description, ObjectNode schema) {
@@ -86,8 +99,8 @@ final class OpenApiDocument {
         return body;
     }
 
-    private static ObjectNode describeRecord(Class<?> recordType) {
-        ObjectNode schema = createSchema("object").put("title", recordType.getSimpleName());
+    private ObjectNode describeRecord(Class<?> recordType, String role) {
+        ObjectNode schema = createSchema("object").put("title", assignTitle(new RecordUse(recordType, role)));
         for (RecordSchema.Component component :
                 RecordSchema.getSchema(recordType).components()) {
             ObjectNode property = component.opaqueId() ? createSchema("string") : describeType(component.type());
@@ -100,7 +113,17 @@ final class OpenApiDocument {
         return schema;
     }
 
-    private static ObjectNode describeType(ValueType type) {
+    /** Generators name a class after each title, so different schemas need different titles. */
+    private String assignTitle(RecordUse use) {
+        String name = use.recordType().getSimpleName();
+        String title = name;
+        for (int number = 1; !usesByTitle.computeIfAbsent(title, _ -> use).equals(use); number++) {
+            title = name + use.role() + (number == 1 ? "" : number);
+        }
+        return title;
+    }
+
+    private ObjectNode describeType(ValueType type) {
         return switch (type.kind()) {
             case BOOLEAN -> createSchema("boolean");
             case INT -> describeInteger(Integer.SIZE);
@@ -112,12 +135,12 @@ final class OpenApiDocument {
             case LONG_ARRAY -> describeArray(describeInteger(Long.SIZE));
             case ENUM -> describeEnum(List.of(type.javaType().getEnumConstants()));
             case LIST -> describeArray(describeElement(type.requireElementType()));
-            case RECORD -> describeRecord(type.javaType());
+            case RECORD -> describeRecord(type.javaType(), "Value");
         };
     }
 
     /** An absent component is omitted, but an absent list element is null. */
-    private static ObjectNode describeElement(ValueType type) {
+    private ObjectNode describeElement(ValueType type) {
         if (!type.optional()) {
             return describeType(type);
         }

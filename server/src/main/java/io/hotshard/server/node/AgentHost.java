@@ -15,6 +15,7 @@ import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.tree.ControlMessage.HotPartitions;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.Setting;
 import io.hotshard.storage.disk.Disk;
@@ -22,6 +23,7 @@ import io.hotshard.storage.disk.FileSystem;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -60,6 +62,7 @@ final class AgentHost implements NodeHost {
     private final Map<String, SettingListener> listenersBySettingName = new HashMap<>();
     private final Map<String, Consumer<SettingListener>> undeliveredSettings = new HashMap<>();
     private volatile ClusterState state;
+    private volatile List<HotPartitions> hotPartitions = List.of();
 
     /** Reads the agent's files. Nothing runs before {@link #startAgent}. */
     AgentHost(
@@ -114,6 +117,10 @@ final class AgentHost implements NodeHost {
 
     ClusterState getState() {
         return state;
+    }
+
+    List<HotPartitions> getHotPartitions() {
+        return hotPartitions;
     }
 
     void startAgent() {
@@ -246,6 +253,7 @@ final class AgentHost implements NodeHost {
     }
 
     private long pollAgent() {
+        hotPartitions = agent.getHotPartitions();
         return agent.poll();
     }
 

@@ -8,19 +8,16 @@ import io.hotshard.protocol.NodeIdentity;
 import io.hotshard.server.config.Credentials;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.Setting;
+import io.hotshard.server.net.ConnectionLimit;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.SocketChannel;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Decides from its HELLO whether an accepted connection is a client's or a peer's. The client limit applies only
- * after that, and silent connections displace each other, so neither can lock a peer out. Thread-safe.
+ * Decides from its HELLO whether an accepted connection is a client's or a peer's. Thread-safe.
  */
 final class Authenticator {
-    private static final int MIN_PENDING_LIMIT = 1024;
 
     private final NodeIdentity identity;
     private final Credentials credentials;
@@ -29,8 +26,6 @@ final class Authenticator {
     private final FrameRouter router;
     private final PeerLinks peers;
     private final ConnectionLimit clientLimit;
-    /** The connections that have not authenticated, oldest first. Guarded by this. */
-    private final SequencedSet<Connection> pendingConnections = new LinkedHashSet<>();
 
     Authenticator(NodeConfig config, FrameRouter router, PeerLinks peers) {
         this.identity = config.getIdentity();
@@ -43,25 +38,14 @@ final class Authenticator {
     }
 
     int getClientCount() {
-        return clientLimit.getOpenCount();
+        return clientLimit.getClientCount();
     }
 
     void acceptChannel(SocketChannel channel, NodeLoop loop) {
         Connection connection = new Connection(channel, loop);
         Sockets.installFrameCodec(channel);
         channel.pipeline().addLast(new HelloHandler(connection));
-        addPendingConnection(connection);
-    }
-
-    private synchronized void addPendingConnection(Connection connection) {
-        pendingConnections.add(connection);
-        if (pendingConnections.size() > Math.max(MIN_PENDING_LIMIT, clientLimit.getMaxCount())) {
-            pendingConnections.removeFirst().closeNow();
-        }
-    }
-
-    private synchronized void removePendingConnection(Connection connection) {
-        pendingConnections.remove(connection);
+        clientLimit.addPendingChannel(channel);
     }
 
     private final class HelloHandler extends FrameHandler {
@@ -96,7 +80,7 @@ final class Authenticator {
         @Override
         public void handlerRemoved(ChannelHandlerContext context) {
             timeoutTimer.cancel(false);
-            removePendingConnection(connection);
+            clientLimit.removePendingChannel(connection.getChannel());
         }
 
         private void admitClient(String token) {
@@ -104,9 +88,8 @@ final class Authenticator {
             boolean administrator = credentials.isAdminToken(token);
             if (!administrator && !credentials.isApplicationToken(token)) {
                 connection.closeWithError(ErrorCode.UNAUTHENTICATED, "the token is not one of this cluster");
-            } else if (!clientLimit.admitChannel(channel)) {
-                connection.closeWithError(
-                        ErrorCode.OVERLOADED, "the node has maxClientConnections=" + clientLimit.getMaxCount());
+            } else if (!clientLimit.admitClient(channel)) {
+                connection.closeWithError(ErrorCode.OVERLOADED, clientLimit.describeRefusal());
             } else {
                 Sockets.configureClientConnection(channel);
                 connection.setAdministrator(administrator);

@@ -131,8 +131,20 @@ public final class DataDirectory implements AutoCloseable {
             ConfigFiles.syncPath(path.resolve(".."));
         }
         if (Files.exists(firstStartMarker)) {
+            retireMarker(firstStartMarker);
+        }
+    }
+
+    /** A marker in a read-only directory stays, and is then like one that is deployed again. */
+    private static void retireMarker(Path firstStartMarker) throws IOException {
+        Path configDirectory = firstStartMarker.resolveSibling(".");
+        if (Files.isWritable(configDirectory)) {
             Files.move(firstStartMarker, getUsedMarker(firstStartMarker), StandardCopyOption.ATOMIC_MOVE);
-            ConfigFiles.syncPath(firstStartMarker.resolveSibling("."));
+            ConfigFiles.syncPath(configDirectory);
+        } else {
+            LOGGER.warn(
+                    "{} is read-only; remove it once the cluster serves, so that an empty data directory means a lost disk",
+                    firstStartMarker);
         }
     }
 

@@ -1,6 +1,7 @@
 package io.hotshard.server.node;
 
 import io.hotshard.api.ErrorCode;
+import io.hotshard.client.net.ConnectionFailures;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
@@ -38,7 +39,7 @@ final class DialHandler extends FrameHandler {
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         connection.closeForException(cause);
-        failHandshake(describeRootCause(cause));
+        failHandshake(ConnectionFailures.describeFailure(cause));
     }
 
     @Override

@@ -29,12 +29,6 @@ abstract class FrameHandler extends ChannelInboundHandlerAdapter {
         connection.closeForException(cause);
     }
 
-    /** A TLS failure gives its reason, such as a certificate that is not valid yet, only in the root cause. */
-    static String describeRootCause(Throwable failure) {
-        Throwable cause = failure.getCause();
-        return cause == null ? failure.toString() : describeRootCause(cause);
-    }
-
     static MalformedDataException createTypeError(FrameType type, String expectation) {
         return new MalformedDataException("type=" + type + " is not " + expectation);
     }

@@ -5,6 +5,7 @@ import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.PartitionKind;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.client.core.ClientOptions;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.controller.Command;
@@ -16,9 +17,14 @@ import io.hotshard.server.admin.NodeStatus.ClosedShard;
 import io.hotshard.server.application.ExecutionGuard;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.Setting;
-import io.netty.channel.ChannelPipeline;
+import io.hotshard.server.http.HttpAdmission;
+import io.hotshard.server.http.HttpCallMonitor;
+import io.hotshard.server.http.HttpPipeline;
+import io.hotshard.server.http.HttpRouter;
+import io.hotshard.server.net.ConnectionLimit;
 import io.netty.channel.EventLoop;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +42,9 @@ public final class Node implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
 
     private static final long DRAIN_POLL_INTERVAL_NS = TimeUnit.MILLISECONDS.toNanos(5);
+    /** A forwarded call ends within the client's timeout, and its response must then reach the socket. */
+    private static final Duration HTTP_DRAIN_TIMEOUT =
+            ClientOptions.DEFAULT.timeout().plusSeconds(1);
 
     private final NodeConfig config;
     private final AgentHost agent;
@@ -44,6 +53,8 @@ public final class Node implements AutoCloseable {
     private final PeerLinks peers;
     private final Authenticator authenticator;
     private final Listeners listeners;
+    private final HttpAdmission httpAdmission;
+    private final HttpCallMonitor httpCallMonitor = new HttpCallMonitor();
     private final BooleanSupplier warmingUp;
     private volatile Catalog catalog;
     private volatile boolean draining;
@@ -69,6 +80,8 @@ public final class Node implements AutoCloseable {
         this.router = agent.getRouter();
         this.peers = agent.getPeers();
         this.authenticator = new Authenticator(config, router, peers);
+        this.httpAdmission =
+                new HttpAdmission(new ConnectionLimit(config.getIntSetting(Setting.MAX_CLIENT_CONNECTIONS)));
         this.listeners = new Listeners(config.findBindHost(), tls, loops);
     }
 
@@ -102,16 +115,14 @@ public final class Node implements AutoCloseable {
         return peers.getProcess().getFatalError();
     }
 
-    /** Listens on the HTTP port. installer adds the handlers of each connection. */
-    public void bindHttpPort(Consumer<ChannelPipeline> installer) {
-        ConnectionLimit limit = new ConnectionLimit(config.getIntSetting(Setting.MAX_CLIENT_CONNECTIONS));
-        listeners.bindPort(config.getAddress().httpPort(), (channel, _) -> {
-            if (limit.admitChannel(channel)) {
-                installer.accept(channel.pipeline());
-            } else {
-                var _ = channel.close();
-            }
-        });
+    public void bindHttpPort(HttpRouter httpRouter) {
+        listeners.bindPort(
+                config.getAddress().httpPort(),
+                (channel, _) -> HttpPipeline.installHandlers(channel.pipeline(), httpRouter, httpAdmission));
+    }
+
+    public HttpCallMonitor getHttpCallMonitor() {
+        return httpCallMonitor;
     }
 
     /** Returns the loops that serve the connections of clients, HTTP included. */
@@ -181,17 +192,25 @@ public final class Node implements AutoCloseable {
         });
     }
 
-    /** Hands over all leaderships, and waits for that for at most drainTimeoutMs. */
-    public void drainReplicas() {
+    /** Hands over all leaderships within drainTimeoutMs. Then refuses new HTTP calls, and answers the others. */
+    public void drainNode() {
         draining = true;
         for (ReplicaHost replica : router.getReplicas()) {
             agent.submitToReplica(replica.getShardId(), ShardReplica::startDraining);
         }
-        long deadlineNs =
-                System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(config.getSetting(Setting.DRAIN_TIMEOUT_MS));
-        while (collectStatus().join().shards().stream().anyMatch(Node::isHandoverPossible)) {
+        waitWhile(
+                "leading",
+                () -> collectStatus().join().shards().stream().anyMatch(Node::isHandoverPossible),
+                Duration.ofMillis(config.getSetting(Setting.DRAIN_TIMEOUT_MS)));
+        httpAdmission.stopAdmitting();
+        waitWhile("serving HTTP requests", httpAdmission::hasActiveRequests, HTTP_DRAIN_TIMEOUT);
+    }
+
+    private static void waitWhile(String activity, BooleanSupplier isActive, Duration timeout) {
+        long deadlineNs = System.nanoTime() + timeout.toNanos();
+        while (isActive.getAsBoolean()) {
             if (System.nanoTime() - deadlineNs > 0) {
-                LOGGER.warn("Stopping while still leading, after drainTimeoutMs");
+                LOGGER.warn("Stopping while still {}, after timeoutMs={}", activity, timeout.toMillis());
                 return;
             }
             LockSupport.parkNanos(DRAIN_POLL_INTERVAL_NS);
@@ -233,13 +252,16 @@ public final class Node implements AutoCloseable {
         return new NodeStatus(
                 config.nodeId(),
                 state.getVersion(),
+                catalog.getVersion(),
                 warmingUp.getAsBoolean(),
                 authenticator.getClientCount(),
                 peers.getRelay().getRelayNodeIds(),
                 partitionKinds,
                 shards,
                 closedShards,
-                ExecutionGuard.describeQuarantines(catalog));
+                ExecutionGuard.describeQuarantines(catalog),
+                agent.getHotPartitions(),
+                httpCallMonitor.getCounts());
     }
 
     /** Only a leader has followers. */

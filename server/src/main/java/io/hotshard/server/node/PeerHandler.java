@@ -1,5 +1,6 @@
 package io.hotshard.server.node;
 
+import io.hotshard.client.net.ConnectionFailures;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
@@ -42,7 +43,7 @@ final class PeerHandler extends FrameHandler {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        closeReason = describeRootCause(cause);
+        closeReason = ConnectionFailures.describeFailure(cause);
         // A peer's failure must be known at once, so the connection does not linger.
         connection.closeForException(cause);
         connection.closeNow();

@@ -7,7 +7,7 @@ import { createElement, getElement } from "./dom.js";
 import { findEvents } from "./events.js";
 import { renderHealth, renderSnapshot } from "./views.js";
 
-const SNAPSHOT_VERSION = 1;
+const SNAPSHOT_VERSION = 2;
 const TOKEN_KEY = "token";
 const DEFAULT_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 8000;

@@ -1,6 +1,6 @@
 // The JSON form of Snapshot.java, for the type check of the scripts. This file is not served.
 
-export type Health = "HEALTHY" | "DEGRADED" | "UNAVAILABLE";
+export type Health = "HEALTHY" | "WARNING" | "DEGRADED" | "UNAVAILABLE";
 
 export interface ReplyRate {
   function: string;
@@ -48,6 +48,20 @@ export interface ShardSummary {
   problem: string | null;
 }
 
+export interface HotPartition {
+  partition: string;
+  callsPerSecond: number;
+  shardId: number;
+  leaderNodeId: number | null;
+  replies: {
+    okPerSecond: number;
+    rejectionsPerSecond: number;
+    errorsPerSecond: number;
+    p50Ms: number | null;
+    p99Ms: number | null;
+  } | null;
+}
+
 export interface Snapshot {
   version: number;
   timeMs: number;
@@ -55,7 +69,9 @@ export interface Snapshot {
   servingNodeId: number;
   otherNodeUrls: string[];
   traffic: Traffic | null;
-  hotPartitions: { partition: string; callsPerSecond: number }[];
+  verdict: { health: Health; summary: string; problems: string[] };
+  maintenance: { applicationVersions: number[]; warmingNodeIds: number[]; restartUnsafeNodeIds: number[] };
+  hotPartitions: HotPartition[];
   nodes: NodeCell[];
   shards: ShardCell[];
   worstShards: ShardSummary[];

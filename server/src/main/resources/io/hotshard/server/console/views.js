@@ -1,10 +1,11 @@
 // Renders one snapshot into the tiles, tables and grids.
 
 /** @import { ClusterEvent } from "./events.js" */
-/** @import { Health, ReplicaSummary, ReplyRate, ShardCell, ShardSummary, Snapshot } from "./snapshot.js" */
+/** @import { Health, HotPartition, ReplicaSummary, ReplyRate, ShardCell, ShardSummary, Snapshot } from "./snapshot.js" */
 /** @typedef {{name: string, health: Health, repliesPerSecond: number, detail: string, address?: string}} Cell */
 import { createElement, formatCompact, formatCount, formatQuantity, formatTime, getElement, sumBy } from "./dom.js";
 
+const MAX_HOT_PARTITIONS = 5;
 const MAX_LARGE_CELLS = 12;
 const MAX_MEDIUM_CELLS = 150;
 const NO_VALUE = "–";
@@ -15,6 +16,7 @@ export function renderSnapshot(snapshot, events) {
   renderTiles(snapshot);
   renderFunctions(snapshot);
   renderHotPartitions(snapshot);
+  renderMaintenance(snapshot);
   renderEvents(events);
   renderWorstShards(snapshot);
   renderGrid(
@@ -46,17 +48,13 @@ function countCells(cells, health) {
 }
 
 /** @param {Snapshot} snapshot */
-function renderHeader({ shards, servingNodeId, timeMs }) {
-  const [unavailableCount, degradedCount] = [countCells(shards, "UNAVAILABLE"), countCells(shards, "DEGRADED")];
-  if (shards.length === 0) {
-    renderHealth("unavailable", "No node gave its status");
-  } else if (unavailableCount > 0) {
-    renderHealth("unavailable", `${formatQuantity(unavailableCount, "shard")} unavailable`);
-  } else if (degradedCount > 0) {
-    renderHealth("degraded", `${formatQuantity(degradedCount, "shard")} degraded`);
-  } else {
-    renderHealth("healthy", "Healthy");
-  }
+function renderHeader({ verdict, servingNodeId, timeMs }) {
+  const className = verdict.health.toLowerCase();
+  renderHealth(className, verdict.summary.charAt(0).toUpperCase() + verdict.summary.slice(1));
+  Object.assign(getElement("problems"), {
+    className: `panel span-12 ${className}`,
+    hidden: verdict.problems.length === 0,
+  }).replaceChildren(...verdict.problems.map((problem) => createElement("li", "", problem)));
   getElement("source").textContent = `Served by node ${servingNodeId} · updated ${formatTime(timeMs)}`;
 }
 
@@ -85,16 +83,18 @@ function renderTiles({ traffic, nodes, shards }) {
   /** @param {(rate: ReplyRate) => boolean} condition */
   const formatRate = (condition) =>
     traffic ? formatCount(sumBy(traffic.replyRates.filter(condition), (rate) => rate.perSecond)) : NO_VALUE;
-  /** @param {number | null | undefined} latencyMs */
-  const formatLatency = (latencyMs) =>
-    typeof latencyMs === "number" ? `${Number(latencyMs.toPrecision(2)).toLocaleString("en-US")} ms` : NO_VALUE;
   /** @param {(shard: ShardCell) => number} getValue */
   const formatMax = (getValue) => formatCount(Math.max(0, ...shards.map(getValue)));
+  // Java clients hold the calls of a shard without a leader, so no node can count their failures.
+  const errors =
+    countCells(shards, "UNAVAILABLE") > 0
+      ? "calls to unavailable shards fail"
+      : `${formatRate((rate) => rate.kind === "ERROR")} errors`;
   getElement("tiles").replaceChildren(
     createTile(
       "Results per second",
       formatRate(() => true),
-      `${formatRate((rate) => rate.kind === "OK")} OK · ${formatRate((rate) => rate.kind === "ERROR")} errors`,
+      `${formatRate((rate) => rate.kind === "OK")} OK · ${errors}`,
     ),
     createTile("Server latency, p99", formatLatency(traffic?.p99Ms), `p50 ${formatLatency(traffic?.p50Ms)}`),
     createTile(
@@ -146,16 +146,51 @@ function renderFunctions({ traffic }) {
 }
 
 /** @param {Snapshot} snapshot */
-function renderHotPartitions({ hotPartitions }) {
-  const maxRate = hotPartitions[0]?.callsPerSecond ?? 1;
-  const rows = hotPartitions.map(({ partition, callsPerSecond }) =>
-    createRow(
-      partition,
-      callsPerSecond,
-      createElement("div", "bar", createBarSegment("heat", callsPerSecond / maxRate)),
-    ),
+function renderHotPartitions({ hotPartitions, shards }) {
+  const rows = hotPartitions.slice(0, MAX_HOT_PARTITIONS).map(createHotPartitionRow);
+  renderRows(
+    "hot-partitions",
+    rows,
+    countCells(shards, "UNAVAILABLE") > 0
+      ? "None is known, but unavailable shards report no calls"
+      : "No partition is hot",
   );
-  renderRows("hot-partitions", rows, "No partition is hot");
+}
+
+/** @param {HotPartition} hotPartition */
+function createHotPartitionRow({ partition, callsPerSecond, shardId, leaderNodeId, replies }) {
+  if (replies === null || leaderNodeId === null) {
+    const text = `shard ${shardId} has no leader: all calls wait or fail (last rate ${formatCount(callsPerSecond)}/s)`;
+    return createRow(partition, createElement("span", "dot unavailable", text), null, null, null, null, null);
+  }
+  const { okPerSecond, rejectionsPerSecond, errorsPerSecond, p50Ms, p99Ms } = replies;
+  const row = createRow(
+    partition,
+    `shard ${shardId} on node ${leaderNodeId}`,
+    okPerSecond,
+    rejectionsPerSecond,
+    errorsPerSecond,
+  );
+  row.append(...[p50Ms, p99Ms].map((latencyMs) => createElement("td", "number", formatLatency(latencyMs))));
+  return row;
+}
+
+/** @param {Snapshot} snapshot */
+function renderMaintenance({ maintenance }) {
+  /** @param {number[]} nodeIds */
+  const formatNodes = (nodeIds) =>
+    nodeIds.length > MAX_LARGE_CELLS ? formatQuantity(nodeIds.length, "node") : nodeIds.join(", ") || "none";
+  const facts = {
+    "Application version": maintenance.applicationVersions.join(" and "),
+    "Nodes warming up": formatNodes(maintenance.warmingNodeIds),
+    "Nodes unsafe to restart": formatNodes(maintenance.restartUnsafeNodeIds),
+  };
+  getElement("maintenance").replaceChildren(
+    ...Object.entries(facts).flatMap(([name, value]) => [
+      createElement("dt", "note", name),
+      createElement("dd", "", value),
+    ]),
+  );
 }
 
 /** @param {ClusterEvent[]} events */
@@ -237,6 +272,11 @@ function renderGrid(id, cells) {
       );
     }
   });
+}
+
+/** @param {number | null | undefined} latencyMs */
+function formatLatency(latencyMs) {
+  return typeof latencyMs === "number" ? `${Number(latencyMs.toPrecision(2)).toLocaleString("en-US")} ms` : NO_VALUE;
 }
 
 /** @type {(className: string, fraction: number) => HTMLElement} */

@@ -44,7 +44,9 @@ final class CommandLineTest {
 
     @Test
     void localClusterKeepsResultsOverKillAndRestart() throws IOException {
-        runToSuccess("local start --directory DIR --set warmUpMs=0 --base-port " + LoopbackPorts.findFreeBasePort(3));
+        int basePort = LoopbackPorts.findFreeBasePort(3);
+        String output = runToSuccess("local start --directory DIR --set warmUpMs=0 --base-port " + basePort);
+        assertTrue(output.contains("Console: http://127.0.0.1:" + (basePort + 1) + "/console"), output);
         try (LocalCluster cluster = LocalCluster.openCluster(directory)) {
             String deposit = "call depositFunds {\"fanId\":7,\"amountCents\":5} --cluster FILE --request-id "
                     + RequestId.generate();
@@ -231,6 +233,28 @@ final class CommandLineTest {
             for (int shardId = 0; shardId < 3; shardId++) {
                 runToSuccess("recover --cluster FILE --accept-data-loss --shard " + shardId);
             }
+            assertEquals(TestCluster.getFundedBalances(), cluster.readBalances());
+        }
+    }
+
+    @Test
+    void oneRecoverResumesAllShardsAfterPowerLossWithOneMachineGone() throws IOException {
+        try (TestCluster cluster =
+                new TestCluster(directory, 4, 3, Transport.LOOPBACK, Map.of(), null).startAllNodes()) {
+            cluster.fundWallets();
+            assertFailure("recover --cluster FILE --accept-data-loss", "no shard needs a recovery");
+            assertFailure(
+                    "status --cluster " + directory.resolve("client.json"),
+                    "is running, but this command needs adminToken");
+            cluster.close();
+            for (int nodeId = 0; nodeId < 3; nodeId++) {
+                cluster.startNode(nodeId);
+            }
+            cluster.waitForStatus(status -> status.listAllShards().stream()
+                    .allMatch(shard -> shard.leaderNodeId() != null
+                            || shard.neededNodeIds().equals(List.of(3))));
+            assertFailure("recover --cluster FILE", "Nothing was changed");
+            runToSuccess("recover --cluster FILE --accept-data-loss");
             assertEquals(TestCluster.getFundedBalances(), cluster.readBalances());
         }
     }

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import io.hotshard.server.admin.ClusterStatus.ReplicaState;
 import io.hotshard.server.admin.ClusterStatus.ReplicaSummary;
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;
+import io.hotshard.server.admin.Health;
 import io.hotshard.server.config.ConfigurationException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -38,7 +39,7 @@ final class RecoverCommandTest {
                 new ReplicaSummary(0, FOLLOWER, true, false, 0, 0, 1, 5),
                 new ReplicaSummary(1, FOLLOWER, false, false, 0, 0, 1, 9),
                 new ReplicaSummary(2, FOLLOWER, false, false, 0, 0, 2, 7));
-        ShardSummary shard = new ShardSummary(0, false, null, 0, 0, 0, replicas, VOTERS, List.of(), null);
+        ShardSummary shard = new ShardSummary(0, Health.UNAVAILABLE, null, 0, 0, 0, replicas, VOTERS, List.of(), null);
         assertEquals(List.of(0, 2), RecoverCommand.selectTrustedNodeIds(shard));
     }
 
@@ -47,6 +48,6 @@ final class RecoverCommandTest {
                 .mapToObj(nodeId -> new ReplicaSummary(nodeId, states[nodeId], false, false, 0, 0, 0, 0))
                 .toList();
         return RecoverCommand.selectTrustedNodeIds(
-                new ShardSummary(0, false, null, 0, 0, 0, replicas, voterSets, List.of(), null));
+                new ShardSummary(0, Health.UNAVAILABLE, null, 0, 0, 0, replicas, voterSets, List.of(), null));
     }
 }

@@ -8,8 +8,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;
+import io.hotshard.server.admin.ClusterSurvey;
+import io.hotshard.server.admin.Health;
+import io.hotshard.server.admin.SharedResult;
 import io.hotshard.server.admin.StatusReport;
-import io.hotshard.server.console.Snapshot.Health;
 import io.hotshard.server.console.Snapshot.ReplyKind;
 import io.hotshard.server.console.Snapshot.ReplyRate;
 import io.hotshard.server.http.ApiResponse;
@@ -21,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -89,6 +92,25 @@ class ConsoleSnapshotTest {
     }
 
     @Test
+    void reportsOutageOfDirectoryAlone() throws IOException {
+        startCluster(3);
+        cluster.hasDirectoryLeader = false;
+        Snapshot snapshot = takeSnapshot(0);
+        assertEquals(Health.UNAVAILABLE, snapshot.verdict().health());
+        assertEquals("directory unavailable", snapshot.verdict().summary());
+        assertEquals(admin.getClusterStatus().verdict(), snapshot.verdict());
+    }
+
+    @Test
+    void linksToEveryOtherLiveNode() throws IOException {
+        startCluster(7);
+        cluster.unreachableNodeIds.add(2);
+        assertEquals(
+                Stream.of(1, 3, 4, 5, 6).map("https://node%d:7401"::formatted).toList(),
+                takeSnapshot(0).otherNodeUrls());
+    }
+
+    @Test
     void summarizesThousandNodes() throws IOException {
         startCluster(1_000);
         cluster.unreachableNodeIds.addAll(List.of(123, 500, 501));
@@ -115,25 +137,25 @@ class ConsoleSnapshotTest {
         startCluster(3);
         AtomicLong nowNs = new AtomicLong();
         CompletableFuture<Void> release = new CompletableFuture<>();
-        SnapshotCache cache = new SnapshotCache(
-                () -> release.thenApply(_ -> admin.surveyCluster()).join(), builder, nowNs::get);
+        SharedResult<ClusterSurvey> cache = new SharedResult<>(
+                () -> release.thenApply(_ -> admin.surveyCluster()).join(), () -> 900, nowNs::get);
 
-        CompletableFuture<ApiResponse> first = cache.getResponse();
+        CompletableFuture<ClusterSurvey> first = cache.getResult();
         nowNs.addAndGet(TimeUnit.SECONDS.toNanos(2));
-        assertSame(first, cache.getResponse());
+        assertSame(first, cache.getResult());
         release.complete(null);
         first.join();
-        CompletableFuture<ApiResponse> second = cache.getResponse();
+        CompletableFuture<ClusterSurvey> second = cache.getResult();
         assertNotSame(first, second);
         second.join();
         nowNs.addAndGet(TimeUnit.MILLISECONDS.toNanos(500));
-        assertSame(second, cache.getResponse());
+        assertSame(second, cache.getResult());
     }
 
     private void startCluster(int nodeCount) throws IOException {
         cluster = new MockCluster(nodeCount);
         admin = new AdminClient(cluster.createClusterFile(), Duration.ofMinutes(1));
-        builder = new SnapshotBuilder(cluster.createClusterFile(), 0);
+        builder = new SnapshotBuilder(0);
     }
 
     private Snapshot takeSnapshot(int elapsedSeconds) {

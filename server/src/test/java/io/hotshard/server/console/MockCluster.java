@@ -4,6 +4,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.server.admin.AdminPaths;
 import io.hotshard.server.config.ClusterConfig;
 import io.hotshard.server.config.NodeAddress;
@@ -34,6 +35,8 @@ final class MockCluster implements AutoCloseable {
     final AtomicLong failingScheduledCallCount = new AtomicLong();
     /** The nodes whose history conflicts with that of node 0. */
     final Set<Integer> conflictingNodeIds = ConcurrentHashMap.newKeySet();
+
+    volatile boolean hasDirectoryLeader = true;
 
     private final int nodeCount;
     private final HttpServer server;
@@ -93,14 +96,17 @@ final class MockCluster implements AutoCloseable {
                 .map(shard -> formatReplica(shard.shardId(), nodeId))
                 .collect(Collectors.joining(","));
         return """
-                {"nodeId": %d, "partitionKinds": [], "closedShards": [], "quarantines": [], "shards": [%s]}""".formatted(nodeId, replicas);
+                {"nodeId": %d, "partitionKinds": [], "closedShards": [], "quarantines": [],
+                 "lastHotPartitions": [], "httpErrorCounts": {}, "shards": [%s]}""".formatted(nodeId, replicas);
     }
 
     private String formatReplica(int shardId, int nodeId) {
         List<Integer> reachableNodeIds = getReplicaNodeIds(shardId).stream()
                 .filter(replicaNodeId -> !unreachableNodeIds.contains(replicaNodeId))
                 .toList();
-        boolean leading = reachableNodeIds.size() >= 2 && reachableNodeIds.getFirst() == nodeId;
+        boolean leading = reachableNodeIds.size() >= 2
+                && reachableNodeIds.getFirst() == nodeId
+                && (hasDirectoryLeader || shardId != DirectoryShard.SHARD_ID);
         String followers = reachableNodeIds.stream()
                 .filter(followerNodeId -> leading && followerNodeId != nodeId)
                 .map("{\"nodeId\": %d, \"reachable\": true, \"verified\": true, \"caughtUp\": true}"::formatted)
@@ -127,6 +133,7 @@ final class MockCluster implements AutoCloseable {
         long rejectionRate = shardId == HOT_SHARD_ID ? HOT_REJECTIONS_PER_SECOND : 0;
         return """
                 {"failingScheduledCalls": {"callCount": %d, "lastError": "expireHold threw"},
+                 "earlyGrants": {"awaitedShardIds": []},
                  "batchCount": %d, "latencies": {"purchaseSeats":
                   {"bucketCounts": [0, 0, 0, 0, %d, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0]}},
                  "replyCounts": {"purchaseSeats": {"OK": %d, "SOLD_OUT": %d}}, "refusedCallCount": %d,

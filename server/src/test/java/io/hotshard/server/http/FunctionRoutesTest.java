@@ -61,7 +61,7 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
     @BeforeEach
     void addRoutes() {
         Catalog catalog = new Catalog(this);
-        new FunctionRoutes(() -> new FrontEndCatalogs(catalog), this).addTo(peer.router);
+        new FunctionRoutes(() -> new FrontEndCatalogs(catalog), this, new HttpCallMonitor()).addTo(peer.router);
     }
 
     @Override
@@ -183,6 +183,30 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
         JsonNode results = operation.at("/responses/200/content/application~1json/schema/oneOf");
         assertEquals("string", results.at("/0/properties/orderId/type").asText());
         assertEquals("SOLD_OUT", results.at("/1/properties/status/enum/0").asText());
+    }
+
+    @Test
+    void givesEachRoleOfRecordItsOwnTitle() {
+        Application echo = new Application() {
+            @Override
+            public List<Table<?>> getTables() {
+                return List.of();
+            }
+
+            @Override
+            public List<TransactionFunction<?, ?>> getFunctions() {
+                return List.of(defineEcho("echo"), defineEcho("repeat"));
+            }
+        };
+        assertEquals(
+                List.of("Payment", "PaymentResult", "Payment", "PaymentResult"),
+                OpenApiDocument.describeCatalog(new Catalog(echo)).path("paths").findValuesAsText("title"));
+    }
+
+    private static TransactionFunction<Payment, Payment> defineEcho(String name) {
+        return TransactionFunction.define(name, Payment.class, Payment.class)
+                .homeIn(PartitionKind.define("fan"), Payment::fanId)
+                .writes((_, payment) -> Result.ok(payment));
     }
 
     private static TransactionFunction.Builder<Payment, Receipt> defineFunction(String name) {

@@ -3,6 +3,7 @@ package io.hotshard.server.http;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.hotshard.protocol.NodeIdentity;
+import io.hotshard.server.net.ConnectionLimit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
@@ -38,7 +39,7 @@ final class HttpPeer {
     HttpPeer(HttpRouter router) {
         this.router = router;
         channel.freezeTime();
-        HttpPipeline.installHandlers(channel.pipeline(), router);
+        HttpPipeline.installHandlers(channel.pipeline(), router, new HttpAdmission(new ConnectionLimit(1)));
     }
 
     static String formatRequest(String methodAndPath, String body, String... headers) {

@@ -1,37 +1,39 @@
 import assert from "node:assert/strict";
-import { existsSync } from "node:fs";
-import { readFile } from "node:fs/promises";
-import { delimiter, join } from "node:path";
-import { after, before, describe, test, type TestContext } from "node:test";
+import { mkdir, readFile } from "node:fs/promises";
+import { join } from "node:path";
+import { after, before, beforeEach, describe, test, type TestContext } from "node:test";
 import { chromium, type Browser, type Page } from "playwright-core";
 import { HotshardClient, type Ticketing } from "../../../../clients/typescript/src/index.js";
-import { LocalCluster, REPOSITORY_ROOT } from "../../../../clients/typescript/test/local-cluster.js";
-import type { Snapshot } from "../../main/resources/io/hotshard/server/console/snapshot.js";
+import { REPOSITORY_ROOT, runProgram } from "../../../../clients/typescript/test/local-cluster.js";
+import type { Snapshot } from "../../../../server/src/main/resources/io/hotshard/server/console/snapshot.js";
+import { findProgram, ReleaseCluster } from "./release-cluster.js";
 
 const OUTPUT_DIRECTORY = join(REPOSITORY_ROOT, "server/target");
 /** ConsoleSnapshotTest writes this file, so that the page is tested on the server's own output. */
 const LARGE_SNAPSHOT_FILE = join(OUTPUT_DIRECTORY, "console-1000-nodes.json");
 
-const executablePath =
-  process.env.CHROMIUM ??
-  (process.env.PATH ?? "")
-    .split(delimiter)
-    .map((directory) => join(directory, "chromium"))
-    .find(existsSync);
-const skip = executablePath === undefined && "no browser: install chromium, or set CHROMIUM to a browser's path";
+const executablePath = process.env.CHROMIUM ?? findProgram("chromium");
+const skip = !executablePath || !findProgram("certutil");
 
 describe("the web console", { skip }, () => {
-  let cluster: LocalCluster;
+  let cluster: ReleaseCluster;
   let browser: Browser;
 
   before(async () => {
-    browser = await chromium.launch({ executablePath, args: ["--disable-gpu", "--disable-quic"] });
-    cluster = await LocalCluster.startCluster();
+    cluster = await ReleaseCluster.startCluster();
+    const certificateStore = join(cluster.directory, ".pki/nssdb");
+    await mkdir(certificateStore, { recursive: true });
+    const authority = ["-n", "hotshard", "-t", "C,,", "-i", join(cluster.directory, "prod/ca.crt")];
+    await runProgram("certutil", ["-A", "-d", `sql:${certificateStore}`, ...authority]);
+    const env = { ...process.env, HOME: cluster.directory };
+    browser = await chromium.launch({ executablePath, env, args: ["--disable-gpu", "--disable-quic"] });
   });
 
+  beforeEach(() => cluster.startStoppedNodes());
+
   after(async () => {
-    await browser.close();
     await cluster.stopCluster();
+    await browser.close();
   });
 
   /** The test fails on a script error or a violation of the content security policy. */
@@ -52,14 +54,14 @@ describe("the web console", { skip }, () => {
   }
 
   function formatSignedInUrl(nodeId: number): string {
-    return `${cluster.getNode(nodeId).httpUrl}/console#token=${cluster.config.token}`;
+    return `${cluster.getUrl(nodeId)}/console#token=${cluster.config.token}`;
   }
 
-  test("shows data only after a valid token is entered at the printed address", async (context) => {
+  test("shows data only after a valid token is entered", async (context) => {
     const page = await createPage(context);
-    const response = await page.goto(/Console: (\S+)/.exec(cluster.output)?.[1] ?? "");
+    const response = await page.goto(`${cluster.getUrl(0)}/console`);
     assert.match(response?.headers()["content-security-policy"] ?? "", /^default-src 'none'; script-src 'self';/);
-    assert.equal((await fetch(`${cluster.getNode(0).httpUrl}/v1/console/snapshot`)).status, 401);
+    assert.equal(await page.evaluate(async () => (await fetch("/v1/console/snapshot")).status), 401);
     await page.getByLabel("Cluster token").fill("wrong");
     await page.getByRole("button").click();
     await waitForText(page, "#sign-in-error", /refused/);
@@ -69,10 +71,16 @@ describe("the web console", { skip }, () => {
     await waitForText(page, "#health", /Healthy/);
   });
 
-  test("shows 1,000 nodes on about one screen, worst shards first and markup as text", async (context) => {
+  test("shows 1,000 nodes in under two screens, worst shards first and markup as text", async (context) => {
     const snapshot = JSON.parse(await readFile(LARGE_SNAPSHOT_FILE, "utf8")) as Snapshot;
     const markup = "<img src=x onerror=alert(1)>";
-    snapshot.hotPartitions[1] = { partition: markup, callsPerSecond: 1000 };
+    snapshot.hotPartitions[1] = {
+      partition: markup,
+      callsPerSecond: 1000,
+      shardId: 499,
+      leaderNodeId: null,
+      replies: null,
+    };
     const page = await createPage(context);
     await page.route("**/v1/console/snapshot", (route) => route.fulfill({ json: snapshot }));
     await page.goto(formatSignedInUrl(0));
@@ -86,9 +94,38 @@ describe("the web console", { skip }, () => {
     );
     assert.equal(await page.locator("#hot-partitions td", { hasText: markup }).count(), 1);
     const pageHeight = await page.evaluate(() => document.body.scrollHeight);
-    assert.ok(pageHeight < 1200, `pageHeight=${pageHeight}`);
+    assert.ok(pageHeight < 1500, `pageHeight=${pageHeight}`);
     await page.setViewportSize({ width: 400, height: 800 });
     await page.waitForFunction(() => document.documentElement.scrollWidth <= 400);
+  });
+
+  test("keeps the hot partition in view through an outage, with advice at the top of a phone", async (context) => {
+    const page = await createPage(context);
+    await page.setViewportSize({ width: 400, height: 800 });
+    const leaderNodeId = await cluster.findLeaderNodeId("fan:42");
+    await page.goto(formatSignedInUrl((leaderNodeId + 1) % 3));
+    const crowd = await cluster.startJavaClient(`
+      for (int round = 0; round < 6_000; round++, Thread.sleep(20)) {
+        for (int index = 0; index < 50; index++) {
+          client.callAsync(Functions.GET_WALLET, new WalletRequest(42));
+        }
+      }`);
+    context.after(() => crowd.kill("SIGKILL"));
+    await waitForText(page, "#hot-partitions tr", /fan:42shard \d on node \d0[1-9][\d,]+0[\d.]+ ms[\d.]+ ms/);
+    await waitForText(page, "#maintenance", /version0Nodes warming upnoneNodes unsafe to restartnone/);
+    assert.match(await cluster.runCommand("status"), /^fan:42 +\d +\d +[\d,]+ +0 +[1-9][\d,]+ +0 +[\d.]+ +[\d.]+$/m);
+
+    await Promise.all([leaderNodeId, (leaderNodeId + 2) % 3].map((nodeId) => cluster.stopNode(nodeId, "SIGKILL")));
+    await page.reload();
+    await waitForText(page, "#health", /3 shards unavailable/);
+    await waitForText(page, "#hot-partitions tr", /fan:42shard \d has no leader/);
+    await page.screenshot({ path: join(OUTPUT_DIRECTORY, "console-phone.png") });
+    assert.doesNotMatch(await page.locator("#tiles").innerText(), /0 errors/);
+    const advice = await page
+      .locator("#problems li", { hasText: /unavailable until it has nodes/ })
+      .first()
+      .boundingBox();
+    assert.ok(advice && advice.y < 150 && advice.x + advice.width <= 400, JSON.stringify(advice));
   });
 
   test("shows live rates, a failover, and other nodes when its own node is killed", async (context) => {
@@ -111,7 +148,7 @@ describe("the web console", { skip }, () => {
       await waitForText(leaderPage, "#tiles", /3 \/ 3/);
       assert.equal(new URL(page.url()).hash, "");
 
-      await cluster.killNode(leaderNodeId);
+      await cluster.stopNode(leaderNodeId, "SIGKILL");
       await waitForText(page, "#events", new RegExp(`Node ${leaderNodeId} is unreachable`));
       await waitForText(page, "#events", /is led by node/);
       await waitForText(page, "#health", /3 shards degraded/);

@@ -1,0 +1,34 @@
+package io.hotshard.client.net;
+
+import io.netty.handler.ssl.NotSslRecordException;
+import java.security.SignatureException;
+import java.security.cert.CertPathBuilderException;
+import java.security.cert.CertPathValidatorException;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateExpiredException;
+import java.security.cert.CertificateNotYetValidException;
+
+/** Explains why a connection failed. */
+public final class ConnectionFailures {
+    private ConnectionFailures() {}
+
+    /** A TLS failure has its reason only in the root cause. */
+    public static String describeFailure(Throwable failure) {
+        if (failure.getCause() != null) {
+            return describeFailure(failure.getCause());
+        }
+        if (failure instanceof NotSslRecordException) {
+            return "TLS failed: the node does not use TLS";
+        }
+        String detail = failure.getClass().getSimpleName() + ": " + failure.getMessage();
+        if (failure instanceof CertificateExpiredException || failure instanceof CertificateNotYetValidException) {
+            return "TLS failed: a certificate has expired or is not yet valid; check the clocks (" + detail + ")";
+        }
+        if (failure instanceof CertPathBuilderException
+                || failure instanceof CertPathValidatorException
+                || failure instanceof SignatureException) {
+            return "TLS failed: caCertificate did not issue the node's certificate (" + detail + ")";
+        }
+        return failure instanceof CertificateException ? "TLS failed: " + failure.getMessage() : detail;
+    }
+}

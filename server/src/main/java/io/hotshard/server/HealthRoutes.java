@@ -1,0 +1,144 @@
+package io.hotshard.server;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.hotshard.cluster.ShardStatus;
+import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.protocol.Frames;
+import io.hotshard.server.admin.AdminClient;
+import io.hotshard.server.admin.AdminPaths;
+import io.hotshard.server.admin.Health;
+import io.hotshard.server.admin.NodeStatus;
+import io.hotshard.server.admin.SharedResult;
+import io.hotshard.server.admin.Verdict;
+import io.hotshard.server.http.Access;
+import io.hotshard.server.http.ApiResponse;
+import io.hotshard.server.http.HttpRouter;
+import io.hotshard.server.node.Node;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The public probes: liveness for a supervisor, readiness for a load balancer, and the cluster's verdict. */
+final class HealthRoutes {
+    private static final Logger LOGGER = LoggerFactory.getLogger(HealthRoutes.class);
+    private static final long VERDICT_LIFETIME_MS = 500;
+
+    private enum Status {
+        OK,
+        DRAINING,
+        NO_LEADER,
+        REPLICA_CLOSED,
+        WARMING_UP,
+        UNAVAILABLE;
+
+        HttpResponseStatus getHttpStatus() {
+            return this == OK ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE;
+        }
+    }
+
+    private record HealthBody(Status status, Health health, String summary) {}
+
+    private final Node node;
+    private final AdminClient admin;
+    private final Supplier<CompletableFuture<Verdict>> ownVerdict;
+    private final SharedResult<Verdict> verdict;
+
+    /** ownVerdict surveys the cluster from this node. */
+    HealthRoutes(Node node, AdminClient admin, Supplier<CompletableFuture<Verdict>> ownVerdict) {
+        this.node = node;
+        this.admin = admin;
+        this.ownVerdict = ownVerdict;
+        this.verdict = new SharedResult<>(this::fetchVerdict, () -> VERDICT_LIFETIME_MS, System::nanoTime);
+    }
+
+    void addTo(HttpRouter router) {
+        addProbe(router, "/health/live", _ -> completedFuture(createResponse(Status.OK)));
+        addProbe(router, "/health/ready", status -> judgeReadiness(status).thenApply(HealthRoutes::createResponse));
+        addProbe(router, "/health", this::probeHealth);
+        router.addRoute(
+                HttpMethod.GET,
+                AdminPaths.VERDICT,
+                Access.ADMIN,
+                _ -> ownVerdict.get().thenApply(ApiResponse::createJson));
+    }
+
+    /** A status passes through every replica's thread, so a node with a blocked thread answers no probe. */
+    private void addProbe(HttpRouter router, String path, Function<NodeStatus, CompletableFuture<ApiResponse>> probe) {
+        router.addRoute(
+                HttpMethod.GET, path, Access.PUBLIC, _ -> node.collectStatus().thenCompose(probe));
+    }
+
+    /** The outage of other shards does not count, or one shard could take every node out of a load balancer. */
+    private CompletableFuture<Status> judgeReadiness(NodeStatus status) {
+        Status local = judgeNode(status);
+        if (local == Status.OK && status.warmingUp()) {
+            return completedFuture(Status.WARMING_UP);
+        }
+        return local == Status.OK && listDataReplicas(status).isEmpty()
+                ? verdict.getResult().thenApply(HealthRoutes::judgeCluster)
+                : completedFuture(local);
+    }
+
+    private Status judgeNode(NodeStatus status) {
+        List<ShardStatus> replicas = listDataReplicas(status);
+        if (node.isDraining()) {
+            return Status.DRAINING;
+        }
+        if (!status.closedShards().isEmpty()) {
+            return Status.REPLICA_CLOSED;
+        }
+        boolean hasLeader = replicas.stream().anyMatch(shard -> shard.replica().leaderNodeId() != Frames.NO_NODE);
+        return hasLeader || replicas.isEmpty() ? Status.OK : Status.NO_LEADER;
+    }
+
+    private static Status judgeCluster(Verdict result) {
+        return result.health() == Health.UNAVAILABLE ? Status.UNAVAILABLE : Status.OK;
+    }
+
+    /** All nodes ask the same one, so that probing each of N nodes does not cause N surveys of N nodes. */
+    private Verdict fetchVerdict() {
+        for (int nodeId :
+                node.getClusterState().getShard(DirectoryShard.SHARD_ID).getVoterNodeIds()) {
+            if (nodeId == node.getNodeId()) {
+                break;
+            }
+            try {
+                return admin.getVerdict(node.getClusterState().getNode(nodeId));
+            } catch (IOException e) {
+                LOGGER.debug("nodeId={} gave no verdict", nodeId, e);
+            }
+        }
+        return ownVerdict.get().join();
+    }
+
+    /** A node that is cut off answers at once, since its requests for a verdict would only time out. */
+    private CompletableFuture<ApiResponse> probeHealth(NodeStatus nodeStatus) {
+        Status local = judgeNode(nodeStatus);
+        if (local != Status.OK) {
+            return completedFuture(createResponse(local));
+        }
+        return verdict.getResult().thenApply(result -> {
+            Status status = judgeCluster(result);
+            return ApiResponse.createJson(
+                    status.getHttpStatus(), new HealthBody(status, result.health(), result.summary()));
+        });
+    }
+
+    private static ApiResponse createResponse(Status status) {
+        return ApiResponse.createJson(status.getHttpStatus(), Map.of("status", status));
+    }
+
+    private static List<ShardStatus> listDataReplicas(NodeStatus status) {
+        return status.shards().stream()
+                .filter(shard -> shard.shardId() != DirectoryShard.SHARD_ID)
+                .toList();
+    }
+}

@@ -1,0 +1,44 @@
+package io.hotshard.server.admin;
+
+import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.server.admin.ClusterStatus.ShardSummary;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/**
+ * The one judgement of a cluster's health, which the status command, the console and /health all show.
+ *
+ * @param summary a few words that name no key and quote no error, such as "2 shards unavailable"
+ * @param problems what is wrong and what to do, most severe first
+ */
+public record Verdict(Health health, String summary, List<String> problems) {
+    static final Verdict UNKNOWN = new Verdict(Health.UNAVAILABLE, "no node gave its status", List.of());
+
+    /** shards includes the directory. */
+    static Verdict judgeCluster(List<ShardSummary> shards, List<String> quarantines) {
+        Health shardHealth = shards.stream().map(ShardSummary::health).reduce(Health.HEALTHY, Health::selectWorse);
+        Stream<String> shardProblems = shards.stream()
+                .filter(shard -> shard.problem() != null)
+                .sorted(Comparator.comparing(ShardSummary::health).reversed())
+                .map(shard -> StatusReport.formatShardName(shard.shardId()) + ": " + shard.problem());
+        List<String> problems =
+                Stream.concat(shardProblems, quarantines.stream()).toList();
+        if (shardHealth != Health.HEALTHY) {
+            return new Verdict(shardHealth, summarizeShards(shards, shardHealth), problems);
+        }
+        return quarantines.isEmpty()
+                ? new Verdict(Health.HEALTHY, "healthy", problems)
+                : new Verdict(Health.WARNING, "function quarantined", problems);
+    }
+
+    private static String summarizeShards(List<ShardSummary> shards, Health health) {
+        long count = shards.stream()
+                .filter(shard -> shard.health() == health && shard.shardId() != DirectoryShard.SHARD_ID)
+                .count();
+        String subject = count == 0 ? "directory " : count == 1 ? "1 shard " : count + " shards ";
+        return subject
+                + (health == Health.WARNING ? "with a warning" : health.name().toLowerCase(Locale.ROOT));
+    }
+}

@@ -1,0 +1,63 @@
+package io.hotshard.server.http;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.HotshardException;
+import io.hotshard.api.Outcome;
+import io.hotshard.server.net.ConnectionLimit;
+import io.netty.channel.Channel;
+import io.netty.util.AttributeKey;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which requests one HTTP port starts, and counts those in progress. Thread-safe. */
+public final class HttpAdmission {
+    private static final AttributeKey<Boolean> CLIENT = AttributeKey.valueOf(HttpAdmission.class, "client");
+
+    private final ConnectionLimit connections;
+    private final AtomicInteger activeRequestCount = new AtomicInteger();
+    private volatile boolean stopped;
+
+    public HttpAdmission(ConnectionLimit connections) {
+        this.connections = connections;
+    }
+
+    /** Refuses every function call from now on. */
+    public void stopAdmitting() {
+        stopped = true;
+    }
+
+    public boolean hasActiveRequests() {
+        return activeRequestCount.get() > 0;
+    }
+
+    void addChannel(Channel channel) {
+        connections.addPendingChannel(channel);
+    }
+
+    /**
+     * Returns the request's refusal, or null. Either way, {@link #finishRequest} must follow its response. A connection
+     * becomes a client's with its first function call, so a node at its limit still answers operators.
+     */
+    @Nullable
+    HotshardException startRequest(Channel channel, String uri) {
+        // The count precedes the check, so a stopping node either sees the request or refuses it.
+        activeRequestCount.incrementAndGet();
+        if (!uri.contains(FunctionRoutes.FUNCTIONS_PATH)) {
+            return null;
+        }
+        if (stopped) {
+            return new HotshardException(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, "the node is stopping");
+        }
+        if (!channel.hasAttr(CLIENT)) {
+            if (!connections.admitClient(channel)) {
+                return new HotshardException(ErrorCode.OVERLOADED, Outcome.NOT_APPLIED, connections.describeRefusal());
+            }
+            channel.attr(CLIENT).set(true);
+        }
+        return null;
+    }
+
+    void finishRequest() {
+        activeRequestCount.decrementAndGet();
+    }
+}

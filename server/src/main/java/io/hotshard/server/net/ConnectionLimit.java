@@ -1,0 +1,75 @@
+package io.hotshard.server.net;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.netty.channel.Channel;
+import java.lang.management.ManagementFactory;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
+
+/**
+ * Bounds the connections of one port. A connection is pending until it is known to be a client's. Pending ones displace
+ * each other and clients have a limit, so neither can lock out a peer or an operator. Thread-safe.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // addListener returns its receiver, and a failed close needs no handling.
+public final class ConnectionLimit {
+    private static final int MIN_PENDING_LIMIT = 1024;
+    /** For the replicas' files, and the connections with 1,000 other nodes. */
+    private static final long MAX_RESERVED_DESCRIPTORS = 16_384;
+    /** The pending and the admitted connections of two ports. */
+    private static final int POOL_COUNT = 4;
+
+    private final int maxClientCount;
+    private final int maxPendingCount;
+    /** Oldest first. */
+    private final SequencedSet<Channel> pendingChannels = new LinkedHashSet<>();
+
+    private int clientCount;
+
+    /** Lowers configuredLimit as far as the process's limit of file descriptors requires. */
+    public ConnectionLimit(int configuredLimit) {
+        long descriptorLimit = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
+                .getMaxFileDescriptorCount();
+        long maxPoolSize = (descriptorLimit - Math.min(descriptorLimit / 2, MAX_RESERVED_DESCRIPTORS)) / POOL_COUNT;
+        maxClientCount = (int) Math.min(configuredLimit, maxPoolSize);
+        maxPendingCount = (int) Math.min(Math.max(configuredLimit, MIN_PENDING_LIMIT), maxPoolSize);
+    }
+
+    public synchronized void addPendingChannel(Channel channel) {
+        pendingChannels.add(channel);
+        channel.closeFuture().addListener(_ -> removePendingChannel(channel));
+        if (pendingChannels.size() > maxPendingCount) {
+            pendingChannels.removeFirst().close();
+        }
+    }
+
+    public synchronized void removePendingChannel(Channel channel) {
+        pendingChannels.remove(channel);
+    }
+
+    /** Counts channel as a client's until it closes, or returns false if the limit is reached. */
+    public synchronized boolean admitClient(Channel channel) {
+        if (clientCount == maxClientCount) {
+            return false;
+        }
+        clientCount++;
+        pendingChannels.remove(channel);
+        channel.closeFuture().addListener(_ -> removeClient());
+        return true;
+    }
+
+    public int getMaxClientCount() {
+        return maxClientCount;
+    }
+
+    public synchronized int getClientCount() {
+        return clientCount;
+    }
+
+    public String describeRefusal() {
+        return "the node has maxClientConnections=" + maxClientCount;
+    }
+
+    private synchronized void removeClient() {
+        clientCount--;
+    }
+}
