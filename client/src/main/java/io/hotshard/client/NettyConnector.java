@@ -1,6 +1,5 @@
 package io.hotshard.client;
 
-import io.netty.channel.ChannelHandler;
 import io.hotshard.client.core.Connector;
 import io.hotshard.client.net.Addresses;
 import io.hotshard.client.net.ConnectionFailures;
@@ -11,6 +10,7 @@ import io.hotshard.protocol.Frames;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;

@@ -40,7 +40,8 @@ final class HistoryAssessment {
         }
         RangeStatus ranges = leader.ranges();
         if (ranges != null && ranges.restoring()) {
-            return shard.withProblem(Health.UNAVAILABLE, "being restored; if 'hotshard restore' has stopped, run it again");
+            return shard.withProblem(
+                    Health.UNAVAILABLE, "being restored; if 'hotshard restore' has stopped, run it again");
         }
         if (ranges != null && ranges.recovering()) {
             return shard.withProblem(
