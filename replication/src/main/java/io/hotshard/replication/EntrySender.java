@@ -15,9 +15,9 @@ final class EntrySender {
     /** The least time between two frames to a follower that no commit waits for. */
     static final long DEFERRAL_NS = 6_000_000;
     /** Slow commits show that frames and fsyncs are costly, so that time is also at least this many commit latencies. */
-    private static final int DEFERRAL_COMMIT_COUNT = 4;
+    private static final int DEFERRAL_COMMIT_COUNT = 8;
     /** The limit of that, and the time for a follower whose node has over twice the load of the preferred one's. */
-    private static final long MAX_DEFERRAL_NS = 20_000_000;
+    private static final long MAX_DEFERRAL_NS = 50_000_000;
 
     /** With this many bytes in a frame, a further delay would save little. */
     private static final int MAX_DEFERRED_BYTES = 256 * 1024;
