@@ -1,4 +1,5 @@
 import { setTimeout as sleep } from "node:timers/promises";
+import { Batcher } from "./batcher.js";
 import { validateCluster, type ClusterConfig } from "./cluster.js";
 import { HotshardError, type Outcome } from "./errors.js";
 import { formatJson } from "./json.js";
@@ -39,6 +40,7 @@ export interface CallOptions {
 export class HotshardClient<Application extends Record<keyof Application, FunctionSignature> = UntypedApplication> {
   readonly #transport: Transport;
   readonly #nodes: NodeSelector;
+  readonly #batcher: Batcher;
   readonly #timeoutMs: number;
   readonly #maxPendingCalls: number;
   readonly #retryBudget = new RetryBudget();
@@ -51,6 +53,7 @@ export class HotshardClient<Application extends Record<keyof Application, Functi
     this.#maxPendingCalls = requirePositive("maxPendingCalls", maxPendingCalls);
     this.#nodes = new NodeSelector(validateCluster(cluster).nodes.map((node) => node.httpUrl));
     this.#transport = new Transport(cluster, requirePositive("attemptTimeoutMs", attemptTimeoutMs));
+    this.#batcher = new Batcher(this.#transport, this.#nodes);
   }
 
   /** Resolves with the function's result, a business rejection included, or rejects with a {@link HotshardError}. */
@@ -60,16 +63,15 @@ export class HotshardClient<Application extends Record<keyof Application, Functi
     options: CallOptions = {},
   ): Promise<Application[Name]["result"]> {
     const request = {
-      path: `/v1/functions/${encodeURIComponent(functionName)}`,
       requestId: options.requestId ?? createRequestId(),
-      body: formatJson(functionArguments),
+      call: { functionName, argumentsJson: formatJson(functionArguments) },
     };
     return (await this.#executeRequest(request, options)) as Application[Name]["result"];
   }
 
   /** Returns the OpenAPI description of the deployed functions. */
   fetchOpenApi(): Promise<object> {
-    return this.#executeRequest({ path: "/v1/openapi.json", requestId: createRequestId() }, {});
+    return this.#executeRequest({ requestId: createRequestId() }, {});
   }
 
   /** Ends incomplete calls with CANCELLED and closes all connections. */
@@ -115,8 +117,7 @@ export class HotshardClient<Application extends Record<keyof Application, Functi
     let outcome: Outcome = "NOT_APPLIED";
     let detail = "";
     for (let retryIndex = 0; !signal.aborted; retryIndex++) {
-      const nodeUrl = this.#nodes.selectNode(performance.now());
-      const attempt = await this.#transport.sendAttempt(nodeUrl, request, signal);
+      const { nodeUrl, attempt } = await this.#batcher.sendAttempt(request, signal);
       if ("value" in attempt) {
         this.#nodes.recordSuccess(nodeUrl);
         return attempt.value;

@@ -9,10 +9,9 @@ const IDLE_TIMEOUT_MS = 20_000;
 const MAX_CONNECTIONS_PER_NODE = 256;
 
 export interface Request {
-  readonly path: string;
   readonly requestId: string;
-  /** A request without a body is a GET. */
-  readonly body?: string;
+  /** Absent in a request for the OpenAPI description. */
+  readonly call?: { readonly functionName: string; readonly argumentsJson: string };
 }
 
 export interface Failure {
@@ -25,12 +24,15 @@ export interface Failure {
 
 export type Attempt = { readonly value: Record<string, unknown> } | Failure;
 
-/** Sends single attempts. It uses node:http because fetch cannot tell whether a failed request was sent. */
+type AnswerListener = (callIndex: number, attempt: Attempt) => void;
+
+/** Sends attempts, singly or in batches. It uses node:http because fetch cannot tell whether a failed request was sent. */
 export class Transport {
   readonly #authorization: string;
   readonly #attemptTimeoutMs: number;
   readonly #httpAgent: http.Agent;
   readonly #httpsAgent: https.Agent;
+  readonly #activeRequests = new Set<http.ClientRequest>();
 
   constructor(cluster: ClusterConfig, attemptTimeoutMs: number) {
     const options = { keepAlive: true, timeout: IDLE_TIMEOUT_MS, maxSockets: MAX_CONNECTIONS_PER_NODE };
@@ -41,15 +43,39 @@ export class Transport {
   }
 
   sendAttempt(nodeUrl: string, request: Request, signal: AbortSignal): Promise<Attempt> {
-    const url = new URL(request.path, nodeUrl);
+    const { requestId, call } = request;
+    const path = call ? `/v1/functions/${encodeURIComponent(call.functionName)}` : "/v1/openapi.json";
+    return this.#sendRequest(
+      new URL(path, nodeUrl),
+      { "idempotency-key": requestId },
+      call?.argumentsJson,
+      readResponse,
+      signal,
+    );
+  }
+
+  /** Passes each answer to onAnswer as it arrives. Resolves with the failure of the calls that got none. */
+  sendBatch(nodeUrl: string, callTexts: readonly string[], onAnswer: AnswerListener): Promise<Attempt> {
+    const readBatch = (response: http.IncomingMessage) =>
+      response.statusCode === 200 ? readLines(response, onAnswer) : readResponse(response);
+    return this.#sendRequest(new URL("/v1/functions", nodeUrl), {}, `[${callTexts.join()}]`, readBatch);
+  }
+
+  #sendRequest(
+    url: URL,
+    headers: http.OutgoingHttpHeaders,
+    body: string | undefined,
+    read: (response: http.IncomingMessage) => Promise<Attempt>,
+    signal?: AbortSignal,
+  ): Promise<Attempt> {
     const usesTls = url.protocol === "https:";
     const outgoing = (usesTls ? https : http).request(url, {
       agent: usesTls ? this.#httpsAgent : this.#httpAgent,
-      method: request.body === undefined ? "GET" : "POST",
+      method: body === undefined ? "GET" : "POST",
       headers: {
         authorization: this.#authorization,
         "content-type": "application/json",
-        "idempotency-key": request.requestId,
+        ...headers,
       },
     });
     return new Promise((resolve) => {
@@ -58,7 +84,8 @@ export class Transport {
       const markSent = () => (outcome = "UNKNOWN");
       const finishAttempt = (attempt: Attempt) => {
         clearTimeout(timer);
-        signal.removeEventListener("abort", handleTimeout);
+        this.#activeRequests.delete(outgoing);
+        signal?.removeEventListener("abort", handleTimeout);
         resolve(attempt);
       };
       const failAttempt = (code: ErrorCode, detail: string) => {
@@ -68,7 +95,7 @@ export class Transport {
       const handleTimeout = () => failAttempt("TIMEOUT", "no response");
       const handleError = (error: unknown) => failAttempt("UNAVAILABLE", getErrorMessage(error));
       const timer = setTimeout(handleTimeout, this.#attemptTimeoutMs);
-      signal.addEventListener("abort", handleTimeout);
+      signal?.addEventListener("abort", handleTimeout);
       outgoing.on("socket", (socket) => {
         if (socket.connecting) {
           socket.once(usesTls ? "secureConnect" : "connect", markSent);
@@ -77,12 +104,19 @@ export class Transport {
         }
       });
       outgoing.on("error", handleError);
-      outgoing.on("response", (response) => void readResponse(response).then(finishAttempt, handleError));
-      outgoing.end(request.body);
+      outgoing.on("response", (response) => void read(response).then(finishAttempt, handleError));
+      this.#activeRequests.add(outgoing);
+      outgoing.end(body);
     });
   }
 
+  countActiveRequests(): number {
+    return this.#activeRequests.size;
+  }
+
   close(): void {
+    // An agent would open new connections for the requests that wait for one.
+    this.#activeRequests.forEach((request) => request.destroy());
     this.#httpAgent.destroy();
     this.#httpsAgent.destroy();
   }
@@ -105,6 +139,36 @@ async function readResponse(response: http.IncomingMessage): Promise<Attempt> {
   if (isObject(body) && response.statusCode === 200) {
     return { value: body };
   }
+  return parseFailure(body, Number(response.headers["retry-after"]), response);
+}
+
+function readLines(response: http.IncomingMessage, onAnswer: AnswerListener): Promise<Failure> {
+  const readLine = (lineText: string) => {
+    const { index, result, error, retryAfterSeconds } = parseJson(lineText) as Record<string, unknown>;
+    onAnswer(
+      Number(index),
+      isObject(result) ? { value: result } : parseFailure(error, Number(retryAfterSeconds), response),
+    );
+  };
+  return new Promise((resolve, reject) => {
+    let partialLine = "";
+    response.setEncoding("utf8").on("data", (chunk: string) => {
+      const lines = (partialLine + chunk).split("\n");
+      partialLine = lines.pop() ?? "";
+      try {
+        lines.forEach(readLine);
+      } catch (error) {
+        response.destroy(error as Error);
+      }
+    });
+    response.on("end", () =>
+      resolve({ code: "UNAVAILABLE", outcome: "UNKNOWN", detail: "the batch's response ended early", retryDelayMs: 0 }),
+    );
+    response.on("error", reject);
+  });
+}
+
+function parseFailure(body: unknown, retryAfterSeconds: number, response: http.IncomingMessage): Failure {
   if (
     !isObject(body) ||
     typeof body.error !== "string" ||
@@ -112,7 +176,7 @@ async function readResponse(response: http.IncomingMessage): Promise<Attempt> {
   ) {
     throw new Error(`HTTP ${String(response.statusCode)} with a body that is not Hotshard's`);
   }
-  const retryDelaySeconds = body.error === "OVERLOADED" ? Number(response.headers["retry-after"]) : 0;
+  const retryDelaySeconds = body.error === "OVERLOADED" ? retryAfterSeconds : 0;
   return {
     code: body.error as ErrorCode,
     outcome: body.outcome,

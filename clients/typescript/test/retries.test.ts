@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer, type ServerResponse } from "node:http";
+import { json } from "node:stream/consumers";
 import { test, type TestContext } from "node:test";
 import { HotshardClient, type ClientOptions, type ErrorCode, type Outcome } from "../src/index.js";
 import { RetryBudget } from "../src/retry.js";
@@ -29,8 +30,11 @@ async function startMockNodes(context: TestContext, responders: Responder[], opt
   const nodes = [];
   for (const port of [basePort, basePort + 1]) {
     const server = createServer({ keepAliveTimeout: 0 }, (request, response) => {
-      attempts.push({ port, requestId: request.headers["idempotency-key"] });
-      responders[Math.min(attempts.length, responders.length) - 1]?.(response);
+      void json(request).then((body) => {
+        const calls = Array.isArray(body) ? body : [{ requestId: request.headers["idempotency-key"] }];
+        attempts.push(...calls.map(({ requestId }: { requestId: unknown }) => ({ port, requestId })));
+        responders[Math.min(attempts.length, responders.length) - 1]?.(response);
+      });
     });
     await once(server.listen(port, "127.0.0.1"), "listening");
     context.after(() => server.close().closeAllConnections());
@@ -102,6 +106,37 @@ test("bounds pending calls, and cancels them by signal and by close", async (con
   client.close();
   await rejections[1];
   await assert.rejects(client.call("f", {}), { code: "CANCELLED", outcome: "NOT_APPLIED" });
+});
+
+test("ends each call of a batch by itself", async (context) => {
+  const singleCallCount = 8;
+  const lines = [
+    { index: 2, result: { status: "OK" } },
+    { index: 0, error: { error: "INVALID_ARGUMENT", outcome: "NOT_APPLIED", message: "cause" } },
+  ];
+  const sendTwoLines: Responder = (response) =>
+    response.write(lines.map((line) => `${JSON.stringify(line)}\n`).join(""));
+  const { client, attempts } = await startMockNodes(context, [
+    ...Array<Responder>(singleCallCount).fill(ignoreRequest),
+    sendTwoLines,
+  ]);
+  for (let count = 0; count < singleCallCount; count++) {
+    client.call("f", {}).catch(() => undefined);
+  }
+  await waitUntil("the single calls arrive", () => attempts.length === singleCallCount);
+  const [unsent, unanswered] = [new AbortController(), new AbortController()];
+  const unsentCall = client.call("f", {}, { signal: unsent.signal });
+  const invalidCall = client.call("f", {});
+  const unansweredCall = client.call("f", {}, { signal: unanswered.signal });
+  const validCall = client.call("f", {});
+
+  unsent.abort();
+  await assert.rejects(unsentCall, { code: "CANCELLED", outcome: "NOT_APPLIED" });
+  await assert.rejects(invalidCall, { code: "INVALID_ARGUMENT", outcome: "NOT_APPLIED" });
+  assert.deepEqual(await validCall, { status: "OK" });
+  unanswered.abort();
+  await assert.rejects(unansweredCall, { code: "CANCELLED", outcome: "UNKNOWN" });
+  assert.equal(attempts.length, singleCallCount + 3);
 });
 
 test("stops retrying an overloaded cluster when the budget is empty", async (context) => {

@@ -7,6 +7,7 @@ import io.hotshard.client.net.ClientTls;
 import io.hotshard.client.net.Transports;
 import io.hotshard.protocol.json.RecordJson;
 import io.hotshard.server.admin.AdminPaths;
+import io.hotshard.server.http.CallBatch;
 import io.hotshard.server.http.FunctionRoutes;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
@@ -41,12 +42,13 @@ import org.jspecify.annotations.Nullable;
 final class WarmUpHttpClient {
     private static final int MAX_CONNECTION_COUNT = 32;
     /** A connection's first request is for one of these. */
-    private static final List<String> MONITORING_PATHS = List.of("/health", AdminPaths.STATUS, "/metrics");
+    private static final List<String> MONITORING_PATHS = List.of("/health/ready", AdminPaths.STATUS, "/metrics");
 
     private final ClusterFile cluster;
     private final Bootstrap bootstrap;
     private final @Nullable SslContext tlsContext;
     private final Queue<Channel> idleChannels = new ArrayDeque<>();
+    private final CallBatch batch = new CallBatch();
     private int connectionCount;
     private int dialCount;
     private volatile long okResponseCount;
@@ -58,10 +60,13 @@ final class WarmUpHttpClient {
         this.tlsContext = cluster.caCertificate() == null ? null : ClientTls.createContext(cluster.caCertificate());
     }
 
-    /** Sends call if a connection is idle. */
+    /** Sends call if a connection is idle, and later repeats it in a batch. */
     void offerCall(Call<?, ?> call, RequestId requestId) {
         Channel channel = idleChannels.poll();
-        if (channel != null) {
+        if (channel != null && batch.isFull()) {
+            var _ = channel.writeAndFlush(createRequest(HttpMethod.POST, FunctionRoutes.BATCH_PATH, batch.takeBody()));
+        } else if (channel != null) {
+            batch.addCall(call.function(), call.arguments(), requestId);
             String path = FunctionRoutes.FUNCTIONS_PATH + call.function().getName();
             FullHttpRequest request = createRequest(HttpMethod.POST, path, RecordJson.formatRecord(call.arguments()));
             request.headers().set(FunctionRoutes.REQUEST_ID_HEADER, requestId.toString());

@@ -114,7 +114,7 @@ public final class Audit {
                 calls.recordResult(retry, result);
                 compareRetry(original, retry);
             };
-            pipeline.submitCall(callback -> calls.submitCall(client, retry, callback), handler);
+            pipeline.submitCall(callback -> calls.submitCall(client::submitCall, retry, callback), handler);
         }
         pipeline.waitUntilDrained();
         return sampleSize;
@@ -132,7 +132,8 @@ public final class Audit {
                     && !ledger.hasEnded(index)
                     && hold.expiresAtMs > nowMs) {
                 CallRecord release = createRelease(hold, RequestId.create(System.currentTimeMillis(), random));
-                pipeline.<Result<?>>submitCall(callback -> calls.submitCall(client, release, callback), _ -> {});
+                pipeline.<Result<?>>submitCall(
+                        callback -> calls.submitCall(client::submitCall, release, callback), _ -> {});
             }
         });
         pipeline.waitUntilDrained();

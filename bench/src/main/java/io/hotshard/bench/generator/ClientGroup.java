@@ -1,11 +1,13 @@
 package io.hotshard.bench.generator;
 
+import io.hotshard.bench.history.CallSubmitter;
 import io.hotshard.bench.workload.Dataset;
 import io.hotshard.bench.workload.Workload;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.client.core.ClientOptions;
 import io.hotshard.client.net.Transports;
+import io.hotshard.protocol.Directory;
 import io.hotshard.ticketing.Tables;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -19,27 +21,28 @@ final class ClientGroup implements AutoCloseable {
     /** Up to this size a hot client connects to every node, which also covers hot calls that run at a fan. */
     private static final int MAX_FULL_MESH_NODE_COUNT = 16;
 
-    record Loop(EventLoop eventLoop, List<HotshardClient> hotClients, List<HotshardClient> backgroundClients) {}
+    record Loop(
+            EventLoop eventLoop,
+            Directory directory,
+            List<CallSubmitter> hotClients,
+            List<CallSubmitter> backgroundClients) {}
 
     private final EventLoopGroup eventLoops;
     private final List<Loop> loops = new ArrayList<>();
     private final List<HotshardClient> clients = new ArrayList<>();
+    private int nextHttpNodeIndex;
 
     ClientGroup(ClusterFile cluster, Dataset dataset, GeneratorShare share) {
         Workload workload = dataset.getWorkload();
+        nextHttpNodeIndex = share.generatorIndex() * cluster.nodes().size() / share.generatorCount();
         eventLoops = Transports.createEventLoopGroup(share.threadCount(), "generator");
         try {
             for (int threadIndex = 0; threadIndex < share.threadCount(); threadIndex++) {
-                EventLoop eventLoop = eventLoops.next();
-                loops.add(new Loop(
-                        eventLoop,
-                        connectClients(cluster, workload, eventLoop, share.countClients(workload.hot(), threadIndex)),
-                        connectClients(
-                                cluster, workload, eventLoop, share.countClients(workload.background(), threadIndex))));
-            }
-            for (Loop loop : loops) {
-                loop.backgroundClients().forEach(HotshardClient::connectToAllNodes);
-                loop.hotClients().forEach(client -> connectToHotEvents(client, dataset));
+                loops.add(connectLoop(
+                        cluster,
+                        dataset,
+                        share.countClients(workload.hot(), threadIndex),
+                        share.countClients(workload.background(), threadIndex)));
             }
         } catch (RuntimeException exception) {
             close();
@@ -58,18 +61,40 @@ final class ClientGroup implements AutoCloseable {
         eventLoops.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
     }
 
-    private List<HotshardClient> connectClients(
-            ClusterFile cluster, Workload workload, EventLoop eventLoop, int clientCount) {
-        Workload.Client settings = workload.client();
+    private Loop connectLoop(ClusterFile cluster, Dataset dataset, int hotClientCount, int backgroundClientCount) {
+        EventLoop eventLoop = eventLoops.next();
+        Workload.Client settings = dataset.getWorkload().client();
+        Loop loop;
+        try (HotshardClient client = HotshardClient.connect(cluster, ClientOptions.DEFAULT, eventLoop)) {
+            loop = new Loop(eventLoop, client.getDirectory(), new ArrayList<>(), new ArrayList<>());
+        }
+        for (int index = 0; index < hotClientCount; index++) {
+            if (settings.hotCallsUseHttp()) {
+                ClusterFile.Node node = cluster.nodes()
+                        .get(nextHttpNodeIndex++ % cluster.nodes().size());
+                loop.hotClients().add(new HttpSubmitter(cluster, node, settings, eventLoop));
+            } else {
+                HotshardClient client = connectClient(cluster, settings, eventLoop);
+                connectToHotEvents(client, dataset);
+                loop.hotClients().add(client::submitCall);
+            }
+        }
+        for (int index = 0; index < backgroundClientCount; index++) {
+            HotshardClient client = connectClient(cluster, settings, eventLoop);
+            client.connectToAllNodes();
+            loop.backgroundClients().add(client::submitCall);
+        }
+        return loop;
+    }
+
+    private HotshardClient connectClient(ClusterFile cluster, Workload.Client settings, EventLoop eventLoop) {
         ClientOptions options = ClientOptions.DEFAULT
                 .withTimeout(Duration.ofMillis(settings.timeoutMs()))
                 .withMaxPendingCalls(settings.maxPendingCalls())
                 .withMaxCallsPerFrame(settings.maxCallsPerFrame())
                 .withBatchInterval(Duration.ofNanos(settings.batchIntervalUs() * 1_000L));
-        for (int index = 0; index < clientCount; index++) {
-            clients.add(HotshardClient.connect(cluster, options, eventLoop));
-        }
-        return List.copyOf(clients.subList(clients.size() - clientCount, clients.size()));
+        clients.add(HotshardClient.connect(cluster, options, eventLoop));
+        return clients.getLast();
     }
 
     private static void connectToHotEvents(HotshardClient client, Dataset dataset) {

@@ -43,6 +43,7 @@ import java.net.Socket;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A stateless node on a loopback port that answers every call with a well-formed result. The generator warms up
@@ -56,20 +57,27 @@ final class StubNode implements AutoCloseable {
     private final Dataset dataset;
     private final ServerSocket listener;
     private final String address;
+    private final @Nullable StubHttpServer httpServer;
 
     StubNode(Dataset dataset) throws IOException {
         this.dataset = dataset;
         listener = new ServerSocket(0, 1024, InetAddress.ofLiteral("127.0.0.1"));
         address = "127.0.0.1:" + listener.getLocalPort();
         Thread.ofVirtual().start(this::acceptConnections);
+        httpServer =
+                dataset.getWorkload().client().hotCallsUseHttp() ? new StubHttpServer(getClusterFile(), CATALOG) : null;
     }
 
     ClusterFile getClusterFile() {
-        return new ClusterFile("stub", null, null, List.of(new ClusterFile.Node(0, address, "unused", null, null)));
+        String httpUrl = httpServer == null ? "unused" : httpServer.getUrl();
+        return new ClusterFile("stub", null, null, List.of(new ClusterFile.Node(0, address, httpUrl, null, null)));
     }
 
     @Override
     public void close() throws IOException {
+        if (httpServer != null) {
+            httpServer.close();
+        }
         listener.close();
     }
 

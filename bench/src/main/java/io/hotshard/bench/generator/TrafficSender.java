@@ -3,13 +3,13 @@ package io.hotshard.bench.generator;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
+import io.hotshard.bench.history.CallSubmitter;
 import io.hotshard.bench.history.History;
 import io.hotshard.bench.history.Status;
 import io.hotshard.bench.history.Violations;
 import io.hotshard.bench.measurement.FaultPeriod;
 import io.hotshard.bench.measurement.Measurements;
 import io.hotshard.bench.workload.Operation;
-import io.hotshard.client.HotshardClient;
 import io.hotshard.client.core.CallException;
 import io.hotshard.protocol.Directory;
 import java.security.SecureRandom;
@@ -27,7 +27,7 @@ final class TrafficSender {
     private final RunContext context;
     private final RunClock clock;
     private final boolean isHot;
-    private final HotshardClient[] clients;
+    private final CallSubmitter[] clients;
     /** By client index; 0 before a client's first paid order. */
     private final long[] lastPaidTimesUs;
 
@@ -53,7 +53,7 @@ final class TrafficSender {
     TrafficSender(
             RunContext context,
             boolean isHot,
-            List<HotshardClient> clients,
+            ClientGroup.Loop loop,
             ArrivalSchedule schedule,
             CallSampler sampler,
             Measurements measurements,
@@ -63,9 +63,9 @@ final class TrafficSender {
         this.isHot = isHot;
         this.maxRequestIdAgeMs =
                 context.dataset().getWorkload().getTraffic(isHot).maxRequestIdAgeMs();
-        this.clients = clients.toArray(HotshardClient[]::new);
-        this.lastPaidTimesUs = new long[clients.size()];
-        this.directory = clients.getFirst().getDirectory();
+        this.clients = (isHot ? loop.hotClients() : loop.backgroundClients()).toArray(CallSubmitter[]::new);
+        this.lastPaidTimesUs = new long[clients.length];
+        this.directory = loop.directory();
         this.schedule = schedule;
         this.sampler = sampler;
         this.measurements = measurements;

@@ -6,7 +6,6 @@ import io.hotshard.bench.measurement.Measurements;
 import io.hotshard.bench.workload.Dataset;
 import io.hotshard.bench.workload.Traffic;
 import io.hotshard.bench.workload.Workload;
-import io.hotshard.client.HotshardClient;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,9 +59,8 @@ final class Worker {
                         new ArrivalSchedule(workload.phases(), isHot, traffic.rate() * rateShare, random.split());
                 CallSampler sampler = new CallSampler(dataset, isHot, distributions, random.split());
                 expectedRecordCount += estimateRecordCount(workload, isHot, rateShare);
-                List<HotshardClient> senderClients = isHot ? loop.hotClients() : loop.backgroundClients();
-                senderFactories.add(context ->
-                        new TrafficSender(context, isHot, senderClients, schedule, sampler, measurements, history));
+                senderFactories.add(
+                        context -> new TrafficSender(context, isHot, loop, schedule, sampler, measurements, history));
             }
         }
     }

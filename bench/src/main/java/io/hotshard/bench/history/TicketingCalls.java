@@ -4,7 +4,6 @@ import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.bench.workload.Dataset;
-import io.hotshard.client.HotshardClient;
 import io.hotshard.client.core.CallCallback;
 import io.hotshard.protocol.Directory;
 import io.hotshard.ticketing.Availability;
@@ -44,7 +43,7 @@ public final class TicketingCalls {
         this.violations = violations;
     }
 
-    public void submitCall(HotshardClient client, CallRecord call, CallCallback<Result<?>> callback) {
+    public void submitCall(CallSubmitter client, CallRecord call, CallCallback<Result<?>> callback) {
         long eventId = dataset.getEventId(call.eventIndex);
         long fanId = dataset.getFanId(call.fanIndex);
         long recipientId = dataset.getFanId(call.recipientIndex);
@@ -187,7 +186,7 @@ public final class TicketingCalls {
         return SeatRequest.ofSeats(eventId, fanId, seats);
     }
 
-    private record Submission(HotshardClient client, CallRecord call, CallCallback<Result<?>> callback) {
+    private record Submission(CallSubmitter client, CallRecord call, CallCallback<Result<?>> callback) {
         @SuppressWarnings("unchecked") // A callback that takes any result takes this function's.
         <A extends Record, V extends Record> void submitCall(TransactionFunction<A, V> function, A arguments) {
             RequestId requestId = function.isReadOnly() ? null : new RequestId(call.requestIdHigh, call.requestIdLow);

@@ -49,7 +49,7 @@ public final class RetryProcess {
             CallPipeline pipeline = new CallPipeline(client);
             for (CallRecord retry : retries) {
                 pipeline.<Result<?>>submitCall(
-                        callback -> calls.submitCall(client, retry, callback),
+                        callback -> calls.submitCall(client::submitCall, retry, callback),
                         result -> calls.recordResult(retry, result));
             }
             pipeline.waitUntilDrained();

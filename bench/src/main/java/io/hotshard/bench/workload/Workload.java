@@ -89,7 +89,8 @@ public record Workload(
     }
 
     /** The ClientOptions of each connection. */
-    public record Client(int timeoutMs, int maxPendingCalls, int maxCallsPerFrame, int batchIntervalUs) {
+    public record Client(
+            int timeoutMs, int maxPendingCalls, int maxCallsPerFrame, int batchIntervalUs, boolean hotCallsUseHttp) {
         public Client {
             requireRange("timeoutMs", timeoutMs, 1, 60_000);
             requireRange("maxPendingCalls", maxPendingCalls, 1, Integer.MAX_VALUE);

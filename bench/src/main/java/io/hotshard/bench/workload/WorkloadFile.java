@@ -135,6 +135,7 @@ public final class WorkloadFile {
         defaults.withObject("/workload/client")
                 .put("maxPendingCalls", ClientOptions.DEFAULT.maxPendingCalls())
                 .put("maxCallsPerFrame", ClientOptions.DEFAULT.maxCallsPerFrame())
+                .put("hotCallsUseHttp", false)
                 .put("batchIntervalUs", ClientOptions.DEFAULT.batchInterval().toNanos() / 1_000);
         return defaults;
     }

@@ -7,6 +7,8 @@ import io.hotshard.client.HotshardClient;
 import io.hotshard.client.core.EncodedCall;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.function.Supplier;
@@ -14,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The routes that call and describe an application's functions. */
 public final class FunctionRoutes {
-    public static final String FUNCTIONS_PATH = "/v1/functions/";
+    public static final String BATCH_PATH = "/v1/functions";
+    public static final String FUNCTIONS_PATH = BATCH_PATH + "/";
     public static final String REQUEST_ID_HEADER = "Idempotency-Key";
 
     /** The part of {@link HotshardClient} that the routes use. */
@@ -41,7 +44,13 @@ public final class FunctionRoutes {
     }
 
     public void addTo(HttpRouter router) {
-        router.addRoute(HttpMethod.POST, FUNCTIONS_PATH, Access.APPLICATION, this::serveCall);
+        router.addRoute(
+                HttpMethod.POST,
+                FUNCTIONS_PATH,
+                Access.APPLICATION,
+                request -> serveCall(new JsonCall(
+                        request.pathSuffix(), request.headers().getAll(REQUEST_ID_HEADER), request.body())));
+        router.addRoute(HttpMethod.POST, BATCH_PATH, Access.APPLICATION, this::serveBatch);
         router.addRoute(
                 HttpMethod.GET,
                 "/v1/openapi.json",
@@ -50,9 +59,19 @@ public final class FunctionRoutes {
                         OpenApiDocument.describeCatalog(catalogSupplier.get().current()))));
     }
 
-    private CompletionStage<ApiResponse> serveCall(ApiRequest request) {
+    private CompletionStage<ApiResponse> serveBatch(ApiRequest request) {
+        List<CompletableFuture<byte[]>> lines = new ArrayList<>();
+        for (JsonCall call : CallBatch.parseCalls(request.body())) {
+            int index = lines.size();
+            lines.add(serveCall(call)
+                    .exceptionally(ErrorResponses::createResponse)
+                    .thenApply(response -> CallBatch.formatLine(index, response)));
+        }
+        return CompletableFuture.completedFuture(ApiResponse.createJsonLines(lines));
+    }
+
+    private CompletableFuture<ApiResponse> serveCall(JsonCall call) {
         FrontEndCatalogs catalogs = catalogSupplier.get();
-        JsonCall call = new JsonCall(request);
         long startNs = System.nanoTime();
         return CompletableFuture.completedFuture(call)
                 .thenCompose(_ -> fetchResult(call, catalogs))

@@ -42,7 +42,7 @@ public final class HttpAdmission {
     HotshardException startRequest(Channel channel, String uri) {
         // The count precedes the check, so a stopping node either sees the request or refuses it.
         activeRequestCount.incrementAndGet();
-        if (!uri.contains(FunctionRoutes.FUNCTIONS_PATH)) {
+        if (!uri.contains(FunctionRoutes.BATCH_PATH)) {
             return null;
         }
         if (stopped) {

@@ -7,10 +7,11 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.FullHttpRequest;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -24,6 +25,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -107,7 +109,8 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
             serveRequest(context, request);
             request.release();
         } else {
-            writeResponse(context, new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+            writeLastPart(
+                    context, new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE), true);
         }
     }
 
@@ -120,11 +123,8 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
         CompletionStage<ApiResponse> source = failure == null
                 ? router.routeRequest(request)
                 : CompletableFuture.completedFuture(ErrorResponses.createDecoderRefusal(failure));
-        source.thenApply(response -> encodeResponse(response, requestVersion, keepAlive))
-                .thenAcceptAsync(
-                        response -> writeResponse(
-                                        context, omitBody ? response.replace(Unpooled.EMPTY_BUFFER) : response)
-                                .addListener(_ -> admission.finishRequest()),
+        source.thenAcceptAsync(
+                        response -> writeResponse(context, response, requestVersion, keepAlive, omitBody),
                         context.executor())
                 .exceptionally(cause -> {
                     LOGGER.error("cannot send an HTTP response", cause);
@@ -134,25 +134,46 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
                 });
     }
 
-    private static FullHttpResponse encodeResponse(ApiResponse source, HttpVersion requestVersion, boolean keepAlive) {
-        FullHttpResponse response = new DefaultFullHttpResponse(
-                HttpVersion.HTTP_1_1, source.status(), Unpooled.wrappedBuffer(source.body()));
+    private void writeResponse(
+            ChannelHandlerContext context,
+            ApiResponse source,
+            HttpVersion requestVersion,
+            boolean keepAliveRequested,
+            boolean omitBody) {
+        boolean streamed = !source.streamedParts().isEmpty();
+        // HTTP/1.0 has no chunks, so closing the connection ends a streamed body.
+        boolean chunked = streamed && !requestVersion.equals(HttpVersion.HTTP_1_0);
+        boolean keepAlive = keepAliveRequested && (chunked || !streamed);
+        HttpResponse response = streamed
+                ? new DefaultHttpResponse(HttpVersion.HTTP_1_1, source.status())
+                : new DefaultFullHttpResponse(
+                        HttpVersion.HTTP_1_1,
+                        source.status(),
+                        omitBody ? Unpooled.EMPTY_BUFFER : Unpooled.wrappedBuffer(source.body()));
         response.headers()
                 .set(HttpHeaderNames.CONTENT_TYPE, source.contentType())
-                .setInt(HttpHeaderNames.CONTENT_LENGTH, source.body().length)
                 .set(HttpHeaderNames.DATE, Date.from(Instant.now()))
                 .set("x-content-type-options", "nosniff");
         source.headers().forEach(response.headers()::set);
         // An HTTP/1.0 client must be told that the connection stays open, and an HTTP/1.1 client that it closes.
         HttpUtil.setKeepAlive(response.headers(), keepAlive ? requestVersion : HttpVersion.HTTP_1_1, keepAlive);
-        return response;
+
+        Consumer<Object> finishResponse =
+                lastPart -> writeLastPart(context, lastPart, keepAlive).addListener(_ -> admission.finishRequest());
+        if (streamed) {
+            HttpUtil.setTransferEncodingChunked(response, chunked);
+            context.write(response);
+            ChunkWriter.writeParts(context, source.streamedParts(), finishResponse::accept);
+        } else {
+            HttpUtil.setContentLength(response, source.body().length);
+            finishResponse.accept(response);
+        }
     }
 
-    private ChannelFuture writeResponse(ChannelHandlerContext context, FullHttpResponse response) {
+    private ChannelFuture writeLastPart(ChannelHandlerContext context, Object lastPart, boolean keepAlive) {
         state = State.WRITING;
         idleDeadlineNs = context.executor().ticker().nanoTime() + HttpPipeline.IDLE_TIMEOUT.toNanos();
-        boolean keepAlive = HttpUtil.isKeepAlive(response);
-        ChannelFuture write = context.writeAndFlush(response);
+        ChannelFuture write = context.writeAndFlush(lastPart);
         return write.addListener(_ -> {
             if (keepAlive && write.isSuccess()) {
                 serveNextMessage(context);

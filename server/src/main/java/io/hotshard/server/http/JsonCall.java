@@ -15,18 +15,22 @@ import org.jspecify.annotations.Nullable;
 
 /** A call as it arrives over HTTP. Each version of the application can encode it differently, or refuse it. */
 final class JsonCall {
-    private final ApiRequest request;
+    private final String functionName;
+    private final List<String> requestIdTexts;
+    private final byte[] argumentsJson;
     // For the log: what has been parsed so far.
     private @Nullable RequestId requestId;
     private @Nullable PartitionKind homeKind;
     private long partitionHash;
 
-    JsonCall(ApiRequest request) {
-        this.request = request;
+    JsonCall(String functionName, List<String> requestIdTexts, byte[] argumentsJson) {
+        this.functionName = functionName;
+        this.requestIdTexts = requestIdTexts;
+        this.argumentsJson = argumentsJson;
     }
 
     String getFunctionName() {
-        return request.pathSuffix();
+        return functionName;
     }
 
     /** Returns the function if HTTP clients may call it, and otherwise throws UNKNOWN_FUNCTION. */
@@ -53,16 +57,15 @@ final class JsonCall {
     }
 
     RequestId parseRequestId() {
-        List<String> values = request.headers().getAll(FunctionRoutes.REQUEST_ID_HEADER);
-        if (values.size() != 1) {
+        if (requestIdTexts.size() != 1) {
             throw new HotshardException(
                     ErrorCode.INVALID_REQUEST_ID,
                     Outcome.NOT_APPLIED,
                     getFunctionName() + " writes, so it needs one " + FunctionRoutes.REQUEST_ID_HEADER
-                            + " header with a UUIDv7");
+                            + " header with a UUIDv7, or requestId in a batch");
         }
         // The header's specification quotes the value, while most clients do not.
-        String value = values.getFirst();
+        String value = requestIdTexts.getFirst();
         boolean quoted = value.length() > 1 && value.startsWith("\"") && value.endsWith("\"");
         requestId = RequestId.parse(quoted ? value.substring(1, value.length() - 1) : value);
         return requestId;
@@ -76,7 +79,7 @@ final class JsonCall {
 
     private <A extends Record> EncodedCall encodeArguments(TransactionFunction<A, ?> function) {
         EncodedCall call =
-                EncodedCall.encodeCall(function, RecordJson.parseRecord(function.getArgumentType(), request.body()));
+                EncodedCall.encodeCall(function, RecordJson.parseRecord(function.getArgumentType(), argumentsJson));
         homeKind = function.getHomeKind();
         partitionHash = call.getPartitionHash();
         return call;

@@ -3,6 +3,8 @@ package io.hotshard.server.http;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertLinesMatch;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -57,6 +59,8 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
     private final HttpPeer peer = new HttpPeer();
     private final List<RequestId> calledRequestIds = new ArrayList<>();
     private CallException scriptedError;
+    /** If set, the next call's result waits for it. */
+    private CompletableFuture<Void> delay;
 
     @BeforeEach
     void addRoutes() {
@@ -87,8 +91,10 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
         call.writeAttempt(writer, 0, requestId);
         CallFrame frame = new CallFrame(writer.toByteArray());
         frame.readNextCall();
+        CompletableFuture<Void> start = delay == null ? completedFuture(null) : delay;
+        delay = null;
         return scriptedError == null
-                ? completedFuture(executeCall(new Catalog(this).findFunction(frame.getFunctionId()), frame))
+                ? start.thenApply(_ -> executeCall(new Catalog(this).findFunction(frame.getFunctionId()), frame))
                 : CompletableFuture.failedFuture(scriptedError);
     }
 
@@ -183,6 +189,56 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
         JsonNode results = operation.at("/responses/200/content/application~1json/schema/oneOf");
         assertEquals("string", results.at("/0/properties/orderId/type").asText());
         assertEquals("SOLD_OUT", results.at("/1/properties/status/enum/0").asText());
+    }
+
+    @Test
+    void answersEachCallOfBatchWithoutWaitingForOthers() throws IOException {
+        CompletableFuture<Void> firstResult = new CompletableFuture<>();
+        delay = firstResult;
+        String body = """
+                [{"function": "pay", "requestId": "%2$s", "arguments": %1$s},
+                 {"arguments": %1$s, "function": "quote"},
+                 {"function": "pay", "arguments": %1$s}]""".formatted(ARGUMENTS, REQUEST_ID);
+        peer.sendText(HttpPeer.formatRequest("POST /v1/functions", body, AUTHORIZATION));
+        assertFalse(peer.channel.outboundMessages().isEmpty());
+        assertNull(peer.readResponse());
+
+        firstResult.complete(null);
+        assertLinesMatch(
+                List.of(
+                        "{\"index\":1,\"result\":{\"status\":\"SOLD_OUT\"}}",
+                        ".\"index\":2,\"error\":.\"error\":\"INVALID_REQUEST_ID\".*",
+                        ".\"index\":0,\"result\":.\"status\":\"OK\".*"),
+                peer.readResponse().body().lines().toList());
+        assertEquals(200, postFunction("quote", ARGUMENTS, REQUEST_ID).status());
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "CALL",
+                "[CALL",
+                "[CALL] 1",
+                "[CALL, 1]",
+                "[CALL, {}]",
+                "[CALL, {\"function\": 1}]",
+                "[CALL, {\"id\": \"\"}]"
+            })
+    void executesNoCallOfMalformedBatch(String body) throws IOException {
+        assertRefusal(400, ErrorCode.INVALID_ARGUMENT, postBatch(body));
+    }
+
+    @Test
+    void refusesBatchAboveCallLimit() throws IOException {
+        assertRefusal(413, ErrorCode.TOO_LARGE, postBatch("[" + "CALL,".repeat(CallBatch.MAX_CALL_COUNT) + "CALL]"));
+    }
+
+    private Response postBatch(String body) {
+        String call = "{\"function\": \"quote\", \"arguments\": " + ARGUMENTS + "}";
+        Response response = peer.sendRequest("POST /v1/functions", body.replace("CALL", call), AUTHORIZATION);
+        assertEquals(List.of(), calledRequestIds);
+        return response;
     }
 
     @Test

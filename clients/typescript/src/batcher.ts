@@ -1,0 +1,102 @@
+import type { NodeSelector } from "./node-selector.js";
+import type { Attempt, Request, Transport } from "./transport.js";
+
+/** With fewer requests in progress, a call is sent at once and alone. */
+const MIN_BATCHING_REQUESTS = 8;
+const BATCH_DELAY_MS = 1;
+const MAX_BATCH_CALLS = 64;
+/** A node handles only a few larger bodies at a time. */
+const MAX_BATCH_BYTES = 8 * 1024;
+
+export interface RoutedAttempt {
+  readonly nodeUrl: string;
+  readonly attempt: Attempt;
+}
+
+interface BatchedCall {
+  readonly text: string;
+  readonly finishAttempt: (attempt: Attempt) => void;
+}
+
+interface Batch {
+  readonly nodeUrl: string;
+  readonly calls: Set<BatchedCall>;
+  readonly timer: NodeJS.Timeout;
+  byteCount: number;
+}
+
+/** Selects a node for each attempt. While the client is busy, attempts that start together share a request. */
+export class Batcher {
+  readonly #transport: Transport;
+  readonly #nodes: NodeSelector;
+  #openBatch: Batch | undefined;
+
+  constructor(transport: Transport, nodes: NodeSelector) {
+    this.#transport = transport;
+    this.#nodes = nodes;
+  }
+
+  async sendAttempt(request: Request, signal: AbortSignal): Promise<RoutedAttempt> {
+    const { requestId, call } = request;
+    if (call && (this.#openBatch || this.#transport.countActiveRequests() >= MIN_BATCHING_REQUESTS)) {
+      const text = `{"function":${JSON.stringify(call.functionName)},"requestId":"${requestId}","arguments":${call.argumentsJson}}`;
+      const byteCount = Buffer.byteLength(text) + 1;
+      // A node refuses a whole batch if one call's arguments are not an object, or are nested a thousand deep.
+      if (byteCount < MAX_BATCH_BYTES / 8 && call.argumentsJson.startsWith("{")) {
+        return this.#addCall(this.#reserveBytes(byteCount), text, signal);
+      }
+    }
+    const nodeUrl = this.#nodes.selectNode(performance.now());
+    return { nodeUrl, attempt: await this.#transport.sendAttempt(nodeUrl, request, signal) };
+  }
+
+  #reserveBytes(byteCount: number): Batch {
+    if (
+      this.#openBatch &&
+      (this.#openBatch.calls.size === MAX_BATCH_CALLS || this.#openBatch.byteCount + byteCount > MAX_BATCH_BYTES)
+    ) {
+      this.#sendOpenBatch();
+    }
+    this.#openBatch ??= {
+      nodeUrl: this.#nodes.selectNode(performance.now()),
+      calls: new Set(),
+      timer: setTimeout(() => this.#sendOpenBatch(), BATCH_DELAY_MS),
+      byteCount: 1,
+    };
+    this.#openBatch.byteCount += byteCount;
+    return this.#openBatch;
+  }
+
+  #addCall(batch: Batch, text: string, signal: AbortSignal): Promise<RoutedAttempt> {
+    return new Promise((resolve) => {
+      const finishAttempt = (attempt: Attempt) => {
+        signal.removeEventListener("abort", abortAttempt);
+        resolve({ nodeUrl: batch.nodeUrl, attempt });
+      };
+      const call = { text, finishAttempt };
+      const abortAttempt = () => {
+        batch.calls.delete(call);
+        const outcome = batch === this.#openBatch ? "NOT_APPLIED" : "UNKNOWN";
+        finishAttempt({ code: "TIMEOUT", outcome, detail: "no response", retryDelayMs: 0 });
+      };
+      signal.addEventListener("abort", abortAttempt);
+      batch.calls.add(call);
+    });
+  }
+
+  #sendOpenBatch(): void {
+    const batch = this.#openBatch;
+    this.#openBatch = undefined;
+    clearTimeout(batch?.timer);
+    if (batch && batch.calls.size > 0) {
+      const calls = [...batch.calls];
+      void this.#transport
+        .sendBatch(
+          batch.nodeUrl,
+          calls.map((call) => call.text),
+          (index, attempt) => calls[index]?.finishAttempt(attempt),
+        )
+        .then((failure) => calls.forEach((call) => call.finishAttempt(failure)));
+    }
+  }
+}
