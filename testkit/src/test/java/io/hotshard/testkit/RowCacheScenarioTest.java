@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -40,15 +41,33 @@ final class RowCacheScenarioTest {
 
     @Test
     void matchesModelOfRandomAccesses() {
-        for (int round = 0; round < 300; round++) {
+        compareWithModel(300, this::createRandomStep);
+    }
+
+    @Test
+    void findsEveryRowAmongCollidingKeys() {
+        long[] keys = random.longs(3_500).toArray();
+        CounterId[] steps = LongStream.of(keys).mapToObj(INCREMENT::onKey).toArray(CounterId[]::new);
+        assertEquals(
+                runOnModel(steps), scenario.sendCall(EDIT_CELLS, HOME, steps).awaitResult());
+        Stream<CounterId> reads = LongStream.of(keys)
+                .boxed()
+                .flatMap(key -> Stream.generate(() -> GET.onKey(key)).limit(HOT_READ_COUNT));
+        scenario.sendCall(EDIT_CELLS, HOME, reads.toArray(CounterId[]::new)).awaitResult();
+
+        // The last keys entered a cache that was nearly full, so many of them are not in their first slot.
+        compareWithModel(50, () -> (random.nextBoolean() ? INCREMENT : GET).onKey(keys[random.nextInt(3_400, 3_500)]));
+    }
+
+    private void compareWithModel(int roundCount, Supplier<CounterId> stepSource) {
+        for (int round = 0; round < roundCount; round++) {
             // The stall puts the calls of a round in one time slice.
             scenario.getLeader(HOME).deliverInput(replica -> replica.stallExecutor(2));
             List<DirectCall> calls = new ArrayList<>();
             List<Result<Counts>> expectedResults = new ArrayList<>();
             for (int index = 0; index < 6; index++) {
-                CounterId[] steps = Stream.generate(this::createRandomStep)
-                        .limit(random.nextInt(1, 25))
-                        .toArray(CounterId[]::new);
+                CounterId[] steps =
+                        Stream.generate(stepSource).limit(random.nextInt(1, 25)).toArray(CounterId[]::new);
                 calls.add(scenario.sendCall(EDIT_CELLS, HOME, steps));
                 expectedResults.add(runOnModel(steps));
             }

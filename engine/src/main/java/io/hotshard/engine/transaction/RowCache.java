@@ -23,8 +23,8 @@ import org.jspecify.annotations.Nullable;
  * <p>A put replaces the record in place, and {@link #rollBackChanges} restores it unless the transaction commits.
  */
 public final class RowCache {
-    private static final int SLOT_BITS = 13;
-    private static final int SLOT_COUNT = 1 << SLOT_BITS;
+    private static final int SLOT_COUNT = 8192;
+    private static final int SLOT_MASK = SLOT_COUNT - 1;
     private static final int RUN_BITS = 4;
     /** Odd, so that probes reach every slot, and longer than a run of keys, so that they leave it at once. */
     private static final int PROBE_STRIDE = (1 << RUN_BITS) + 1;
@@ -79,6 +79,9 @@ public final class RowCache {
     private final HotKeyDetector hotKeys = new HotKeyDetector();
     /** Open addressing. Only {@link #clear} removes entries. */
     private final @Nullable Entry[] slots = new Entry[SLOT_COUNT];
+    /** Hash bits of each slot's key, or 0 if it is empty. So a lookup loads no other row's entry, which may be cold. */
+    private final byte[] tags = new byte[SLOT_COUNT];
+
     /** Spares the tables that have no entries a probe. */
     private final boolean[] isCachedByTableId = new boolean[Table.MAX_ID + 1];
 
@@ -101,10 +104,10 @@ public final class RowCache {
             return null;
         }
         // Only the first probe is compiled into the functions.
-        int firstSlot = hashKey(table, partitionId, firstKey, secondKey) & (SLOT_COUNT - 1);
-        Entry entry = slots[firstSlot];
-        if (entry != null && !entry.hasKey(table, partitionId, firstKey, secondKey)) {
-            entry = moveEntryToFront(firstSlot, table, partitionId, firstKey, secondKey);
+        int hash = hashKey(table, partitionId, firstKey, secondKey);
+        Entry entry = tags[hash & SLOT_MASK] == getTag(hash) ? slots[hash & SLOT_MASK] : null;
+        if (entry == null || !entry.hasKey(table, partitionId, firstKey, secondKey)) {
+            entry = moveEntryToFront(hash, table, partitionId, firstKey, secondKey);
         }
         return entry == null || entry.row == null ? null : entry;
     }
@@ -126,11 +129,14 @@ public final class RowCache {
             return;
         }
         R copy = table.getRowCodec().copyRow(row);
-        int slot = findSlot(table, partitionId, firstKey, secondKey);
+        int hash = hashKey(table, partitionId, firstKey, secondKey);
+        int slot = findSlot(hash, table, partitionId, firstKey, secondKey);
         Entry entry = slots[slot];
         if (entry == null) {
+            byte tag = getTag(hash);
             entry = new Entry(table, partitionId, partitionHash, firstKey, secondKey);
             slots[slot] = entry;
+            tags[slot] = tag;
             entryCount++;
         }
         isCachedByTableId[table.getId()] = true;
@@ -240,6 +246,7 @@ public final class RowCache {
     public void clear() {
         flush();
         Arrays.fill(slots, null);
+        Arrays.fill(tags, (byte) 0);
         Arrays.fill(isCachedByTableId, false);
         entryCount = 0;
         cachedBytes = 0;
@@ -276,31 +283,40 @@ public final class RowCache {
 
     /** Returns the row's entry, or null. The entry that it displaces only moves along its own sequence of probes. */
     private @Nullable Entry moveEntryToFront(
-            int firstSlot, Table<?> table, long partitionId, long firstKey, long secondKey) {
-        int slot = findSlot(table, partitionId, firstKey, secondKey);
-        Entry entry = slots[slot];
-        if (entry != null) {
-            slots[slot] = slots[firstSlot];
-            slots[firstSlot] = entry;
+            int hash, Table<?> table, long partitionId, long firstKey, long secondKey) {
+        int slot = findSlot(hash, table, partitionId, firstKey, secondKey);
+        byte tag = tags[slot];
+        if (tag == 0) {
+            return null;
         }
+        int firstSlot = hash & SLOT_MASK;
+        Entry entry = slots[slot];
+        slots[slot] = slots[firstSlot];
+        tags[slot] = tags[firstSlot];
+        slots[firstSlot] = entry;
+        tags[firstSlot] = tag;
         return entry;
     }
 
     /** Returns the slot of the row's entry, or the empty slot in which it belongs. */
-    private int findSlot(Table<?> table, long partitionId, long firstKey, long secondKey) {
-        for (int hash = hashKey(table, partitionId, firstKey, secondKey); ; hash += PROBE_STRIDE) {
-            int slot = hash & (SLOT_COUNT - 1);
-            Entry entry = slots[slot];
-            if (entry == null || entry.hasKey(table, partitionId, firstKey, secondKey)) {
+    private int findSlot(int hash, Table<?> table, long partitionId, long firstKey, long secondKey) {
+        for (int slot = hash & SLOT_MASK; ; slot = (slot + PROBE_STRIDE) & SLOT_MASK) {
+            if (tags[slot] == 0
+                    || (tags[slot] == getTag(hash)
+                            && Objects.requireNonNull(slots[slot]).hasKey(table, partitionId, firstKey, secondKey))) {
                 return slot;
             }
         }
     }
 
+    private static byte getTag(int hash) {
+        return (byte) ((hash >>> (Integer.SIZE - Byte.SIZE)) | 1);
+    }
+
     /** A run of consecutive keys gets consecutive slots, which share cache lines. */
     private static int hashKey(Table<?> table, long partitionId, long firstKey, long secondKey) {
         long sum = partitionId * 1_000_003 + table.getId() * 70_001L + (firstKey >> RUN_BITS) + secondKey * 613;
-        return (int) ((sum * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - SLOT_BITS)) + (int) firstKey;
+        return (int) ((sum * 0x9E3779B97F4A7C15L) >>> Integer.SIZE) + (int) firstKey;
     }
 
     /** Encodes row in value, and returns its length. */
