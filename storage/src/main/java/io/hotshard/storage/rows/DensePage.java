@@ -115,10 +115,16 @@ final class DensePage {
             freePage(allocator, page);
             return Subtree.EMPTY;
         }
-        int liveBytes = getLiveBytes(page);
-        return liveBytes * SHRINK_DIVISOR < getField(page, CAPACITY_OFFSET)
-                ? reallocatePage(allocator, page, liveBytes)
-                : page;
+        return isOversized(page, getLiveBytes(page)) ? reallocatePage(allocator, page, getLiveBytes(page)) : page;
+    }
+
+    /** Returns whether {@link #releaseSpace} would keep the page after the removal of a cell. */
+    static boolean canRemoveInPlace(long page, int cellBytes) {
+        return getRowCount(page) > 1 && !isOversized(page, getLiveBytes(page) - cellBytes);
+    }
+
+    private static boolean isOversized(long page, int liveBytes) {
+        return liveBytes * SHRINK_DIVISOR < getField(page, CAPACITY_OFFSET);
     }
 
     /** A page grows by half, but not beyond the projected size of 64 rows. */

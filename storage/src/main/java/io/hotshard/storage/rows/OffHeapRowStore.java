@@ -87,23 +87,14 @@ public final class OffHeapRowStore implements RowStore {
     public int delete(
             long partitionHash, int tableId, long firstKey, long secondKey, @Nullable ByteWriter previousValue) {
         checkAccess(tableId);
-        long entry = partitions.findEntry(partitionHash);
-        long cell = findCell(entry, cursor.key.setKey(tableId, firstKey, secondKey));
-        if (cell == NULL) {
-            return ABSENT;
+        TrieKey key = cursor.key.setKey(tableId, firstKey, secondKey);
+        long page = pages.findPage(partitionHash, key);
+        long cell = page == NULL ? NULL : DensePage.getCell(page, key);
+        if (cell != NULL && DensePage.canRemoveInPlace(page, Cell.getBytes(cell))) {
+            DensePage.removeCell(page, key, Cell.getBytes(cell));
+            return removeValue(cell, previousValue);
         }
-        int previousLength = Cell.readValue(cell, previousValue);
-        Cell.freeValue(allocator, cell, previousLength);
-        if (cell == PartitionEntry.getInlineCell(entry)) {
-            PartitionEntry.removeInlineRow(entry);
-        } else {
-            editor.removeCell(cell);
-        }
-        rowCount--;
-        if (!PartitionEntry.hasRows(entry)) {
-            partitions.removePartition(entry);
-        }
-        return previousLength;
+        return deleteInPartition(partitions.findEntry(partitionHash), key, previousValue);
     }
 
     @Override
@@ -168,6 +159,30 @@ public final class OffHeapRowStore implements RowStore {
         int previousLength = Cell.readValue(cell, previousValue);
         Cell.freeValue(allocator, cell, previousLength);
         Cell.writeValue(allocator, resizeCell(entry, cell, length), value, offset, length);
+        return previousLength;
+    }
+
+    private int deleteInPartition(long entry, TrieKey key, @Nullable ByteWriter previousValue) {
+        long cell = findCell(entry, key);
+        if (cell == NULL) {
+            return ABSENT;
+        }
+        int previousLength = removeValue(cell, previousValue);
+        if (cell == PartitionEntry.getInlineCell(entry)) {
+            PartitionEntry.removeInlineRow(entry);
+        } else {
+            editor.removeCell(cell);
+        }
+        if (!PartitionEntry.hasRows(entry)) {
+            partitions.removePartition(entry);
+        }
+        return previousLength;
+    }
+
+    private int removeValue(long cell, @Nullable ByteWriter previousValue) {
+        int previousLength = Cell.readValue(cell, previousValue);
+        Cell.freeValue(allocator, cell, previousLength);
+        rowCount--;
         return previousLength;
     }
 

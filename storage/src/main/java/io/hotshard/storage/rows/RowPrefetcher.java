@@ -26,13 +26,18 @@ final class RowPrefetcher {
     private final PageCache pages;
     private final long[] partitionHashes = new long[MAX_KEY_COUNT];
     private final TrieKey[] keys = new TrieKey[MAX_KEY_COUNT];
+
+    /** The entries of the keys that have no cached page, and the indexes of those keys. */
     private final long[] entries = new long[MAX_KEY_COUNT];
+
+    private final int[] entryKeyIndexes = new int[MAX_KEY_COUNT];
 
     /** The subtree that each unfinished search has reached, and the index of its key. */
     private final long[] subtrees = new long[MAX_KEY_COUNT];
 
-    private final int[] keyIndexes = new int[MAX_KEY_COUNT];
+    private final int[] searchKeyIndexes = new int[MAX_KEY_COUNT];
     private int keyCount;
+    private int searchCount;
 
     /** Written so that the compiler keeps the prefetching loads. */
     @SuppressWarnings("UnusedVariable")
@@ -61,22 +66,44 @@ final class RowPrefetcher {
     void loadRows() {
         // A single key has no other key's misses to overlap with.
         if (keyCount > 1) {
-            partitions.findEntries(partitionHashes, keyCount, entries);
-            int searchCount = loadRoots();
-            descendNodes(searchCount);
-            loadBlocks(searchCount);
-            loadCells(searchCount);
+            searchCount = 0;
+            int entryCount = findCachedPages();
+            partitions.findEntries(partitionHashes, entryCount, entries);
+            loadRoots(entryCount);
+            descendNodes();
+            loadBlocks();
+            loadCells();
+            loadLongValues();
         }
         keyCount = 0;
     }
 
-    /** Finishes the searches that end in an entry or in a short leaf. Lists the others, and returns their number. */
-    private int loadRoots() {
-        int searchCount = 0;
-        int sum = 0;
+    /** Starts the searches whose page is cached. Keeps the other keys' partitionHashes, and returns their number. */
+    private int findCachedPages() {
+        int entryCount = 0;
         for (int index = 0; index < keyCount; index++) {
+            long page = pages.guessPage(partitionHashes[index], keys[index]);
+            if (page != NULL) {
+                addSearch(page, index);
+            } else {
+                partitionHashes[entryCount] = partitionHashes[index];
+                entryKeyIndexes[entryCount++] = index;
+            }
+        }
+        return entryCount;
+    }
+
+    private void addSearch(long subtree, int keyIndex) {
+        subtrees[searchCount] = subtree;
+        searchKeyIndexes[searchCount++] = keyIndex;
+    }
+
+    /** Starts a search for each key whose row is neither in its entry nor in a short leaf. */
+    private void loadRoots(int entryCount) {
+        int sum = 0;
+        for (int index = 0; index < entryCount; index++) {
             long entry = entries[index];
-            TrieKey key = keys[index];
+            TrieKey key = keys[entryKeyIndexes[index]];
             if (entry == NULL || PartitionEntry.hasInlineKey(entry, key)) {
                 continue;
             }
@@ -89,19 +116,16 @@ final class RowPrefetcher {
                     key.setKey(TrieKey.MAX_TABLE_ID, Long.MAX_VALUE, Long.MAX_VALUE);
                 }
                 sum += getUnsignedByte(Subtree.getAddress(root));
-                subtrees[searchCount] = root;
-                keyIndexes[searchCount++] = index;
+                addSearch(root, entryKeyIndexes[index]);
             }
         }
         prefetchSink += sum;
-        return searchCount;
     }
 
-    private void descendNodes(int searchCount) {
+    private void descendNodes() {
         for (int index = 0; index < searchCount; index++) {
-            TrieKey key = keys[keyIndexes[index]];
-            long page = pages.guessPage(partitionHashes[keyIndexes[index]], key);
-            long subtree = page != NULL ? page : subtrees[index];
+            TrieKey key = keys[searchKeyIndexes[index]];
+            long subtree = subtrees[index];
             while (Subtree.isNode(subtree)) {
                 subtree = getLong(TrieNode.findChildAddress(subtree, key));
             }
@@ -109,7 +133,7 @@ final class RowPrefetcher {
         }
     }
 
-    private void loadBlocks(int searchCount) {
+    private void loadBlocks() {
         int sum = 0;
         for (int index = 0; index < searchCount; index++) {
             long subtree = subtrees[index];
@@ -120,22 +144,40 @@ final class RowPrefetcher {
         prefetchSink += sum;
     }
 
-    private void loadCells(int searchCount) {
+    private void loadCells() {
         int sum = 0;
         for (int index = 0; index < searchCount; index++) {
             long subtree = subtrees[index];
             if (!Subtree.isLeaf(subtree)) {
                 long cell = Subtree.getAddress(subtree) + getCellOffset(subtree, index);
                 sum += getUnsignedByte(cell) + getUnsignedByte(cell + BlockAllocator.MAX_OVERREAD_BYTES - 1);
-            } else if (!isAppendedInPlace(subtree, keys[keyIndexes[index]])) {
+            } else if (!isAppendedInPlace(subtree, keys[searchKeyIndexes[index]])) {
                 sum += NativeMemory.prefetchLines(Subtree.getAddress(subtree), Leaf.getUsedBytes(subtree));
             }
         }
         prefetchSink += sum;
     }
 
+    /** Loads what {@link #loadCells} left of the values in pages, up to three lines each. */
+    private void loadLongValues() {
+        int sum = 0;
+        for (int index = 0; index < searchCount; index++) {
+            long cell = Subtree.isLeaf(subtrees[index])
+                    ? NULL
+                    : DensePage.getCell(subtrees[index], keys[searchKeyIndexes[index]]);
+            if (cell != NULL) {
+                int length = Cell.getValueLength(cell);
+                long value = Cell.getValueAddress(cell, length);
+                sum += getUnsignedByte(value)
+                        + getUnsignedByte(value + length / 2)
+                        + getUnsignedByte(value + length - 1);
+            }
+        }
+        prefetchSink += sum;
+    }
+
     private int getCellOffset(long page, int searchIndex) {
-        return DensePage.getCellOffset(page, DensePage.getDigit(page, keys[keyIndexes[searchIndex]]));
+        return DensePage.getCellOffset(page, DensePage.getDigit(page, keys[searchKeyIndexes[searchIndex]]));
     }
 
     /** Loads the first line and those of the last row and the next. */
