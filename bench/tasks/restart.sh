@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Kills the last node of an idle cluster, and times its return from the start of its process until it has applied
 # everything. Usage: restart.sh [--empty], which first deletes the node's replicas, so that it must catch up.
+# To time a log replay, start the cluster with --set minCheckpointIntervalBytes=1000000000000, so that it takes no checkpoint.
 # shellcheck source=bench/tasks/common.sh
 source "$(dirname "$0")/common.sh"
 read -r node_id pid_file data_directory < <(jq -r '.nodes[-1] | [.id, .pidFile, .dataDirectory] | @tsv' "$HOTSHARD_CLUSTER")

@@ -17,7 +17,7 @@ import java.io.IOException;
  *
  * <pre>
  * block: int magic, int version, int length of the rows, int checksum of the rows salted with blockIndex, row*
- * row:   varint valueLength * 4 + hasPartition * 2 + hasTable
+ * row:   varint valueLength * 8 + isRun * 4 + hasPartition * 2 + hasTable
  *        long   partitionHash, only if hasPartition
  *        byte   tableId, only if hasTable
  *        zigzag varint firstKey - previous firstKey
@@ -25,18 +25,21 @@ import java.io.IOException;
  *        value
  * </pre>
  *
- * An omitted field repeats that of the previous row. Each block starts from a previous key of zeros.
+ * An omitted field repeats that of the previous row. Each block starts from a previous key of zeros. With isRun, the value is a
+ * run of rows, as {@link RowStore#scanRuns} passes it. Version 1 has no such bit, and valueLength * 4.
  */
 final class RowBlock {
     private static final int MAGIC = 0x57525348; // "HSRW"
-    private static final int VERSION = 1;
+    private static final int FIRST_VERSION = 1;
+    private static final int VERSION = 2;
     private static final int LENGTH_OFFSET = 8;
     private static final int CHECKSUM_OFFSET = 12;
     private static final int HEADER_BYTES = 16;
     private static final int MAX_LENGTH = 2 * RowStore.MAX_VALUE_BYTES;
     private static final int HAS_TABLE = 1;
     private static final int HAS_PARTITION = 2;
-    private static final int FLAG_BITS = 2;
+    private static final int IS_RUN = 4;
+    private static final int FLAG_BITS = 3;
 
     private final ByteWriter bytes = new ByteWriter();
     /** While reading: the size at which the header, or once that is known the block, is complete. */
@@ -70,10 +73,20 @@ final class RowBlock {
         return bytes.getLength();
     }
 
-    void addRow(long rowPartitionHash, int rowTableId, long rowFirstKey, long rowSecondKey, byte[] value, int length) {
+    void addRow(
+            long rowPartitionHash,
+            int rowTableId,
+            long rowFirstKey,
+            long rowSecondKey,
+            byte[] value,
+            int length,
+            boolean isRun) {
         boolean hasPartition = rowPartitionHash != partitionHash;
         boolean hasTable = rowTableId != tableId;
-        bytes.writeVarLong(length << FLAG_BITS | (hasPartition ? HAS_PARTITION : 0) | (hasTable ? HAS_TABLE : 0));
+        bytes.writeVarLong(length << FLAG_BITS
+                | (isRun ? IS_RUN : 0)
+                | (hasPartition ? HAS_PARTITION : 0)
+                | (hasTable ? HAS_TABLE : 0));
         if (hasPartition) {
             bytes.writeLong(rowPartitionHash);
         }
@@ -113,7 +126,7 @@ final class RowBlock {
         int version = input.readInt();
         int length = input.readInt();
         int expectedChecksum = input.readInt();
-        UnsupportedFormatException.checkVersion(fileName, version, VERSION, VERSION);
+        UnsupportedFormatException.checkVersion(fileName, version, FIRST_VERSION, VERSION);
         if (magic != MAGIC || length < 0 || length > MAX_LENGTH) {
             throw new DamagedFileException(
                     fileName, "blockIndex=" + blockIndex + " has magic=" + magic + ", length=" + length);
@@ -125,13 +138,13 @@ final class RowBlock {
         if (BlockChecksum.compute(blockIndex, bytes.getArray(), HEADER_BYTES, length) != expectedChecksum) {
             throw new DamagedFileException(fileName, "checksum mismatch in blockIndex=" + blockIndex);
         }
-        decodeRows(input, loader);
+        decodeRows(input, version == FIRST_VERSION ? FLAG_BITS - 1 : FLAG_BITS, loader);
         bytes.clear();
         expectedBytes = HEADER_BYTES;
         return true;
     }
 
-    private void decodeRows(ByteReader input, RowLoader loader) {
+    private void decodeRows(ByteReader input, int flagBits, RowLoader loader) {
         setPreviousKey(0, 0, 0, 0);
         while (input.hasRemaining()) {
             int header = input.readVarInt();
@@ -143,9 +156,13 @@ final class RowBlock {
             }
             firstKey += input.readSignedVarLong();
             secondKey += input.readSignedVarLong();
-            int length = header >>> FLAG_BITS;
-            loader.appendRow(
-                    partitionHash, tableId, firstKey, secondKey, input.getArray(), input.skipBytes(length), length);
+            int length = header >>> flagBits;
+            int offset = input.skipBytes(length);
+            if (flagBits == FLAG_BITS && (header & IS_RUN) != 0) {
+                loader.appendRun(partitionHash, tableId, firstKey, secondKey, input.getArray(), offset, length);
+            } else {
+                loader.appendRow(partitionHash, tableId, firstKey, secondKey, input.getArray(), offset, length);
+            }
         }
     }
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>One block is filled while the other is written and synced, so the disk's own speed paces the copy.
  */
-final class RowCopier {
+final class RowCopier implements RowStore.RunVisitor {
     /** The cost of visiting a row, in the unit of the cost of copying one byte. */
     private static final int ROW_OVERHEAD_BYTES = 24;
 
@@ -47,9 +47,9 @@ final class RowCopier {
     /** Requires {@link #canCopy}. */
     void copyNextRows() {
         remainingStepBytes = sizes.stepBytes();
-        // visitRow clears the flag if it stops before the last row.
+        // copyValue clears the flag if it stops before the last row.
         isScanComplete = true;
-        rows.scanAll(nextPartitionHash, nextTableId, nextFirstKey, nextSecondKey, this::visitRow);
+        rows.scanRuns(nextPartitionHash, nextTableId, nextFirstKey, nextSecondKey, sizes.stepBytes(), this);
         if (isScanComplete || idleBlocks.getFirst().getSizeBytes() >= sizes.blockBytes() - sizes.stepBytes()) {
             submitBlock(idleBlocks.removeFirst(), nextBlockIndex++, isScanComplete);
         }
@@ -65,7 +65,18 @@ final class RowCopier {
         return digest;
     }
 
-    private boolean visitRow(long partitionHash, int tableId, long firstKey, long secondKey, byte[] value, int length) {
+    @Override
+    public boolean visitRow(long partitionHash, int tableId, long firstKey, long secondKey, byte[] value, int length) {
+        return copyValue(partitionHash, tableId, firstKey, secondKey, value, length, false);
+    }
+
+    @Override
+    public boolean visitRun(long partitionHash, int tableId, long firstKey, long secondKey, byte[] run, int length) {
+        return copyValue(partitionHash, tableId, firstKey, secondKey, run, length, true);
+    }
+
+    private boolean copyValue(
+            long partitionHash, int tableId, long firstKey, long secondKey, byte[] value, int length, boolean isRun) {
         if (remainingStepBytes <= 0) {
             nextPartitionHash = partitionHash;
             nextTableId = tableId;
@@ -74,7 +85,7 @@ final class RowCopier {
             isScanComplete = false;
             return false;
         }
-        idleBlocks.getFirst().addRow(partitionHash, tableId, firstKey, secondKey, value, length);
+        idleBlocks.getFirst().addRow(partitionHash, tableId, firstKey, secondKey, value, length, isRun);
         remainingStepBytes -= ROW_OVERHEAD_BYTES + length;
         return true;
     }

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The layout of a stored value, which is the same in a {@link PartitionEntry}, a {@link Leaf} and a {@link DensePage}.
+ * Checkpoints store inline cells too, in a {@link RowRun}.
  *
  * <pre>
  * inline:   | length u8 | value |
@@ -37,6 +38,10 @@ final class Cell {
 
     static int getBytes(long cell) {
         return measureBytes(getUnsignedByte(cell));
+    }
+
+    static boolean isExternal(long cell) {
+        return getUnsignedByte(cell) > MAX_INLINE_LENGTH;
     }
 
     static int getValueLength(long cell) {

@@ -9,6 +9,7 @@ import static io.hotshard.storage.NativeMemory.setLong;
 import static io.hotshard.storage.NativeMemory.setUnsignedByte;
 import static io.hotshard.storage.NativeMemory.setUnsignedShort;
 
+import io.hotshard.storage.NativeMemory;
 import org.agrona.BitUtil;
 
 /**
@@ -97,6 +98,26 @@ final class DensePage {
         setField(page, getSlotOffset(getDigit(page, key)), offset);
         setUnsignedByte(Subtree.getAddress(page) + ROW_COUNT_OFFSET, getRowCount(page) + 1);
         return Subtree.getAddress(page) + offset;
+    }
+
+    /** Copies one inline cell for each digit in digitBitmap to an empty page. Returns false if the bytes are not that. */
+    static boolean tryFillPage(long page, long digitBitmap, byte[] cells, int offset, int byteCount) {
+        if (!hasFreeBytes(page, byteCount)) {
+            return false;
+        }
+        long address = Subtree.getAddress(page);
+        NativeMemory.writeBytes(address + HEADER_BYTES, cells, offset, byteCount);
+        int usedBytes = HEADER_BYTES;
+        for (long bits = digitBitmap; bits != 0; bits &= bits - 1) {
+            if (usedBytes >= HEADER_BYTES + byteCount || Cell.isExternal(address + usedBytes)) {
+                return false;
+            }
+            setField(page, getSlotOffset(Long.numberOfTrailingZeros(bits)), usedBytes);
+            usedBytes += Cell.getBytes(address + usedBytes);
+        }
+        setField(page, USED_BYTES_OFFSET, usedBytes);
+        setUnsignedByte(address + ROW_COUNT_OFFSET, Long.bitCount(digitBitmap));
+        return usedBytes == HEADER_BYTES + byteCount;
     }
 
     static void removeCell(long page, TrieKey key, int cellBytes) {

@@ -18,7 +18,7 @@ import org.agrona.BitUtil;
  * row: | tableId u8 | bytes of secondKey and of firstKey: 4 bits each | firstKey | secondKey | {@link Cell} | rowBytes u8 |
  * </pre>
  *
- * The keys are encoded as {@link KeyBytes}.
+ * The keys are encoded as {@link KeyBytes}. Checkpoints store such rows too, in a {@link RowRun}.
  */
 final class Leaf {
     static final int MAX_BYTES = 8 * CACHE_LINE_BYTES;
@@ -122,6 +122,14 @@ final class Leaf {
     static long getNextRow(long row) {
         long cell = getCell(row);
         return cell + Cell.getBytes(cell) + TRAILER_BYTES;
+    }
+
+    /** Returns whether the bytes from row to end are one well-formed row with an inline cell. */
+    static boolean isInlineRow(long row, long end) {
+        long cell = getCell(row);
+        return ((getFirstKeyBytes(row) - 1) | (getSecondKeyBytes(row) - 1)) >>> 3 == 0
+                && !Cell.isExternal(cell)
+                && getNextRow(row) == end;
     }
 
     static long getCell(long row) {

@@ -128,6 +128,13 @@ public final class OffHeapRowStore implements RowStore {
     }
 
     @Override
+    public void scanRuns(
+            long partitionHash, int tableId, long firstKey, long secondKey, int maxRunBytes, RunVisitor visitor) {
+        checkAccess(tableId);
+        new RunScan(tableId, firstKey, secondKey, maxRunBytes, visitor).scanPartitions(partitions, partitionHash);
+    }
+
+    @Override
     public long getRowCount() {
         return rowCount;
     }

@@ -12,9 +12,12 @@ public final class RowLoader {
     private final PartitionIndex partitions;
     private final RowCursor cursor = new RowCursor(new PageCache());
     private final TrieEditor editor;
+    private final RowRun run = new RowRun();
 
-    /** The entry of the previous row's partition, or NULL. The cursor has that row's key. */
+    /** The entry of the previous row's partition, or NULL, and that row's key. */
     private long entry = NULL;
+
+    private final TrieKey previousKey = new TrieKey();
 
     private long rowCount;
 
@@ -31,28 +34,64 @@ public final class RowLoader {
             long partitionHash, int tableId, long firstKey, long secondKey, byte[] value, int offset, int length) {
         OffHeapRowStore.checkTableId(tableId);
         OffHeapRowStore.checkValue(value, offset, length);
-        boolean startsPartition = entry == NULL || partitionHash > PartitionEntry.getHash(entry);
-        if (!startsPartition) {
-            checkOrder(partitionHash, tableId, firstKey, secondKey);
-        }
-        cursor.key.setKey(tableId, firstKey, secondKey);
-        if (startsPartition) {
-            finishPartition();
-            entry = partitions.insertPartition(partitionHash);
-            cursor.seekRow(entry);
-        }
-        cursor.seekAfterLastRow();
+        seekKey(partitionHash, tableId, firstKey, secondKey);
         long cell = PartitionEntry.canInline(entry, cursor.key, length)
                 ? PartitionEntry.insertInlineCell(entry, tableId)
                 : editor.insertCell(Cell.measureBytes(length));
         Cell.writeValue(allocator, cell, value, offset, length);
+        previousKey.setKey(tableId, firstKey, secondKey);
         rowCount++;
+    }
+
+    /** Like {@link #appendRow}, for the arguments of {@link RowStore.RunVisitor#visitRun}. */
+    public void appendRun(
+            long partitionHash, int tableId, long firstKey, long secondKey, byte[] source, int offset, int length) {
+        OffHeapRowStore.checkTableId(tableId);
+        OffHeapRowStore.checkValue(source, offset, length);
+        long subtree =
+                run.decodeRun(allocator, run.minKey.setKey(tableId, firstKey, secondKey), source, offset, length);
+        seekKey(partitionHash, run.minKey.tableId, run.minKey.firstKey, run.minKey.secondKey);
+        int minPosition =
+                Subtree.isLeaf(subtree) ? run.minKey.findMismatch(run.maxKey) : Subtree.getPosition(subtree) + 1;
+        if (editor.tryAppendSubtree(subtree, minPosition)) {
+            previousKey.copyKey(run.maxKey);
+            cursor.key.copyKey(run.maxKey);
+            cursor.repeatSeek();
+            rowCount += run.getDecodedRowCount();
+        } else {
+            moveRows(partitionHash, subtree);
+        }
     }
 
     /** Makes the store usable, and this loader unusable. */
     public void finishLoading() {
         finishPartition();
         store.setRowCount(rowCount);
+    }
+
+    /** Appends the rows of a leaf or page one by one, and frees it. */
+    private void moveRows(long partitionHash, long subtree) {
+        RowScan.scanDetachedSubtree(subtree, (_, tableId, firstKey, secondKey, value, length) -> {
+            appendRow(partitionHash, tableId, firstKey, secondKey, value, 0, length);
+            return true;
+        });
+        if (Subtree.isLeaf(subtree)) {
+            Leaf.truncateRows(allocator, subtree, 0);
+        } else {
+            DensePage.freePage(allocator, subtree);
+        }
+    }
+
+    private void seekKey(long partitionHash, int tableId, long firstKey, long secondKey) {
+        cursor.key.setKey(tableId, firstKey, secondKey);
+        if (entry == NULL || partitionHash > PartitionEntry.getHash(entry)) {
+            finishPartition();
+            entry = partitions.insertPartition(partitionHash);
+            cursor.seekRow(entry);
+        } else {
+            checkOrder(partitionHash, tableId, firstKey, secondKey);
+        }
+        cursor.seekAfterLastRow();
     }
 
     private void finishPartition() {
@@ -62,10 +101,12 @@ public final class RowLoader {
     }
 
     private void checkOrder(long partitionHash, int tableId, long firstKey, long secondKey) {
-        TrieKey previous = cursor.key;
-        boolean isLaterKey = tableId != previous.tableId
-                ? tableId > previous.tableId
-                : firstKey != previous.firstKey ? firstKey > previous.firstKey : secondKey > previous.secondKey;
+
+        boolean isLaterKey = tableId != previousKey.tableId
+                ? tableId > previousKey.tableId
+                : firstKey != previousKey.firstKey
+                        ? firstKey > previousKey.firstKey
+                        : secondKey > previousKey.secondKey;
         if (!isLaterKey || partitionHash != PartitionEntry.getHash(entry)) {
             throw new IllegalStateException("the row with partitionHash=" + partitionHash + " tableId=" + tableId
                     + " firstKey=" + firstKey + " secondKey=" + secondKey + " does not follow the previous row");

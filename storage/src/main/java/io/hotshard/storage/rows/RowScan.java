@@ -8,7 +8,7 @@ import io.hotshard.storage.NativeMemory;
 import io.hotshard.storage.rows.RowStore.RowVisitor;
 
 /** One scan in key order. It shares no state with other operations, so its visitor can read the store. */
-final class RowScan {
+sealed class RowScan permits RunScan {
     private static final int INITIAL_BUFFER_BYTES = 64;
 
     private final RowVisitor visitor;
@@ -30,6 +30,11 @@ final class RowScan {
         this.visitor = visitor;
         this.lastTableId = lastTableId;
         startKey.setKey(tableId, firstKey, secondKey);
+    }
+
+    /** Visits the rows of a subtree that belongs to no partition. */
+    static void scanDetachedSubtree(long subtree, RowVisitor visitor) {
+        new RowScan(0, 0, 0, TrieKey.MAX_TABLE_ID, visitor).scanSubtree(subtree, false);
     }
 
     /** Visits the rows of the partition startHash from the start key on, and then all later partitions. */
@@ -68,6 +73,7 @@ final class RowScan {
     private boolean scanSubtree(long subtree, boolean isBounded) {
         if (Subtree.isLeaf(subtree)) {
             int offset = isBounded ? Leaf.findRow(subtree, startKey) : 0;
+            prefetchSink = NativeMemory.prefetchLines(Subtree.getAddress(subtree), Leaf.getUsedBytes(subtree));
             return scanLeaf(subtree, offset < 0 ? ~offset : offset);
         }
         if (isBounded && !Subtree.coversKey(subtree, startKey)) {
@@ -80,6 +86,7 @@ final class RowScan {
         }
         boolean followsFirstSlot =
                 isBounded && Subtree.getPosition(subtree) == TrieKey.FIRST_KEY_POSITION && startKey.secondKey > 0;
+        prefetchSink = NativeMemory.prefetchLines(Subtree.getAddress(subtree), DensePage.getUsedBytes(subtree));
         return scanPage(subtree, followsFirstSlot ? firstDigit + 1 : firstDigit);
     }
 
@@ -94,8 +101,7 @@ final class RowScan {
         return true;
     }
 
-    private boolean scanLeaf(long leaf, int offset) {
-        prefetchSink = NativeMemory.prefetchLines(Subtree.getAddress(leaf), Leaf.getUsedBytes(leaf));
+    boolean scanLeaf(long leaf, int offset) {
         for (long row = Subtree.getAddress(leaf) + offset; row < Leaf.getEnd(leaf); row = Leaf.getNextRow(row)) {
             if (!visitTrieRow(Leaf.loadKey(row, rowKey), Leaf.getCell(row))) {
                 return false;
@@ -104,8 +110,7 @@ final class RowScan {
         return true;
     }
 
-    private boolean scanPage(long page, int firstDigit) {
-        prefetchSink = NativeMemory.prefetchLines(Subtree.getAddress(page), DensePage.getUsedBytes(page));
+    boolean scanPage(long page, int firstDigit) {
         rowKey.loadPrefix(Subtree.getAddress(page));
         for (int digit = firstDigit; digit < TrieKey.RADIX; digit++) {
             long cell = DensePage.getCell(page, digit);
@@ -117,11 +122,22 @@ final class RowScan {
         return true;
     }
 
+    final long getPartitionHash() {
+        return partitionHash;
+    }
+
+    /** Returns whether the partition's inline row precedes key and has not been visited. */
+    final boolean isInlineRowDue(TrieKey key) {
+        return inlineEntry != NULL && followsInlineRow(inlineEntry, key);
+    }
+
+    /** Returns whether the scan continues. */
+    final boolean visitInlineRowBefore(TrieKey key) {
+        return !isInlineRowDue(key) || visitInlineRow();
+    }
+
     private boolean visitTrieRow(TrieKey key, long cell) {
-        if (inlineEntry != NULL && followsInlineRow(inlineEntry, key) && !visitInlineRow()) {
-            return false;
-        }
-        return visitRow(key.tableId, key.firstKey, key.secondKey, cell);
+        return visitInlineRowBefore(key) && visitRow(key.tableId, key.firstKey, key.secondKey, cell);
     }
 
     private boolean visitInlineRow() {

@@ -18,6 +18,12 @@ public interface RowStore extends AutoCloseable {
         boolean visitRow(long partitionHash, int tableId, long firstKey, long secondKey, byte[] value, int length);
     }
 
+    /** Also accepts consecutive rows of a partition as one run, which saves decoding them. */
+    interface RunVisitor extends RowVisitor {
+        /** The key is the first row's, and run is for {@link RowLoader#appendRun}. Returns whether to continue. */
+        boolean visitRun(long partitionHash, int tableId, long firstKey, long secondKey, byte[] run, int length);
+    }
+
     /** Appends the row's value to output and returns its length, or returns ABSENT. */
     int get(long partitionHash, int tableId, long firstKey, long secondKey, ByteWriter output);
 
@@ -51,6 +57,9 @@ public interface RowStore extends AutoCloseable {
 
     /** Visits the rows of all partitions and tables, from the given key inclusive. */
     void scanAll(long partitionHash, int tableId, long firstKey, long secondKey, RowVisitor visitor);
+
+    /** Like {@link #scanAll}, but passes most rows in runs of at most maxRunBytes. */
+    void scanRuns(long partitionHash, int tableId, long firstKey, long secondKey, int maxRunBytes, RunVisitor visitor);
 
     long getRowCount();
 

@@ -60,6 +60,39 @@ final class TrieEditor {
         }
     }
 
+    /**
+     * Adds a leaf or page whose rows follow all others, if the trie's shape allows it. The cursor has its first key, and
+     * selects the last subtree. Its parent's position must be at least minPosition. Success ends the selection.
+     */
+    boolean tryAppendSubtree(long subtree, int minPosition) {
+        trimLeaf();
+        long lastSubtree = cursor.getSubtree();
+        if (lastSubtree == Subtree.EMPTY) {
+            cursor.setSubtree(subtree);
+            return true;
+        }
+        boolean isCovered = isKeyCovered(lastSubtree);
+        int requiredPosition = minPosition;
+        if (Subtree.isLeaf(lastSubtree)) {
+            requiredPosition =
+                    Math.max(minPosition, key.findMismatch(Leaf.loadKey(Subtree.getAddress(lastSubtree), rowKey)));
+            Leaf.loadKey(Leaf.getPreviousRow(Leaf.getEnd(lastSubtree)), rowKey);
+        } else if (isCovered) {
+            return false;
+        } else {
+            rowKey.loadPrefix(Subtree.getAddress(lastSubtree));
+        }
+        int position = key.findMismatch(rowKey);
+        if (position < requiredPosition) {
+            return false;
+        }
+        if (!isCovered) {
+            cursor.seekMismatchedPrefix();
+        }
+        cursor.splitSubtree(allocator, position, rowKey.getDigit(position) + 1, cursor.getSubtree(), subtree);
+        return true;
+    }
+
     /** Replaces the cell that the cursor found with an uninitialized one, and returns that. */
     long resizeCell(long cell, int cellBytes) {
         int oldCellBytes = Cell.getBytes(cell);
@@ -132,7 +165,7 @@ final class TrieEditor {
 
     /** Takes one step toward a trie that can hold the key, which the selected subtree cannot. */
     private void restructureSubtree(long subtree, int cellBytes) {
-        if (Subtree.isLeaf(subtree) ? !cursor.isOnKeyPath() : !Subtree.coversKey(subtree, key)) {
+        if (!isKeyCovered(subtree)) {
             addBranch(cellBytes);
         } else if (Subtree.isLeaf(subtree)) {
             replaceFullLeaf(subtree, cellBytes);
@@ -140,6 +173,11 @@ final class TrieEditor {
             dissolvePage(subtree);
         }
         cursor.repeatSeek();
+    }
+
+    /** Returns whether the key has every prefix on the path to the selected subtree, which is a leaf or a page. */
+    private boolean isKeyCovered(long subtree) {
+        return Subtree.isLeaf(subtree) ? cursor.isOnKeyPath() : Subtree.coversKey(subtree, key);
     }
 
     /** Adds an empty subtree for the key beside the one whose prefix it lacks. */

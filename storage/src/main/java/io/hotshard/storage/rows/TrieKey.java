@@ -39,6 +39,10 @@ final class TrieKey {
         return this;
     }
 
+    void copyKey(TrieKey source) {
+        setKey(source.tableId, source.firstKey, source.secondKey);
+    }
+
     TrieKey loadPrefix(long block) {
         return setKey(getUnsignedByte(block + TABLE_ID_OFFSET), getLong(block), getLong(block + SECOND_KEY_OFFSET));
     }

@@ -22,6 +22,40 @@ import java.util.function.Consumer;
 final class CheckedRowStore implements AutoCloseable {
     record RowKey(long partitionHash, int tableId, long firstKey, long secondKey) {}
 
+    /** Passes remainingCount rows or runs to loader, and then stops at nextKey. */
+    private static final class RunCopier implements RowStore.RunVisitor {
+        final RowLoader loader;
+        int remainingCount;
+        RowKey nextKey;
+
+        RunCopier(RowLoader loader) {
+            this.loader = loader;
+        }
+
+        @Override
+        public boolean visitRow(long hash, int tableId, long firstKey, long secondKey, byte[] value, int length) {
+            return copyOrStop(
+                    new RowKey(hash, tableId, firstKey, secondKey),
+                    () -> loader.appendRow(hash, tableId, firstKey, secondKey, value, 0, length));
+        }
+
+        @Override
+        public boolean visitRun(long hash, int tableId, long firstKey, long secondKey, byte[] run, int length) {
+            return copyOrStop(
+                    new RowKey(hash, tableId, firstKey, secondKey),
+                    () -> loader.appendRun(hash, tableId, firstKey, secondKey, run, 0, length));
+        }
+
+        private boolean copyOrStop(RowKey key, Runnable copy) {
+            if (remainingCount-- == 0) {
+                nextKey = key;
+                return false;
+            }
+            copy.run();
+            return true;
+        }
+    }
+
     static final RowKey MIN_KEY = new RowKey(Long.MIN_VALUE, 0, Long.MIN_VALUE, Long.MIN_VALUE);
     private static final byte OUTPUT_PREFIX = 42;
 
@@ -97,12 +131,30 @@ final class CheckedRowStore implements AutoCloseable {
     /** Replaces the store with one that a RowLoader has filled with the same rows. */
     void reloadRows() {
         store.close();
-        store = new OffHeapRowStore();
-        RowLoader loader = store.startLoading();
-        model.forEach((key, value) ->
-                loader.appendRow(key.partitionHash, key.tableId, key.firstKey, key.secondKey, value, 0, value.length));
-        loader.finishLoading();
+        store = loadModel();
         checkScanAll(MIN_KEY, Integer.MAX_VALUE);
+    }
+
+    /**
+     * Replaces the store with a copy that is made in steps, as a checkpoint is. Some steps read a store with the
+     * same rows in a trie of another shape, as after concurrent changes.
+     */
+    void reloadRuns() {
+        OffHeapRowStore original = store;
+        OffHeapRowStore reshaped = loadModel();
+        store = new OffHeapRowStore();
+        RunCopier copier = new RunCopier(store.startLoading());
+        for (RowKey key = MIN_KEY; key != null; key = copier.nextKey) {
+            copier.nextKey = null;
+            copier.remainingCount = 1 + random.nextInt(20);
+            (random.nextBoolean() ? original : reshaped)
+                    .scanRuns(key.partitionHash, key.tableId, key.firstKey, key.secondKey, Integer.MAX_VALUE, copier);
+        }
+        copier.loader.finishLoading();
+        original.close();
+        reshaped.close();
+        checkScanAll(MIN_KEY, Integer.MAX_VALUE);
+        model.keySet().forEach(this::checkGet);
     }
 
     /** Compares all rows, deletes them in ascending, descending or random order, and checks that no block leaks. */
@@ -122,6 +174,15 @@ final class CheckedRowStore implements AutoCloseable {
     @Override
     public void close() {
         store.close();
+    }
+
+    private OffHeapRowStore loadModel() {
+        OffHeapRowStore copy = new OffHeapRowStore();
+        RowLoader loader = copy.startLoading();
+        model.forEach((key, value) ->
+                loader.appendRow(key.partitionHash, key.tableId, key.firstKey, key.secondKey, value, 0, value.length));
+        loader.finishLoading();
+        return copy;
     }
 
     private void checkScan(Map<RowKey, byte[]> expectedRows, int rowLimit, Consumer<RowStore.RowVisitor> scan) {

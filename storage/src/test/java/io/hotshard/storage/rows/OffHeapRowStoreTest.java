@@ -15,6 +15,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class OffHeapRowStoreTest {
     private static final int SEED_COUNT = Integer.getInteger("rows.seedCount", 3);
@@ -36,6 +37,7 @@ final class OffHeapRowStoreTest {
         DENSE_RANDOM_KEYS,
         DENSE_KEYS_WITH_SECOND_KEYS,
         KEYS_OF_ALL_WIDTHS,
+        PAGES_WITH_EQUAL_CACHE_SLOTS,
         INTERLEAVED_PREFIXES,
         MAX_SECOND_KEY,
         EXTREME_KEYS,
@@ -61,6 +63,8 @@ final class OffHeapRowStoreTest {
                             7, 1, step / 4 + random.nextInt(200), random.nextInt(60) == 0 ? random.nextInt(-2, 3) : 0);
                 case KEYS_OF_ALL_WIDTHS ->
                     new RowKey(7, 1, random.nextLong() >> random.nextInt(64), random.nextLong() >> random.nextInt(64));
+                case PAGES_WITH_EQUAL_CACHE_SLOTS ->
+                    new RowKey(1024L * random.nextInt(2) + random.nextInt(2), 1, random.nextInt(200), 0);
                 case INTERLEAVED_PREFIXES -> new RowKey(7, random.nextInt(2), random.nextInt(5), step);
                 case MAX_SECOND_KEY -> new RowKey(7, 255, step, Long.MAX_VALUE);
                 case EXTREME_KEYS ->
@@ -129,6 +133,78 @@ final class OffHeapRowStoreTest {
         }
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void matchesModelAfterLoadingRuns(KeyShape shape) {
+        SplittableRandom random = new SplittableRandom(shape.ordinal());
+        try (CheckedRowStore store = new CheckedRowStore(random)) {
+            for (int step = 0; step < 8000; step++) {
+                if (step % 2000 == 0) {
+                    store.reloadRuns();
+                }
+                RowKey key = shape.generateKey(random, step);
+                store.checkPut(key, random.nextInt(random.nextInt(100) == 0 ? 300 : 30));
+                switch (random.nextInt(20)) {
+                    case 0 -> store.checkPut(new RowKey(key.partitionHash(), key.tableId(), 0, 0), random.nextInt(16));
+                    case 1, 2, 3 -> store.checkDelete(store.findStoredKey(shape.generateKey(random, step / 2)));
+                    default -> {}
+                }
+            }
+            store.checkAndDeleteAll();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1000})
+    void refusesDamagedRunOrLoadsConsistentRows(int keyStride) {
+        byte[] intactRun = encodeRun(keyStride);
+        int refusalCount = 0;
+        for (int bitIndex = 0; bitIndex < intactRun.length * Byte.SIZE; bitIndex += 3) {
+            byte[] run = intactRun.clone();
+            run[bitIndex / Byte.SIZE] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+            try (OffHeapRowStore store = new OffHeapRowStore()) {
+                RowLoader loader = store.startLoading();
+                loader.appendRun(7, 1, keyStride, 0, run, 0, run.length);
+                loader.finishLoading();
+                long[] rowCount = {0};
+                store.scanAll(7, 0, Long.MIN_VALUE, Long.MIN_VALUE, (hash, tableId, firstKey, secondKey, _, length) -> {
+                    assertEquals(length, store.get(hash, tableId, firstKey, secondKey, new ByteWriter()));
+                    rowCount[0]++;
+                    return true;
+                });
+                assertEquals(store.getRowCount(), rowCount[0], "scanned rows for bitIndex=" + bitIndex);
+            } catch (IllegalStateException e) {
+                assertEquals("a run of rows with length=" + run.length + " is malformed", e.getMessage());
+                refusalCount++;
+            }
+        }
+        assertTrue(refusalCount > 0, "refusalCount=" + refusalCount);
+    }
+
+    /** Returns the first run of a table whose keys are the multiples of keyStride. */
+    private static byte[] encodeRun(int keyStride) {
+        ByteWriter output = new ByteWriter();
+        try (RowStore store = new OffHeapRowStore()) {
+            for (long index = 1; index < 60; index++) {
+                store.put(7, 1, index * keyStride, 0, new byte[5], 0, 5, null);
+            }
+            store.scanRuns(7, 0, 0, 0, Integer.MAX_VALUE, new RowStore.RunVisitor() {
+                @Override
+                public boolean visitRun(long hash, int tableId, long firstKey, long secondKey, byte[] run, int length) {
+                    output.writeBytes(run, 0, length);
+                    return false;
+                }
+
+                @Override
+                public boolean visitRow(
+                        long hash, int tableId, long firstKey, long secondKey, byte[] value, int length) {
+                    throw new AssertionError("the row with firstKey=" + firstKey + " is not in a run");
+                }
+            });
+        }
+        return output.toByteArray();
+    }
+
     @Test
     void refusesToLoadRowsOutOfOrder() {
         try (OffHeapRowStore store = new OffHeapRowStore()) {
@@ -153,7 +229,7 @@ final class OffHeapRowStoreTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"MEDIUM_PARTITIONS", "RANDOM_KEYS", "ASCENDING_KEYS", "DESCENDING_KEYS"})
+    @EnumSource(names = {"MEDIUM_PARTITIONS", "RANDOM_KEYS", "ASCENDING_KEYS", "DESCENDING_KEYS", "REORDERED_KEYS"})
     void staysWithinMemoryTarget(KeyShape shape) {
         SplittableRandom random = new SplittableRandom(1);
         byte[] value = new byte[24];
