@@ -23,6 +23,7 @@ import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.ExportFrame;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.RelayFrame;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.replication.Replica;
@@ -47,7 +48,7 @@ public final class ShardEngine implements StateMachine {
     private final EngineContext context;
     private final StreamReceiver<ClientConnection> queue;
     private final HeldProbes heldProbes = new HeldProbes();
-    private final BiConsumer<ClientConnection, byte[]> probeHandler = this::dispatchClientFrame;
+    private final BiConsumer<ClientConnection, byte[]> probeHandler = this::answerHeldProbe;
     private final CallStatistics callStatistics = new CallStatistics();
     private final PipelineStatistics pipelineStatistics = new PipelineStatistics();
     private final ByteWriter scratch = new ByteWriter();
@@ -101,6 +102,14 @@ public final class ShardEngine implements StateMachine {
         if (!held) {
             dispatchClientFrame(connection, frame);
         }
+    }
+
+    /** A leader that has outlasted the hold is alive, so the client may be unable to reach it. */
+    private void answerHeldProbe(ClientConnection connection, byte[] frame) {
+        if (!isElected() && replica.getLeaderNodeId() != Frames.NO_NODE && connection.canUseRelay()) {
+            connection.sendFrame(RelayFrame.encodeNotice(RelayFrame.Kind.OFFER, context.shardId(), 0));
+        }
+        dispatchClientFrame(connection, frame);
     }
 
     private void dispatchClientFrame(ClientConnection connection, byte[] frame) {

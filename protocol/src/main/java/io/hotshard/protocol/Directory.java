@@ -73,6 +73,12 @@ public final class Directory {
         return relayCandidates.selectRelays(shardId, getReplicaNodeIds(shardId));
     }
 
+    /** Returns false for a node that is removed, or reserved for an isolated shard. */
+    public boolean canRelay(int nodeId) {
+        return relayCandidates.generalNodeIds().contains(nodeId)
+                || relayCandidates.spareNodeIds().contains(nodeId);
+    }
+
     public int getMaxRelayCount() {
         return relayCandidates.getMaxRelayCount();
     }

@@ -7,4 +7,7 @@ public interface PeerNetwork {
      * not queue frame, while too many bytes wait for that node.
      */
     boolean sendFrame(int nodeId, byte[] frame);
+
+    /** Reports that LOANS frames for nodeId have stayed unanswered, so that the network can try another path. */
+    default void reportSilence(int nodeId) {}
 }

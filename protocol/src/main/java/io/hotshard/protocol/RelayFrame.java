@@ -33,7 +33,12 @@ public record RelayFrame(Kind kind, int shardId, long argument, int crowdLoad, b
         /** Replica to relay. argument is the session ID of the calls. */
         REPLIES(FrameType.REPLIES),
         /** Node to node. payload holds LOANS frames with their source and target nodes. */
-        LINKS(null);
+        LINKS(null),
+        /** Node to node: answer with PONG. Neither is forwarded, so they test the direct connection. */
+        PING(null),
+        PONG(null),
+        /** Follower to a client that probes it: the shard has a leader, to which this node can relay calls. */
+        OFFER(null);
 
         private final @Nullable FrameType payloadType;
 

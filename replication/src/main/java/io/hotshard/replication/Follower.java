@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 final class Follower implements Role {
     private final ReplicaContext context;
     private final Log log;
+    private final Takeover takeover;
 
     private int leaderNodeId = Frames.NO_NODE;
     private long leaderIncarnation = Identity.NO_INCARNATION;
@@ -35,6 +36,7 @@ final class Follower implements Role {
     Follower(ReplicaContext context) {
         this.context = context;
         log = context.log;
+        takeover = new Takeover(context);
         reportedDirectoryId = context.getIdentity().directoryId();
         resetElectionTimer();
     }
@@ -47,6 +49,10 @@ final class Follower implements Role {
     @Override
     public boolean hasLiveLeader() {
         return context.getNowNs() < leaderLiveUntilNs;
+    }
+
+    Takeover getTakeover() {
+        return takeover;
     }
 
     boolean isElectionDue() {

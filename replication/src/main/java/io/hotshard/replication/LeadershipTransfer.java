@@ -4,7 +4,9 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.replication.Message.TimeoutNow;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Hands leadership to a follower, on request or because the leader's disk is far behind those of its followers. */
@@ -16,6 +18,14 @@ final class LeadershipTransfer {
             .reversed()
             .thenComparingLong(Replicator::getDurableIndex);
 
+    /** An aborted transfer has paused the shard for an election timeout. Its target then waits at least this many. */
+    private static final int MIN_BACKOFF_FACTOR = 4;
+
+    private static final int MAX_BACKOFF_FACTOR = 128;
+
+    private record Backoff(long durationNs, long endNs) {}
+
+    private final Map<Integer, Backoff> backoffsByNodeId = new HashMap<>();
     private final ReplicaContext context;
     private final Replicators replicators;
 
@@ -49,6 +59,8 @@ final class LeadershipTransfer {
                 .filter(replicator -> voterNodeIds.contains(replicator.getNodeId()))
                 .filter(replicator -> nodeId == Frames.NO_NODE || nodeId == replicator.getNodeId())
                 .filter(Replicator::canTakeOver)
+                .filter(replicator ->
+                        context.getNowNs() >= getBackoff(replicator).endNs())
                 .filter(replicator -> replicator.getCompetingLoad() <= maxLoad)
                 .max(PREFERENCE)
                 .orElse(null);
@@ -64,6 +76,7 @@ final class LeadershipTransfer {
             return Long.MAX_VALUE;
         }
         if (context.getNowNs() >= abortDeadlineNs) {
+            extendBackoff(target);
             target = null;
             return context.getNowNs();
         }
@@ -76,6 +89,18 @@ final class LeadershipTransfer {
             resendDeadlineNs = context.getNowNs() + context.heartbeatIntervalNs;
         }
         return abortDeadlineNs;
+    }
+
+    private Backoff getBackoff(Replicator replicator) {
+        return backoffsByNodeId.getOrDefault(replicator.getNodeId(), new Backoff(0, Long.MIN_VALUE));
+    }
+
+    private void extendBackoff(Replicator replicator) {
+        long durationNs = Math.clamp(
+                2 * getBackoff(replicator).durationNs(),
+                MIN_BACKOFF_FACTOR * context.electionTimeoutNs,
+                MAX_BACKOFF_FACTOR * context.electionTimeoutNs);
+        backoffsByNodeId.put(replicator.getNodeId(), new Backoff(durationNs, context.getNowNs() + durationNs));
     }
 
     private void watchDisk() {

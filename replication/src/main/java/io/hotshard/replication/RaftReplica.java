@@ -145,10 +145,19 @@ public final class RaftReplica implements Replica {
             when role instanceof Leader leader -> leader.handleResponse(senderNodeId, response);
             case VoteResponse response
             when role instanceof Candidate candidate -> candidate.handleResponse(senderNodeId, response);
+            case VoteResponse _
+            when role instanceof Follower follower ->
+                takeOverIf(follower.getTakeover().handleVoteResponse(senderNodeId));
             case TimeoutNow _
-            when role instanceof Follower && context.canStandForElection() ->
-                transitionTo(new Candidate(context)).startElection();
+            when role instanceof Follower follower ->
+                takeOverIf(follower.getTakeover().handleTimeoutNow(senderNodeId));
             default -> {}
+        }
+    }
+
+    private void takeOverIf(boolean hasReachedMajority) {
+        if (hasReachedMajority && context.canStandForElection()) {
+            transitionTo(new Candidate(context)).startElection();
         }
     }
 

@@ -44,6 +44,11 @@ final class SimulatedConnection implements Connector.Connection {
         }
 
         @Override
+        public boolean canUseRelay() {
+            return !isAdministrator();
+        }
+
+        @Override
         public boolean isAdministrator() {
             return node.findRelay() == null;
         }

@@ -146,6 +146,13 @@ final class SimulatedNode implements Clock, PeerNetwork {
                 || transmitFrame(receiverNodeId, frame);
     }
 
+    @Override
+    public void reportSilence(int peerNodeId) {
+        if (relay != null) {
+            relay.reportSilence(peerNodeId);
+        }
+    }
+
     /** Sends frame over the direct link. */
     boolean transmitFrame(int receiverNodeId, byte[] frame) {
         if (cluster.getNetwork().refusesFrame(nodeId, receiverNodeId, frame)) {

@@ -122,7 +122,7 @@ final class CrowdScenario implements AutoCloseable {
     }
 
     /** Returns the defaults, but with small log segments, since the simulated disks are in the heap. */
-    private static ShardOptions createShardOptions() {
+    static ShardOptions createShardOptions() {
         ShardOptions defaults = ShardOptions.createDefault(EventQueue.START_WALL_TIME_MS, 1L << 30);
         return new ShardOptions(
                 defaults.clusterCreationTimeMs(),

@@ -182,6 +182,8 @@ final class LoanScenarioTest {
         HeldFrames grants = network.holdMessages(Grant.class);
         DirectCall increment = scenario.sendCall(INCREMENT, HOME, counter);
         grants.waitForFrames(1);
+        // HOME answers the recall, but does not acquire the row again before OWNER has changed it.
+        scenario.getLeader(HOME).deliverInput(replica -> replica.stallExecutor(200));
         scenario.crashLeader(OWNER);
         assertEquals(1, scenario.sendCall(INCREMENT, OWNER, counter).awaitCount());
         grants.releaseFrames();

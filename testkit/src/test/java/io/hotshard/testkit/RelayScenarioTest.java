@@ -9,11 +9,17 @@ import io.hotshard.client.core.CallCallback;
 import io.hotshard.client.core.CallException;
 import io.hotshard.client.core.ClientOptions;
 import io.hotshard.cluster.ShardOptions;
+import io.hotshard.protocol.FrameType;
+import io.hotshard.protocol.Frames;
 import io.hotshard.testkit.CrowdApplication.Count;
 import io.hotshard.testkit.CrowdApplication.Request;
+import io.hotshard.transport.relay.NodeGrid;
 import io.hotshard.transport.relay.RelayRouter;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
@@ -65,6 +71,85 @@ final class RelayScenarioTest {
         buyers.subList(4, CROWD_SIZE).clear();
         cluster.runFor(5_000);
         assertEquals(List.of(), getUsedRelayNodeIds());
+    }
+
+    @ParameterizedTest(name = "clientCount={0}")
+    @CsvSource({"4", "48"})
+    void servesClientsThatCannotReachLeader(int clientCount) {
+        startCluster(8);
+        startBuyers(clientCount);
+
+        buyers.forEach(buyer -> cutLink(buyer.endpoint, getLeaderNode().getEndpoint()));
+        assertMaxGap(500);
+
+        cluster.getNetwork().unblockAllLinks();
+        buyers.subList(4, clientCount).clear();
+        cluster.runFor(6_000);
+        assertEquals(List.of(), getUsedRelayNodeIds());
+    }
+
+    /** The clients still resolve the node's name to its previous address. */
+    @Test
+    void servesClientsWhenPreferredLeaderReturnsOnNewAddress() {
+        startCluster(8);
+        startBuyers(4);
+        SimulatedNode preferredNode = getLeaderNode();
+        failNode(preferredNode, false, 100);
+        buyers.forEach(buyer -> cutLink(buyer.endpoint, preferredNode.getEndpoint()));
+        List<Buyer> pausedBuyers = List.copyOf(buyers);
+        buyers.clear();
+        preferredNode.startProcess();
+        cluster.runFor(3_000);
+        assertEquals(preferredNode, getLeaderNode());
+
+        buyers.addAll(pausedBuyers);
+        for (Buyer buyer : buyers) {
+            buyer.lastResultNs = cluster.getEvents().getMonotonicNs();
+            buyer.submitPurchases();
+        }
+
+        assertMaxGap(500);
+    }
+
+    @ParameterizedTest(name = "nodeCount={0} cutCount={1}")
+    @CsvSource({"8, 1", "8, 5", "40, 37"})
+    void borrowsRowsAroundCutLinks(int nodeCount, int cutCount) {
+        startCluster(nodeCount);
+        startBuyers(4);
+
+        cluster.getNodes().stream()
+                .filter(node ->
+                        !cluster.getDirectory().getReplicaNodeIds(shardId).contains(node.getNodeId()))
+                .sorted(Comparator.comparing(this::sharesShardWithLeader))
+                .limit(cutCount)
+                .forEach(node -> cutLink(node.getEndpoint(), getLeaderNode().getEndpoint()));
+        cluster.runFor(1_000);
+
+        buyers.clear();
+        cluster.runFor(500);
+        assertEquals(purchaseCount, resultCount);
+    }
+
+    @Test
+    void opensFewConnectionsAtStartOfSaleAndAtFailover() {
+        startCluster(100);
+        Map<Integer, Set<Integer>> peerNodeIdsByNodeId = new HashMap<>();
+        cluster.getNetwork().setFrameFilter((senderNodeId, receiverNodeId, frame) -> {
+            if (!NodeGrid.areNeighbors(senderNodeId, receiverNodeId)
+                    && Frames.getType(frame) != FrameType.REPLICATION) {
+                peerNodeIdsByNodeId
+                        .computeIfAbsent(senderNodeId, _ -> new TreeSet<>())
+                        .add(receiverNodeId);
+            }
+            return true;
+        });
+
+        startBuyers(4);
+        failNode(getLeaderNode(), false, 100);
+
+        // A leader borrows from 66 nodes that are not its neighbors, and has 10 relays.
+        peerNodeIdsByNodeId.forEach((nodeId, peerNodeIds) ->
+                assertTrue(peerNodeIds.size() <= 20, "nodeId=" + nodeId + " connected to " + peerNodeIds));
     }
 
     @Test
@@ -163,7 +248,7 @@ final class RelayScenarioTest {
     }
 
     private void startCluster(int nodeCount, int relayFramesPerSecond) {
-        ShardOptions options = ShardOptions.createDefault(EventQueue.START_WALL_TIME_MS, 1L << 30);
+        ShardOptions options = CrowdScenario.createShardOptions();
         cluster = new SimulatedCluster(
                 1,
                 application,
@@ -181,6 +266,18 @@ final class RelayScenarioTest {
             cluster.getEvents().schedule(random.nextLong(buyer.intervalNs), buyer::submitPurchases);
         }
         cluster.runFor(150);
+    }
+
+    private void cutLink(int endpoint, int otherEndpoint) {
+        cluster.getNetwork().blockLink(endpoint, otherEndpoint);
+        cluster.getNetwork().blockLink(otherEndpoint, endpoint);
+    }
+
+    private boolean sharesShardWithLeader(SimulatedNode node) {
+        return node.getHosts().stream()
+                .anyMatch(host -> cluster.getDirectory()
+                        .getReplicaNodeIds(host.getShardId())
+                        .contains(getLeaderNode().getNodeId()));
     }
 
     private void failNode(SimulatedNode node, boolean pauses, int maxGapMs) {
@@ -215,8 +312,9 @@ final class RelayScenarioTest {
 
     /** A client that sends a purchase every intervalNs while it is in buyers. */
     private final class Buyer implements CallCallback<Result<Count>> {
+        private final int endpoint = cluster.getNetwork().addEndpoint();
         private final SimulatedClient client =
-                new SimulatedClient(cluster, cluster.getNetwork().addEndpoint(), ClientOptions.DEFAULT, random.split());
+                new SimulatedClient(cluster, endpoint, ClientOptions.DEFAULT, random.split());
         private final long intervalNs;
         private long lastResultNs = cluster.getEvents().getMonotonicNs();
         private long maxGapNs;

@@ -36,7 +36,7 @@ public final class LeaderTracker<N extends ReplicaNode> {
     private static final int WAIT_TO_INTERVAL_RATIO = 16;
 
     /** Up to this many shards are probed at the full rate, which covers the shards of several failed nodes. */
-    private static final int MAX_UNLIMITED_SEARCH_COUNT = 16;
+    public static final int MAX_UNLIMITED_SEARCH_COUNT = 16;
     /** With three replicas, this limits a client to about 200 probes a second however many shards are silent. */
     private static final long PROBE_SPACING_PER_SEARCH_NS = MILLISECONDS.toNanos(15);
 

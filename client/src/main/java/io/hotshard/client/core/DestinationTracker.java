@@ -2,6 +2,7 @@ package io.hotshard.client.core;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.hotshard.api.ErrorCode;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses where one shard's calls go: to its leader, or after a redirect, to a relay. A relay follows changes of leader
  * itself, so while one is in use, only the relay is watched and no replica is probed.
+ *
+ * <p>A follower whose leader this client cannot reach serves as a relay too. That detour lasts until a leader answers a
+ * direct probe.
  */
 final class DestinationTracker {
     /** A silent relay is probed, and left if that takes half as long again. A small machine can stall for 100 ms. */
@@ -36,6 +40,12 @@ final class DestinationTracker {
     private static final long FAILOVER_DRAIN_NS = MILLISECONDS.toNanos(25);
     private static final long HANDOVER_DRAIN_NS = MILLISECONDS.toNanos(400);
 
+    /** Longer than a stall of a working leader, which would otherwise get its unanswered calls again. */
+    private static final long DETOUR_DELAY_NS = MILLISECONDS.toNanos(250);
+
+    private static final long DETOUR_PROBE_INTERVAL_NS = MILLISECONDS.toNanos(1_000);
+    private static final long NO_DETOUR = Long.MAX_VALUE;
+
     private final int shardId;
     private final ConnectionPool pool;
     /** The replicas, and the relays that have been used. */
@@ -54,6 +64,8 @@ final class DestinationTracker {
     private long relayDeadlineNs;
 
     private boolean relayProbed;
+    private boolean isClientOverloaded;
+    private long nextDetourProbeNs = NO_DETOUR;
     private long waitStartNs;
     private long meanAnswerWaitNs;
     private long handoverEndNs = Long.MIN_VALUE;
@@ -130,11 +142,15 @@ final class DestinationTracker {
 
     /** See {@link LeaderTracker#poll}. */
     long poll(long nowNs, int searchCount) {
+        isClientOverloaded = searchCount > LeaderTracker.MAX_UNLIMITED_SEARCH_COUNT;
         if (relay == null && nowNs < selectionEndNs && nowNs >= nextSelectionNs) {
             selectRelay(nowNs);
         }
         if (relay != null && relay.isReady() && nowNs >= relayDeadlineNs) {
             handleRelaySilence(relay, nowNs);
+        }
+        if (nowNs >= nextDetourProbeNs) {
+            probeDirectPaths(nowNs);
         }
         return isRelayed() ? relayDeadlineNs : leaderTracker.poll(nowNs, searchCount);
     }
@@ -145,8 +161,16 @@ final class DestinationTracker {
                 leaderLoad = notice.crowdLoad();
                 startSelection(nowNs);
             }
+            case OFFER -> {
+                if (relay == null && !isClientOverloaded && nowNs - waitStartNs >= DETOUR_DELAY_NS) {
+                    relay = node;
+                    nodes.add(node);
+                    nextDetourProbeNs = nowNs;
+                    restartWait(nowNs);
+                }
+            }
             case RELEASE -> {
-                if (node == relay) {
+                if (node == relay && nextDetourProbeNs == NO_DETOUR) {
                     relay = null;
                     selectionEndNs = Long.MIN_VALUE;
                     handoverEndNs = nowNs + HANDOVER_DRAIN_NS;
@@ -174,6 +198,8 @@ final class DestinationTracker {
         leaderTracker.handleProbeReply(node, error, nowNs);
         if (node == relay) {
             restartWait(nowNs);
+        } else if (error == null || error.code() != ErrorCode.UNAVAILABLE) {
+            nextDetourProbeNs = NO_DETOUR;
         }
     }
 
@@ -191,6 +217,16 @@ final class DestinationTracker {
     private long getRelaySilenceNs() {
         return Math.max(
                 MIN_RELAY_SILENCE_NS, Math.min(MAX_RELAY_SILENCE_NS, SILENCE_TO_ANSWER_WAIT_RATIO * meanAnswerWaitNs));
+    }
+
+    private void probeDirectPaths(long nowNs) {
+        nextDetourProbeNs = nowNs + DETOUR_PROBE_INTERVAL_NS;
+        for (NodeConnection replica : leaderTracker.getNodes()) {
+            replica.ensureOpen(nowNs);
+            if (replica != relay && replica.isReady()) {
+                replica.sendProbe(shardId, nowNs);
+            }
+        }
     }
 
     private void handleRelaySilence(NodeConnection silentRelay, long nowNs) {
@@ -211,6 +247,7 @@ final class DestinationTracker {
 
     private void leaveRelay(long nowNs) {
         relay = null;
+        nextDetourProbeNs = NO_DETOUR;
         restartWait(nowNs);
         startSelection(nowNs);
         handoverEndNs = Long.MIN_VALUE;

@@ -61,7 +61,8 @@ final class RelayFuzzTest implements RelayHost {
             for (int targetNodeId = 1; targetNodeId < NODE_COUNT; targetNodeId++) {
                 writer.writeVarLong(0);
                 writer.writeVarLong(targetNodeId);
-                writer.writeBoolean(true);
+                writer.writeByte(1);
+                writer.writeByte(0);
                 writer.writeSizedBytes(encodeBytes(frame -> Frames.writeHeader(frame, FrameType.LOANS, 0)));
             }
         });
@@ -157,7 +158,9 @@ final class RelayFuzzTest implements RelayHost {
             if (deliveries.isEmpty()) {
                 return;
             }
-            deliveries.remove().run();
+            for (int frameCount = deliveries.size(); frameCount > 0; frameCount--) {
+                deliveries.remove().run();
+            }
         }
         throw new AssertionError("a frame circulates for more than hopCount=" + MAX_HOP_COUNT);
     }

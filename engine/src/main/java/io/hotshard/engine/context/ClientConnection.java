@@ -8,4 +8,9 @@ public interface ClientConnection extends StreamConnection {
     default boolean isAdministrator() {
         return false;
     }
+
+    /** Returns whether the other end is a client that can send its calls through a relay. */
+    default boolean canUseRelay() {
+        return false;
+    }
 }

@@ -22,6 +22,9 @@ public final class ShardLink {
     /** How long a message waits for a frame to share. It is well below the receiver's background timeout. */
     private static final long MAX_DEFERRAL_NS = 50_000_000;
 
+    /** After two unanswered probes, the fault may be in the path. */
+    private static final long PATH_TIMEOUT_NS = 90_000_000;
+
     private static final long NOT_DEFERRED = Long.MAX_VALUE;
     private static final byte[] NO_MESSAGES = {};
 
@@ -62,11 +65,6 @@ public final class ShardLink {
     /** Returns the highest term in which the other shard's leader was heard, or 0. */
     public long getTerm() {
         return term;
-    }
-
-    /** Returns for how long this shard has waited for the other without progress, or 0 if it does not wait. */
-    public long getSilenceNs(long nowNs) {
-        return timer.getElapsedNs(nowNs);
     }
 
     PeerHistory getHistory() {
@@ -111,7 +109,11 @@ public final class ShardLink {
             clearOpenSegment();
         }
         if (outgoing.hasUnsentSegments()) {
+            boolean isFirstContact = term == StreamHeader.UNKNOWN_TERM && outgoing.getFirstUnsentSequence() == 0;
             outgoing.transmitUnsentSegments();
+            if (isFirstContact && outgoing.getFirstUnsentSequence() > 0) {
+                probeOtherReplicas();
+            }
         } else if (isFlushScheduled) {
             transmitSegment(outgoing.getFirstUnsentSequence(), NO_MESSAGES);
         }
@@ -183,6 +185,9 @@ public final class ShardLink {
             return isFlushScheduled || openSegment.getLength() > 0 || incoming.hasNextSegment();
         }
         if (timer.checkExpiry(wait == LinkWait.URGENT || term == StreamHeader.UNKNOWN_TERM, nowNs)) {
+            if (timer.getElapsedNs(nowNs) >= PATH_TIMEOUT_NS) {
+                links.getReplicaNodeIds(shardId).forEach(links.getNetwork()::reportSilence);
+            }
             probeReplicas();
         }
         return true;
@@ -200,6 +205,13 @@ public final class ShardLink {
 
     void probeNode(int nodeId) {
         links.getNetwork().sendFrame(nodeId, encodeProbe());
+    }
+
+    /** Finds the leader within a round trip, and not a timeout, if it is not the preferred one. */
+    private void probeOtherReplicas() {
+        links.getReplicaNodeIds(shardId).stream()
+                .filter(nodeId -> nodeId != leaderNodeId)
+                .forEach(this::probeNode);
     }
 
     private void flushIfFull() {

@@ -18,6 +18,12 @@ public final class ShardLinks {
     /** This many awaited rows for one shard answer a frame of a hot shard, and not a chance cluster of calls. */
     private static final int BURST_ROW_COUNT = 10;
 
+    /**
+     * Links flush twice per batch while batches are short, and about once where they are long because packets are
+     * expensive. See journal/sequenced-links.md.
+     */
+    private static final long MAX_FLUSH_LEAD_NS = 1_000_000;
+
     private final int localShardId;
     private final long localTerm;
     private final Supplier<Directory> directory;
@@ -148,8 +154,8 @@ public final class ShardLinks {
         while (!unflushedLinks.isEmpty()) {
             unflushedLinks.removeFirst().flushFrames();
         }
-        // A batch that commits flushes its grants, so this adds about one packet per link between two batches.
-        nextFlushNs = nowNs + pipeline.getBaseIntervalNs() / 2;
+        long intervalNs = pipeline.getBaseIntervalNs();
+        nextFlushNs = nowNs + intervalNs - Math.min(intervalNs / 2, MAX_FLUSH_LEAD_NS);
         return Long.MAX_VALUE;
     }
 

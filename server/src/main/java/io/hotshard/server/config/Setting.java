@@ -34,11 +34,11 @@ public enum Setting {
     HOT_CALLS_PER_SECOND("hotCallsPerSecond", 1_000, 1L << 40, fromControl(ControlOptions::hotCallsPerSecond)),
     ISOLATION_DELAY_MS("isolationDelayMs", 1_000, 1L << 40, fromControl(ControlOptions::isolationDelayMs)),
     RELAY_FRAMES_PER_SECOND("relayFramesPerSecond", 1, Integer.MAX_VALUE, () -> RelayRouter.DEFAULT_FRAMES_PER_SECOND),
-    CONNECT_ALL_PEERS("connectAllPeers", 0, 1, () -> 0),
     ELECTION_TIMEOUT_MS("electionTimeoutMs", 20, 60_000, fromShard(ShardOptions::electionTimeoutMs));
 
     /** A released node.json can hold these. They have no effect. */
-    private static final List<String> IGNORED_KEYS = List.of("relayMinNodeCount", "relayMaxLeafCount", "relayFanIn");
+    private static final List<String> IGNORED_KEYS =
+            List.of("relayMinNodeCount", "relayMaxLeafCount", "relayFanIn", "connectAllPeers");
 
     private static final long MIN_RESERVED_MEMORY_BYTES = 1536L << 20;
 

@@ -57,6 +57,11 @@ final class Connection implements ClientConnection {
     }
 
     @Override
+    public boolean canUseRelay() {
+        return !administrator;
+    }
+
+    @Override
     public boolean isAdministrator() {
         return administrator;
     }

@@ -49,6 +49,11 @@ final class NodeRelay implements RelayHost {
     }
 
     @Override
+    public void countUnroutableFrame() {
+        router.getDroppedFrames().countFrames(DroppedFrames.Reason.NO_CONNECTION, 1);
+    }
+
+    @Override
     public void deliverLinkFrame(int sourceNodeId, byte[] frame) {
         router.routeRelayedLinkFrame(sourceNodeId, frame);
     }

@@ -23,6 +23,7 @@ final class PeerHandler extends FrameHandler {
 
     @Override
     void handleFrame(FrameType type, byte[] frame) {
+        link.countFrame();
         if (link.isPartitioned()) {
             return;
         }

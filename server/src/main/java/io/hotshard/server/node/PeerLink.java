@@ -21,6 +21,9 @@ import org.slf4j.Logger;
 final class PeerLink {
     private static final int MAX_PENDING_BYTES = 1024 * 1024;
 
+    /** A link that is not eager closes a connection that has carried no frame for once to twice this long. */
+    private static final long IDLE_TIMEOUT_MS = 120_000;
+
     private final int peerNodeId;
 
     private final boolean prefersDialed;
@@ -45,6 +48,7 @@ final class PeerLink {
     /** Whether a dial is in progress, or waits for its backoff. */
     private boolean dialing;
 
+    private long frameCount;
     private String loggedFailure = "";
 
     PeerLink(
@@ -100,7 +104,13 @@ final class PeerLink {
         return connection == null ? pendingBytes.get() >= MAX_PENDING_BYTES : !connection.isWritable();
     }
 
+    /** Counts a frame in either direction. */
+    void countFrame() {
+        frameCount++;
+    }
+
     void sendFrame(byte[] frame) {
+        countFrame();
         Connection connection = findActiveConnection();
         if (isPartitioned()) {
             router.getDroppedFrames().countFrames(Reason.NO_CONNECTION, 1);
@@ -194,6 +204,21 @@ final class PeerLink {
         }
         pendingFrames.forEach(connection::sendFrame);
         clearPendingFrames();
+        relay.handlePeerConnect(peerNodeId);
+        scheduleIdleCheck(connection);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // The checks end with the connection.
+    private void scheduleIdleCheck(Connection connection) {
+        long startFrameCount = frameCount;
+        Runnable check = () -> {
+            if (!eager && frameCount == startFrameCount) {
+                connection.closeNow();
+            } else if (connection.getChannel().isActive()) {
+                scheduleIdleCheck(connection);
+            }
+        };
+        loop.getEventLoop().schedule(check, IDLE_TIMEOUT_MS, TimeUnit.MILLISECONDS);
     }
 
     private void reportDisconnect() {

@@ -9,18 +9,15 @@ import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
 import io.hotshard.protocol.PeerNetwork;
-import io.hotshard.protocol.RelayFrame;
 import io.hotshard.server.config.NodeAddress;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.Setting;
+import io.hotshard.transport.relay.NodeGrid;
 import io.hotshard.transport.relay.RelayRouter;
 import io.netty.channel.socket.SocketChannel;
-import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -31,18 +28,7 @@ import org.slf4j.LoggerFactory;
 
 /** The links from this node to all others. Thread-safe. */
 final class PeerLinks implements PeerNetwork {
-    /** Up to this size all nodes stay connected, so that the first loans of a sale wait for no handshake. */
-    private static final int MAX_FULL_MESH_NODE_COUNT = 32;
-
-    private static final long CONNECTION_INTERVAL_MS = 50;
-
     private final int nodeId;
-    /**
-     * Takes a TLS handshake out of the first loan between two nodes. It is off by default because it costs a connection
-     * per pair; turn it on when rows are borrowed uniformly across a large cluster. See journal/relays.md.
-     */
-    private final boolean connectsAllPeers;
-
     private final LocalProcess process;
     private final NodeLoop loop;
     private final FrameRouter router;
@@ -55,9 +41,6 @@ final class PeerLinks implements PeerNetwork {
     /** Completes on the peer loop once the links have their addresses. */
     private final CompletableFuture<@Nullable Void> configured = new CompletableFuture<>();
 
-    private @Nullable Future<?> connectionTimer;
-    private int connectionCount;
-
     PeerLinks(
             String nodeName,
             NodeConfig config,
@@ -69,7 +52,6 @@ final class PeerLinks implements PeerNetwork {
         this.nodeId = config.nodeId();
         this.process = new LocalProcess(config);
         this.loop = loops.getPeerLoop();
-        this.connectsAllPeers = config.getSetting(Setting.CONNECT_ALL_PEERS) == 1;
         this.router = router;
         this.faults = faults;
         this.logger = LoggerFactory.getLogger(nodeName + ".PeerLink");
@@ -86,42 +68,23 @@ final class PeerLinks implements PeerNetwork {
         return relay;
     }
 
-    /** Learns the addresses of the peers, and stays connected to those that share a shard with this node. */
+    /** Learns the addresses of the peers, and stays connected to those that share a shard with this node or are its neighbors. */
     void applyState(ClusterState state) {
         relay.updateDirectory(state.getDirectory());
         Set<Integer> replicaPeerIds = state.getShardsOnNode(nodeId).stream()
                 .flatMap(shard -> shard.replicas().getNodeIds().stream())
                 .collect(Collectors.toSet());
-        List<NodeRecord> members =
-                state.getNodes().stream().filter(node -> !node.isRemoved()).toList();
-        boolean fullMesh = members.size() <= MAX_FULL_MESH_NODE_COUNT
-                && members.stream().anyMatch(node -> node.nodeId() == nodeId);
+        boolean isMember = state.getNodes().stream().anyMatch(node -> node.nodeId() == nodeId && !node.isRemoved());
         loop.execute(() -> {
             for (NodeRecord peer : state.getNodes()) {
                 boolean eager = peer.nodeId() != nodeId
                         && !peer.isRemoved()
-                        && (fullMesh || replicaPeerIds.contains(peer.nodeId()));
+                        && ((isMember && NodeGrid.areNeighbors(nodeId, peer.nodeId()))
+                                || replicaPeerIds.contains(peer.nodeId()));
                 getLink(peer.nodeId()).configureLink(peer, eager);
-            }
-            if (connectsAllPeers) {
-                scheduleConnections(members);
             }
             configured.complete(null);
         });
-    }
-
-    /** Sends each member in turn an empty frame, which connects its link. The handshakes are spread over time. */
-    private void scheduleConnections(List<NodeRecord> members) {
-        byte[] emptyFrame = RelayFrame.encodeNotice(RelayFrame.Kind.LINKS, Frames.NO_SHARD, 0);
-        if (connectionTimer != null) {
-            connectionTimer.cancel(false);
-        }
-        Runnable connectNext = () -> sendDirectly(
-                members.get(Math.floorMod(nodeId + connectionCount++, members.size()))
-                        .nodeId(),
-                emptyFrame);
-        connectionTimer = loop.getEventLoop()
-                .scheduleWithFixedDelay(connectNext, 0, CONNECTION_INTERVAL_MS, TimeUnit.MILLISECONDS);
     }
 
     LocalProcess getProcess() {
@@ -150,6 +113,11 @@ final class PeerLinks implements PeerNetwork {
         }
         return (Frames.getType(frame) == FrameType.LOANS && relay.offerLinkFrame(peerNodeId, frame))
                 || sendDirectly(peerNodeId, frame);
+    }
+
+    @Override
+    public void reportSilence(int peerNodeId) {
+        relay.reportSilence(peerNodeId);
     }
 
     private boolean sendDirectly(int peerNodeId, byte[] frame) {

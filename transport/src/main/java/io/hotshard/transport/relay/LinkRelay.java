@@ -1,6 +1,8 @@
 package io.hotshard.transport.relay;
 
 import io.hotshard.protocol.Frames;
+import io.hotshard.transport.relay.RoutedLinkFrame.Reason;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -9,15 +11,30 @@ import org.jspecify.annotations.Nullable;
 /**
  * Routes the frames between shards. A node to which a crowd of other nodes sends such frames divides those nodes among
  * its shard's relays, and each of them answers through the relay by which the busy node's last frame came. The frames
- * themselves show which relays work, and the links recover what a failed one loses. One thread makes all calls.
+ * themselves show which relays work, and the links recover what a failed one loses.
+ *
+ * <p>Any other frame for a node without a working connection takes a detour through a neighbor in the {@link NodeGrid}.
+ * One thread makes all calls.
  */
 final class LinkRelay {
-    /** A larger frame fills its own packets, and could exceed the size limit when merged. */
+    /** A larger frame fills its own packets, so merging it saves none. */
     private static final int MAX_RELAYED_FRAME_BYTES = 256 * 1024;
 
     private static final long RETURN_PATH_TIMEOUT_NS = 100_000_000;
     private static final long RELAY_TIMEOUT_NS = 200_000_000;
     private static final long FAILURE_RETRY_DELAY_NS = 5_000_000_000L;
+
+    /** A path that stays silent for this long is replaced by the next. */
+    private static final long PATH_TIMEOUT_NS = 100_000_000;
+
+    /** Two nodes in different rows and columns have this many common neighbors. */
+    private static final int COMMON_NEIGHBOR_COUNT = 2;
+
+    /** An intermediary is selected anew after this long, since it may have become busy. */
+    private static final long INTERMEDIARY_TIMEOUT_NS = 500_000_000;
+
+    /** A relay and two nodes of the grid suffice, so a frame that needs more is in a loop. */
+    private static final int MAX_HOP_COUNT = 3;
 
     private static final class Peer {
         final int nodeId;
@@ -29,8 +46,23 @@ final class LinkRelay {
         int returnRelayNodeId = Frames.NO_NODE;
         long returnPathExpiryNs = Long.MIN_VALUE;
 
+        /** Selects among the relays, and among the intermediaries, that can carry frames to the peer. */
+        int pathIndex;
+
+        long pathDeadlineNs = Long.MIN_VALUE;
+
+        @Nullable
+        Peer intermediary;
+
+        long intermediaryExpiryNs;
+
         Peer(int nodeId) {
             this.nodeId = nodeId;
+        }
+
+        void setIntermediary(@Nullable Peer peer, long nowNs) {
+            intermediary = peer;
+            intermediaryExpiryNs = nowNs + INTERMEDIARY_TIMEOUT_NS;
         }
 
         void excludeUntil(long timeNs) {
@@ -49,21 +81,23 @@ final class LinkRelay {
     private final RelayContext context;
     private final CrowdDetector detector;
     private final MergedStreams streams;
+    private final DirectPaths paths;
     private final Map<Integer, Peer> peersByNodeId = new HashMap<>();
     /** Those of the shard whose frame started the crowd. */
     private List<Integer> relayNodeIds = List.of();
 
     private volatile long useEndNs = Long.MIN_VALUE;
 
-    LinkRelay(RelayContext context) {
+    LinkRelay(RelayContext context, DirectPaths paths) {
+        this.paths = paths;
         this.context = context;
         this.detector = new CrowdDetector(context.framesPerSecond, 1);
         this.streams = new MergedStreams(context);
     }
 
-    /** Returns false if {@link #sendFrame} would send every frame directly. Any thread. */
-    boolean isInUse(long nowNs) {
-        return nowNs < useEndNs;
+    /** Returns false if {@link #sendFrame} would send every frame for targetNodeId directly. Any thread. */
+    boolean isInUse(int targetNodeId, long nowNs) {
+        return nowNs < useEndNs || !paths.isDirect(targetNodeId);
     }
 
     void recordArrival(int sourceNodeId, byte[] frame, long nowNs) {
@@ -84,18 +118,26 @@ final class LinkRelay {
     void sendFrame(int targetNodeId, byte[] frame, long nowNs) {
         Peer target = ensurePeer(targetNodeId);
         boolean isSmall = frame.length <= MAX_RELAYED_FRAME_BYTES;
-        Peer relay = isSmall && detector.hasCrowd(nowNs) ? selectRelay(targetNodeId, nowNs) : null;
+        Peer relay = isSmall && detector.hasCrowd(nowNs) ? selectRelay(target, nowNs) : null;
         if (relay != null) {
             relay.answerDeadlineNs = Math.min(relay.answerDeadlineNs, nowNs + RELAY_TIMEOUT_NS);
-            streams.addFrame(relay.nodeId, new RoutedLinkFrame(context.nodeId, targetNodeId, true, frame), true);
+            streams.addFrame(relay.nodeId, wrapFrame(targetNodeId, Reason.SOURCE_BUSY, frame), true, nowNs);
         } else if (isSmall && nowNs < target.returnPathExpiryNs) {
             // Only the hop that ends at the busy node waits for other frames.
             boolean isLastHop = target.returnRelayNodeId == targetNodeId;
             streams.addFrame(
-                    target.returnRelayNodeId,
-                    new RoutedLinkFrame(context.nodeId, targetNodeId, false, frame),
-                    isLastHop);
+                    target.returnRelayNodeId, wrapFrame(targetNodeId, Reason.TARGET_BUSY, frame), isLastHop, nowNs);
         } else {
+            sendWithoutRelay(targetNodeId, frame, nowNs);
+        }
+    }
+
+    private void sendWithoutRelay(int targetNodeId, byte[] frame, long nowNs) {
+        Peer intermediary = paths.isDirect(targetNodeId) ? null : selectIntermediary(ensurePeer(targetNodeId), nowNs);
+        if (intermediary != null) {
+            Reason reason = paths.recordDetour(targetNodeId, nowNs);
+            streams.addFrame(intermediary.nodeId, wrapFrame(targetNodeId, reason, frame), false, nowNs);
+        } else if (admitDirectFrame(targetNodeId, nowNs)) {
             context.sendFrame(targetNodeId, frame);
         }
     }
@@ -106,13 +148,14 @@ final class LinkRelay {
         for (RoutedLinkFrame routed : frames) {
             if (Math.max(routed.sourceNodeId(), routed.targetNodeId()) >= context.directory.getNodeCount()) {
                 // This node has no address for it yet. The link sends the frame again.
+                context.host.countUnroutableFrame();
                 continue;
             }
             if (routed.targetNodeId() == context.nodeId) {
                 deliverFrame(senderNodeId, routed, nowNs);
             } else {
-                isRelayOfSender |= routed.isSourceBusy();
-                streams.addFrame(routed.targetNodeId(), routed, !routed.isSourceBusy());
+                isRelayOfSender |= routed.reason() != Reason.TARGET_BUSY;
+                forwardFrame(routed.addHop(), nowNs);
             }
         }
         byte[] decline = isRelayOfSender ? context.findDecline(Frames.NO_SHARD, senderLoad, nowNs) : null;
@@ -126,7 +169,18 @@ final class LinkRelay {
     }
 
     void handleDisconnect(int peerNodeId, long nowNs) {
+        paths.handleDisconnect(peerNodeId);
         ensurePeer(peerNodeId).excludeUntil(nowNs + FAILURE_RETRY_DELAY_NS);
+    }
+
+    void handleSilence(int peerNodeId, long nowNs) {
+        Peer peer = ensurePeer(peerNodeId);
+        if (nowNs >= peer.pathDeadlineNs) {
+            peer.pathDeadlineNs = nowNs + PATH_TIMEOUT_NS;
+            peer.pathIndex++;
+            peer.intermediary = null;
+        }
+        paths.suspectPath(peerNodeId, nowNs);
     }
 
     /** Returns when to call it again, or Long.MAX_VALUE. */
@@ -134,28 +188,87 @@ final class LinkRelay {
         return streams.flushDueStreams(nowNs);
     }
 
+    private RoutedLinkFrame wrapFrame(int targetNodeId, Reason reason, byte[] frame) {
+        return new RoutedLinkFrame(context.nodeId, targetNodeId, reason, 0, frame);
+    }
+
+    private void forwardFrame(RoutedLinkFrame routed, long nowNs) {
+        int targetNodeId = routed.targetNodeId();
+        Peer intermediary = paths.isUnconnected(targetNodeId) && routed.hopCount() < MAX_HOP_COUNT
+                ? selectIntermediary(ensurePeer(targetNodeId), nowNs)
+                : null;
+        if (intermediary != null) {
+            streams.addFrame(intermediary.nodeId, routed, false, nowNs);
+            if (routed.reason() == Reason.SOURCE_BUSY && routed.hopCount() == 1) {
+                paths.connectWithinBudget(targetNodeId, nowNs);
+            }
+        } else if (admitDirectFrame(targetNodeId, nowNs)) {
+            streams.addFrame(targetNodeId, routed, routed.reason() == Reason.TARGET_BUSY, nowNs);
+        }
+    }
+
+    /** Returns false, and counts the frame as dropped, if it would need a handshake that exceeds the budget. */
+    private boolean admitDirectFrame(int targetNodeId, long nowNs) {
+        if (paths.isUnconnected(targetNodeId) && !paths.connectWithinBudget(targetNodeId, nowNs)) {
+            context.host.countUnroutableFrame();
+            return false;
+        }
+        return true;
+    }
+
     private void deliverFrame(int senderNodeId, RoutedLinkFrame routed, long nowNs) {
-        if (routed.isSourceBusy()) {
+        if (routed.reason() == Reason.SOURCE_BUSY) {
             Peer source = ensurePeer(routed.sourceNodeId());
             source.returnRelayNodeId = senderNodeId;
             source.returnPathExpiryNs = nowNs + RETURN_PATH_TIMEOUT_NS;
             extendUse(source.returnPathExpiryNs);
+        } else if (routed.reason() == Reason.SUSPECTED) {
+            paths.suspectPath(routed.sourceNodeId(), nowNs);
+            // The path that has just worked is the best one for the answer.
+            ensurePeer(routed.sourceNodeId()).setIntermediary(ensurePeer(senderNodeId), nowNs);
+        } else if (routed.reason() == Reason.INVITATION) {
+            paths.connectWithinBudget(routed.sourceNodeId(), nowNs);
         }
         recordArrival(routed.sourceNodeId(), routed.frame(), nowNs);
         context.host.deliverLinkFrame(routed.sourceNodeId(), routed.frame());
     }
 
     /** A target keeps its relay while that works, so its frames stay in order. A relay is its own first choice. */
-    private @Nullable Peer selectRelay(int targetNodeId, long nowNs) {
-        int ownIndex = relayNodeIds.indexOf(targetNodeId);
-        int firstIndex = ownIndex >= 0 ? ownIndex : targetNodeId;
+    private @Nullable Peer selectRelay(Peer target, long nowNs) {
+        int ownIndex = relayNodeIds.indexOf(target.nodeId);
+        int firstIndex = ownIndex >= 0 ? ownIndex : target.nodeId + target.pathIndex;
         for (int offset = 0; offset < relayNodeIds.size(); offset++) {
             Peer relay = ensurePeer(relayNodeIds.get((firstIndex + offset) % relayNodeIds.size()));
-            if (relay.checkUsable(nowNs)) {
+            if (!paths.isDirect(relay.nodeId)) {
+                paths.sendPing(relay.nodeId, nowNs);
+            } else if (relay.checkUsable(nowNs)) {
                 return relay;
             }
         }
         return null;
+    }
+
+    /** Returns null if no neighbor can forward frames, or if they may not know one of the two nodes yet. */
+    private @Nullable Peer selectIntermediary(Peer target, long nowNs) {
+        if (target.intermediary != null
+                && paths.isDirect(target.intermediary.nodeId)
+                && nowNs < target.intermediaryExpiryNs) {
+            return target.intermediary;
+        }
+        int nodeCount = context.directory.getNodeCount();
+        if (Math.max(context.nodeId, target.nodeId) >= nodeCount) {
+            return null;
+        }
+        List<Peer> candidates = NodeGrid.streamIntermediaries(context.nodeId, target.nodeId, nodeCount)
+                .filter(paths::isDirect)
+                .mapToObj(this::ensurePeer)
+                .sorted(Comparator.comparing(peer -> !peer.checkUsable(nowNs)))
+                .filter(peer -> context.directory.canRelay(peer.nodeId))
+                .limit(NodeGrid.areNeighbors(context.nodeId, target.nodeId) ? nodeCount : COMMON_NEIGHBOR_COUNT)
+                .toList();
+        target.setIntermediary(
+                candidates.isEmpty() ? null : candidates.get(target.pathIndex % candidates.size()), nowNs);
+        return target.intermediary;
     }
 
     private void extendUse(long timeNs) {

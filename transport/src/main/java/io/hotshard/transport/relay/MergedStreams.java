@@ -33,13 +33,16 @@ final class MergedStreams {
     }
 
     /** A frame that is not paced leaves with the next flush. */
-    void addFrame(int nodeId, RoutedLinkFrame frame, boolean paced) {
+    void addFrame(int nodeId, RoutedLinkFrame frame, boolean paced, long nowNs) {
         Stream stream = streamsByNodeId.computeIfAbsent(nodeId, Stream::new);
         if (stream.payload.getLength() == 0) {
             unflushedStreams.add(stream);
         }
         frame.encode(stream.payload);
-        if (!paced || stream.payload.getLength() >= FULL_FRAME_BYTES) {
+        if (stream.payload.getLength() >= FULL_FRAME_BYTES) {
+            unflushedStreams.remove(stream);
+            flushStream(stream, nowNs);
+        } else if (!paced) {
             stream.flushTimeNs = Long.MIN_VALUE;
         }
     }
@@ -58,6 +61,11 @@ final class MergedStreams {
         if (stream.flushTimeNs > nowNs) {
             return false;
         }
+        flushStream(stream, nowNs);
+        return true;
+    }
+
+    private void flushStream(Stream stream, long nowNs) {
         RelayFrame frame = new RelayFrame(
                 RelayFrame.Kind.LINKS,
                 Frames.NO_SHARD,
@@ -67,6 +75,5 @@ final class MergedStreams {
         context.sendFrame(stream.nodeId, frame.encodeFrame());
         stream.payload.clear();
         stream.flushTimeNs = nowNs + INTERVAL_PER_RELAY_NS * context.directory.getMaxRelayCount();
-        return true;
     }
 }

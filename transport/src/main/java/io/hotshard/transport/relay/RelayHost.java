@@ -31,6 +31,9 @@ public interface RelayHost {
      */
     Consumer<byte[]> openConnection(Consumer<byte[]> replySender);
 
+    /** Reports that a LOANS frame was dropped for lack of a path. */
+    default void countUnroutableFrame() {}
+
     /** Passes a LOANS frame to the local replica that it names. */
     void deliverLinkFrame(int sourceNodeId, byte[] frame);
 }

@@ -22,6 +22,7 @@ public final class RelayRouter {
     private final RelayContext context;
     private final CallRelay calls;
     private final LeaderEndpoint endpoint;
+    private final DirectPaths paths;
     private final LinkRelay links;
     private final RelayHost.Driver callDriver;
     private final RelayHost.Driver linkDriver;
@@ -37,7 +38,8 @@ public final class RelayRouter {
         this.context = new RelayContext(nodeId, framesPerSecond, host);
         this.calls = new CallRelay(context, random);
         this.endpoint = new LeaderEndpoint(context);
-        this.links = new LinkRelay(context);
+        this.paths = new DirectPaths(context);
+        this.links = new LinkRelay(context, paths);
         this.callDriver = host.createClientDriver(() -> calls.poll(clock.getMonotonicNs()));
         this.linkDriver = host.createPeerDriver(() -> links.poll(clock.getMonotonicNs()));
     }
@@ -84,6 +86,8 @@ public final class RelayRouter {
                 linkDriver.deliverInput(
                         () -> links.receiveFrames(senderNodeId, decoded.crowdLoad(), frames, clock.getMonotonicNs()));
             }
+            case PING -> paths.handlePing(senderNodeId);
+            case PONG -> paths.handlePong(senderNodeId, clock.getMonotonicNs());
             case DECLINE -> links.handleDecline(senderNodeId, clock.getMonotonicNs());
             default ->
                 throw new MalformedDataException("a node cannot send another a RELAY frame of kind=" + decoded.kind());
@@ -97,11 +101,22 @@ public final class RelayRouter {
 
     /** Takes a local shard's LOANS frame if it may need a relay. If this returns false, the caller sends it directly. */
     public boolean offerLinkFrame(int targetNodeId, byte[] frame) {
-        boolean isAccepted = targetNodeId != context.nodeId && links.isInUse(clock.getMonotonicNs());
+        boolean isAccepted = targetNodeId != context.nodeId && links.isInUse(targetNodeId, clock.getMonotonicNs());
         if (isAccepted) {
             linkDriver.deliverInput(() -> links.sendFrame(targetNodeId, frame, clock.getMonotonicNs()));
         }
         return isAccepted;
+    }
+
+    /** See {@link io.hotshard.protocol.PeerNetwork#reportSilence}. */
+    public void reportSilence(int peerNodeId) {
+        if (peerNodeId != context.nodeId) {
+            linkDriver.deliverInput(() -> links.handleSilence(peerNodeId, clock.getMonotonicNs()));
+        }
+    }
+
+    public void handlePeerConnect(int peerNodeId) {
+        linkDriver.deliverInput(() -> paths.handleConnect(peerNodeId));
     }
 
     public void handlePeerDisconnect(int peerNodeId) {

@@ -9,20 +9,41 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A LOANS frame on its way through a relay. A RELAY frame of kind LINKS holds any number of them:
+ * A LOANS frame on its way through other nodes. A RELAY frame of kind LINKS holds any number of them:
  *
  * <pre>
- * { sourceNodeId:var targetNodeId:var isSourceBusy:1 length:var frame }*
+ * { sourceNodeId:var targetNodeId:var reason:1 hopCount:1 length:var frame }*
  * </pre>
  *
- * @param isSourceBusy whether the source chose the relay, and expects the target's frames through it
+ * @param hopCount the number of nodes that have forwarded the frame
  */
 @SuppressWarnings("ArrayRecordComponent") // frame is immutable once sent, and is not compared.
-record RoutedLinkFrame(int sourceNodeId, int targetNodeId, boolean isSourceBusy, byte[] frame) {
+record RoutedLinkFrame(int sourceNodeId, int targetNodeId, Reason reason, int hopCount, byte[] frame) {
+    private static final Reason[] REASONS = Reason.values();
+
+    /** Why the source did not send the frame directly. */
+    enum Reason {
+        /** The target is busy, and chose the relay. */
+        TARGET_BUSY,
+        /** The source is busy, and expects the target's frames through the same relay. */
+        SOURCE_BUSY,
+        /** The two nodes have no connection. */
+        UNCONNECTED,
+        /** Likewise, and the source asks the target to open one. */
+        INVITATION,
+        /** Their connection may have failed, so the target should avoid it too. */
+        SUSPECTED
+    }
+
+    RoutedLinkFrame addHop() {
+        return new RoutedLinkFrame(sourceNodeId, targetNodeId, reason, hopCount + 1, frame);
+    }
+
     void encode(ByteWriter writer) {
         writer.writeVarLong(sourceNodeId);
         writer.writeVarLong(targetNodeId);
-        writer.writeBoolean(isSourceBusy);
+        writer.writeByte(reason.ordinal());
+        writer.writeByte(hopCount);
         writer.writeSizedBytes(frame);
     }
 
@@ -30,7 +51,11 @@ record RoutedLinkFrame(int sourceNodeId, int targetNodeId, boolean isSourceBusy,
         List<RoutedLinkFrame> frames = new ArrayList<>();
         for (ByteReader reader = new ByteReader(payload); reader.hasRemaining(); ) {
             RoutedLinkFrame routed = new RoutedLinkFrame(
-                    reader.readVarInt(), reader.readVarInt(), reader.readBoolean(), reader.readSizedBytes());
+                    reader.readVarInt(),
+                    reader.readVarInt(),
+                    reader.readEnum(REASONS),
+                    reader.readByte(),
+                    reader.readSizedBytes());
             if (routed.frame.length < Frames.HEADER_BYTES || Frames.getType(routed.frame) != FrameType.LOANS) {
                 throw new MalformedDataException(
                         "a relayed frame of sourceNodeId=" + routed.sourceNodeId + " is not of type=LOANS");

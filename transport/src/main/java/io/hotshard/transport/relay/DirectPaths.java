@@ -1,0 +1,140 @@
+package io.hotshard.transport.relay;
+
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.RelayFrame;
+import io.hotshard.transport.relay.RoutedLinkFrame.Reason;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Tracks the nodes to which this one has a working connection, and decides when to open another. A ping opens a
+ * connection or tests a suspected one. Both nodes must have budget for a handshake, so no node gets a burst of them,
+ * however many others need it at once. See journal/reachability.md. One thread makes all calls but {@link #isDirect}.
+ */
+final class DirectPaths {
+    private static final long PING_INTERVAL_NS = 250_000_000;
+
+    /** After a pong, silence is attributed for this long to the shard, which may have no leader, and not to the path. */
+    private static final long CONFIRMATION_NS = 500_000_000;
+
+    /** A handshake takes about as many packets as forwarding this many frames and their answers. */
+    private static final int FRAMES_PER_HANDSHAKE = 4;
+
+    private enum State {
+        UNCONNECTED,
+        CONNECTED,
+        SUSPECTED
+    }
+
+    private static final class Path {
+        volatile State state;
+        long nextPingNs = Long.MIN_VALUE;
+        long confirmedUntilNs = Long.MIN_VALUE;
+        int indirectFrameCount;
+
+        Path(State state) {
+            this.state = state;
+        }
+    }
+
+    /** Allows 20 TLS handshakes a second, which take a few percent of a small machine's core. */
+    private static final class HandshakeBudget {
+        private static final long INTERVAL_NS = 50_000_000;
+        private static final long BURST_NS = 3 * INTERVAL_NS;
+
+        private long nextHandshakeNs = Long.MIN_VALUE;
+
+        boolean tryAcquire(long nowNs) {
+            if (nowNs < nextHandshakeNs) {
+                return false;
+            }
+            nextHandshakeNs = Math.max(nextHandshakeNs, nowNs - BURST_NS) + INTERVAL_NS;
+            return true;
+        }
+    }
+
+    private final RelayContext context;
+    private final Map<Integer, Path> pathsByNodeId = new ConcurrentHashMap<>();
+    private final HandshakeBudget invitationBudget = new HandshakeBudget();
+    private final HandshakeBudget dialBudget = new HandshakeBudget();
+
+    DirectPaths(RelayContext context) {
+        this.context = context;
+    }
+
+    /** Any thread. */
+    boolean isDirect(int nodeId) {
+        return ensurePath(nodeId).state == State.CONNECTED;
+    }
+
+    boolean isUnconnected(int nodeId) {
+        return ensurePath(nodeId).state == State.UNCONNECTED;
+    }
+
+    /** Counts a frame for nodeId that takes a detour, and returns the reason that it must name. */
+    Reason recordDetour(int nodeId, long nowNs) {
+        Path path = ensurePath(nodeId);
+        if (path.state == State.SUSPECTED) {
+            sendPing(nodeId, nowNs);
+            return Reason.SUSPECTED;
+        }
+        if (++path.indirectFrameCount >= FRAMES_PER_HANDSHAKE && invitationBudget.tryAcquire(nowNs)) {
+            path.indirectFrameCount = 0;
+            return Reason.INVITATION;
+        }
+        return Reason.UNCONNECTED;
+    }
+
+    /** Returns whether a connection to nodeId is now being opened. */
+    boolean connectWithinBudget(int nodeId, long nowNs) {
+        Path path = ensurePath(nodeId);
+        if (nowNs >= path.nextPingNs && dialBudget.tryAcquire(nowNs)) {
+            sendPing(nodeId, nowNs);
+        }
+        return nowNs < path.nextPingNs;
+    }
+
+    /** Does nothing if the last ping is recent. */
+    void sendPing(int nodeId, long nowNs) {
+        Path path = ensurePath(nodeId);
+        if (nowNs >= path.nextPingNs) {
+            path.nextPingNs = nowNs + PING_INTERVAL_NS;
+            context.sendFrame(nodeId, RelayFrame.encodeNotice(RelayFrame.Kind.PING, Frames.NO_SHARD, 0));
+        }
+    }
+
+    /** Avoids the connection to nodeId until it has carried a ping and its pong. */
+    void suspectPath(int nodeId, long nowNs) {
+        Path path = ensurePath(nodeId);
+        if (path.state == State.CONNECTED && nowNs >= path.confirmedUntilNs) {
+            path.state = State.SUSPECTED;
+            sendPing(nodeId, nowNs);
+        }
+    }
+
+    void handlePing(int nodeId) {
+        if (isUnconnected(nodeId)) {
+            handleConnect(nodeId);
+        }
+        context.sendFrame(nodeId, RelayFrame.encodeNotice(RelayFrame.Kind.PONG, Frames.NO_SHARD, 0));
+    }
+
+    void handlePong(int nodeId, long nowNs) {
+        ensurePath(nodeId).confirmedUntilNs = nowNs + CONFIRMATION_NS;
+        handleConnect(nodeId);
+    }
+
+    void handleConnect(int nodeId) {
+        ensurePath(nodeId).state = State.CONNECTED;
+    }
+
+    void handleDisconnect(int nodeId) {
+        ensurePath(nodeId).state = NodeGrid.areNeighbors(context.nodeId, nodeId) ? State.SUSPECTED : State.UNCONNECTED;
+    }
+
+    private Path ensurePath(int nodeId) {
+        return pathsByNodeId.computeIfAbsent(
+                nodeId,
+                id -> new Path(NodeGrid.areNeighbors(context.nodeId, id) ? State.CONNECTED : State.UNCONNECTED));
+    }
+}
