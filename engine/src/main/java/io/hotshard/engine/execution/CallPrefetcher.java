@@ -74,7 +74,7 @@ final class CallPrefetcher {
 
     private void queuePrefetches(ClientCall call) {
         if (!call.function.isReadOnly()) {
-            results.queuePrefetch(call.requestHash);
+            results.queuePrefetch(call.requestHash, call.requestIdHigh);
             prefetchSink += requests.prefetchWaitingAttempt(call);
         }
         if (call.hintedTableId != FunctionCall.NO_TABLE) {

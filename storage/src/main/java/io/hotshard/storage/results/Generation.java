@@ -58,8 +58,7 @@ final class Generation {
 
     /** Appends the key's result to output and returns true, or returns false. */
     boolean find(long keyHash, long partitionHash, long requestIdHigh, long requestIdLow, ByteWriter output) {
-        long timestampMs = RequestId.getTimestampMs(requestIdHigh);
-        if (timestampMs > maxTimestampMs || timestampMs < minTimestampMs) {
+        if (!coversTime(RequestId.getTimestampMs(requestIdHigh))) {
             return false;
         }
         int offset = index.findOffset(keyHash, partitionHash, requestIdHigh, requestIdLow);
@@ -68,6 +67,10 @@ final class Generation {
         }
         arena.copyResult(offset, output);
         return true;
+    }
+
+    boolean coversTime(long timestampMs) {
+        return timestampMs >= minTimestampMs && timestampMs <= maxTimestampMs;
     }
 
     void prefetchSlots(long[] keyHashes, int count) {

@@ -42,7 +42,7 @@ public interface ResultStore {
     void add(long partitionHash, long requestIdHigh, long requestIdLow, byte[] result, int offset, int length);
 
     /** Announces a {@link #find} or an {@link #add}. A prefetch affects only speed. */
-    void queuePrefetch(long keyHash);
+    void queuePrefetch(long keyHash, long requestIdHigh);
 
     /** Loads the index slots of the queued requests into the processor's cache, with their cache misses overlapped. */
     void runPrefetches();

@@ -47,6 +47,8 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
     private final List<Generation> mutableGenerations = new ArrayList<>();
 
     private final long[] prefetchHashes = new long[MAX_PREFETCH_COUNT];
+    private final long[] prefetchTimestampsMs = new long[MAX_PREFETCH_COUNT];
+    private final long[] coveredHashes = new long[MAX_PREFETCH_COUNT];
     private int prefetchCount;
     private long sealedMaxTimestampMs = Long.MIN_VALUE;
     private long commitIndex;
@@ -124,18 +126,34 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
     }
 
     @Override
-    public void queuePrefetch(long keyHash) {
-        prefetchHashes[prefetchCount++] = keyHash;
-        if (prefetchCount == prefetchHashes.length) {
+    public void queuePrefetch(long keyHash, long requestIdHigh) {
+        prefetchHashes[prefetchCount] = keyHash;
+        prefetchTimestampsMs[prefetchCount++] = RequestId.getTimestampMs(requestIdHigh);
+        if (prefetchCount == MAX_PREFETCH_COUNT) {
             runPrefetches();
         }
     }
 
     @Override
     public void runPrefetches() {
-        Generation generation = openGenerations[LaneSelector.PRESENT_LANE];
-        if (generation != null) {
-            generation.prefetchSlots(prefetchHashes, prefetchCount);
+        if (prefetchCount == 0) {
+            return;
+        }
+        long minTimestampMs = Long.MAX_VALUE;
+        for (int index = 0; index < prefetchCount; index++) {
+            minTimestampMs = Math.min(minTimestampMs, prefetchTimestampsMs[index]);
+        }
+        for (int lane = 0; lane < openGenerations.length; lane++) {
+            Generation generation = openGenerations[lane];
+            if (generation != null && lane == LaneSelector.PRESENT_LANE) {
+                generation.prefetchSlots(prefetchHashes, prefetchCount);
+            } else if (generation != null && generation.getMaxTimestampMs() >= minTimestampMs) {
+                prefetchCoveredSlots(generation);
+            }
+        }
+        // The longer calls have waited, the more generations can hold them, and a backlog must not slow the shard.
+        for (int index = 0; index < sealedGenerations.size() && sealedGenerations.get(index).generation().getMaxTimestampMs() >= minTimestampMs; index++) {
+            prefetchCoveredSlots(sealedGenerations.get(index).generation());
         }
         evictedResults.prefetchKeys(prefetchHashes, prefetchCount);
         prefetchCount = 0;
@@ -256,6 +274,15 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
         forgetGenerations();
         oldIdIndexer.freeFilter();
         allocator.freeAllGenerations();
+    }
+
+    private void prefetchCoveredSlots(Generation generation) {
+        int coveredCount = 0;
+        for (int index = 0; index < prefetchCount; index++) {
+            coveredHashes[coveredCount] = prefetchHashes[index];
+            coveredCount += generation.coversTime(prefetchTimestampsMs[index]) ? 1 : 0;
+        }
+        generation.prefetchSlots(coveredHashes, coveredCount);
     }
 
     private boolean findSealed(
