@@ -14,28 +14,39 @@ import org.jspecify.annotations.Nullable;
 
 /** The lendable rows that the running function has touched, and where each of them is. Reusable. */
 public final class LendableAccesses {
-    /** The index of a row that is not tracked. It is neither missing nor borrowed. */
-    public static final int NO_ACCESS = -1;
+    /** A row that is borrowed, or missing, or else stored on this shard. It is valid until {@link #reset}. */
+    static final class Access {
+        boolean isMissing;
+
+        @Nullable
+        BorrowedValue borrowedRow;
+
+        private long partitionHash;
+        private int tableId;
+        private long firstKey;
+        private long secondKey;
+        private boolean isOwned;
+        /** The list continues beyond lastAccess with spare objects. */
+        private @Nullable Access next;
+    }
+
+    /** Stands for any row that is not tracked. It is neither missing nor borrowed. */
+    static final Access NO_ACCESS = new Access();
 
     private final Loans loans;
     private final RowKeys keys = new RowKeys(Limits.MAX_LENDABLE_ROWS);
-
-    /** A row is borrowed, or missing, or else stored on this shard. */
-    private @Nullable BorrowedValue[] borrowedRows = new BorrowedValue[Limits.MAX_LENDABLE_ROWS];
-
-    private boolean[] missingFlags = new boolean[Limits.MAX_LENDABLE_ROWS];
+    private final Access head = new Access();
+    private Access lastAccess = head;
+    private int accessCount;
     private int scannedKeyCount;
     private boolean hasMissingRows;
-    // The partition of the last key, which the next one usually shares.
-    private long lastPartitionHash;
-    private boolean isLastPartitionOwned;
 
     public LendableAccesses(Loans loans) {
         this.loans = loans;
     }
 
     public boolean isEmpty() {
-        return keys.getKeyCount() == 0;
+        return accessCount == 0;
     }
 
     /** Starts an execution. */
@@ -44,7 +55,8 @@ public final class LendableAccesses {
             return;
         }
         loans.limitUnloggedBytes();
-        keys.clear();
+        lastAccess = head;
+        accessCount = 0;
         scannedKeyCount = 0;
         hasMissingRows = false;
     }
@@ -56,65 +68,30 @@ public final class LendableAccesses {
 
     /** Returns whether there are touched rows, and one other shard owns them all. */
     public boolean hasSoleRemoteOwner() {
-        return !isEmpty() && loans.findSoleOwnerShardId(keys) != Frames.NO_SHARD;
-    }
-
-    public boolean isMissing(int accessIndex) {
-        return accessIndex != NO_ACCESS && missingFlags[accessIndex];
-    }
-
-    public boolean isBorrowed(int accessIndex) {
-        return accessIndex != NO_ACCESS && borrowedRows[accessIndex] != null;
-    }
-
-    /** Points reader at the row's value and returns it, or returns null if the row is absent. */
-    public @Nullable ByteReader readBorrowedValue(int accessIndex, ByteReader reader) {
-        return getBorrowedRow(accessIndex).readValue(reader);
-    }
-
-    public int getBorrowedLength(int accessIndex) {
-        return getBorrowedRow(accessIndex).getValueLength();
-    }
-
-    /** Copies the row's new value, or deletes the row if length is negative. Only for a call that has succeeded. */
-    public void writeBorrowedValue(int accessIndex, byte[] value, int offset, int length) {
-        getBorrowedRow(accessIndex).writeValue(value, offset, length);
+        return !isEmpty() && loans.findSoleOwnerShardId(getKeys()) != Frames.NO_SHARD;
     }
 
     /** Returns false only if every borrowed row can grow. */
-    public boolean mayHaveFullOwner() {
+    boolean mayHaveFullOwner() {
         return loans.hasSeenFullOwner();
     }
 
-    public boolean canGrow(int accessIndex) {
-        return getBorrowedRow(accessIndex).canGrow();
-    }
-
-    public int getOwnerShardId(int accessIndex) {
-        return getBorrowedRow(accessIndex).getOwnerShardId();
-    }
-
-    private BorrowedValue getBorrowedRow(int accessIndex) {
-        return Objects.requireNonNull(borrowedRows[accessIndex]);
-    }
-
     public IntStream streamAwaitedShardIds() {
-        return IntStream.range(0, keys.getKeyCount())
-                .filter(this::isMissing)
-                .map(index -> loans.getHoldingShardId(keys, index));
+        RowKeys missingKeys = collectKeys(true);
+        return IntStream.range(0, missingKeys.getKeyCount()).map(index -> loans.getHoldingShardId(missingKeys, index));
     }
 
+    /** The result is valid until the next use of this object. */
     public RowKeys getKeys() {
-        return keys;
+        return collectKeys(false);
     }
 
-    /** Returns the index of the access, which is valid until {@link #reset}. */
-    public int accessRow(long partitionHash, int tableId, long firstKey, long secondKey) {
-        int accessIndex = keys.findKey(partitionHash, tableId, firstKey, secondKey);
-        if (accessIndex >= 0) {
-            return accessIndex;
+    Access accessRow(long partitionHash, int tableId, long firstKey, long secondKey) {
+        Access access = findAccess(partitionHash, tableId, firstKey, secondKey);
+        if (access != null) {
+            return access;
         }
-        if (keys.getKeyCount() - scannedKeyCount == Limits.MAX_LENDABLE_ROWS) {
+        if (accessCount - scannedKeyCount == Limits.MAX_LENDABLE_ROWS) {
             throw WriteSet.createLimitError(
                     "the function accesses more than " + Limits.MAX_LENDABLE_ROWS + " rows of lendable tables");
         }
@@ -136,29 +113,55 @@ public final class LendableAccesses {
     }
 
     private void addScannedKey(RowKey key) {
-        if (keys.findKey(key.partitionHash(), key.tableId(), key.firstKey(), key.secondKey()) < 0) {
+        if (findAccess(key.partitionHash(), key.tableId(), key.firstKey(), key.secondKey()) == null) {
             addAccess(key.partitionHash(), key.tableId(), key.firstKey(), key.secondKey());
             scannedKeyCount++;
         }
     }
 
-    private int addAccess(long partitionHash, int tableId, long firstKey, long secondKey) {
-        int accessIndex = keys.addKey(partitionHash, tableId, firstKey, secondKey);
-        if (accessIndex == missingFlags.length) {
-            missingFlags = Arrays.copyOf(missingFlags, 2 * accessIndex);
-            borrowedRows = Arrays.copyOf(borrowedRows, 2 * accessIndex);
+    private @Nullable Access findAccess(long partitionHash, int tableId, long firstKey, long secondKey) {
+        for (Access access = head; access != lastAccess; ) {
+            access = Objects.requireNonNull(access.next);
+            if (access.tableId == tableId && access.partitionHash == partitionHash && access.firstKey == firstKey && access.secondKey == secondKey) {
+                return access;
+            }
         }
-        if (accessIndex == 0 || partitionHash != lastPartitionHash) {
-            isLastPartitionOwned = loans.isOwned(partitionHash);
-            lastPartitionHash = partitionHash;
+        return null;
+    }
+
+    /** The access is listed last, because the function's stack can overflow in any method that it calls. */
+    private Access addAccess(long partitionHash, int tableId, long firstKey, long secondKey) {
+        Access previous = lastAccess;
+        if (previous.next == null) {
+            previous.next = new Access();
         }
-        BorrowedValue row =
-                isLastPartitionOwned ? null : loans.findBorrowedRow(partitionHash, tableId, firstKey, secondKey);
-        borrowedRows[accessIndex] = row;
-        missingFlags[accessIndex] = isLastPartitionOwned
-                ? !loans.tryAccessOwnedRow(partitionHash, tableId, firstKey, secondKey)
-                : row == null;
-        hasMissingRows |= missingFlags[accessIndex];
-        return accessIndex;
+        Access access = previous.next;
+        access.partitionHash = partitionHash;
+        access.tableId = tableId;
+        access.firstKey = firstKey;
+        access.secondKey = secondKey;
+        access.isOwned = previous != head && previous.partitionHash == partitionHash ? previous.isOwned : loans.isOwned(partitionHash);
+        if (access.isOwned) {
+            access.borrowedRow = null;
+            access.isMissing = !loans.tryAccessOwnedRow(partitionHash, tableId, firstKey, secondKey);
+        } else {
+            access.borrowedRow = loans.findBorrowedRow(partitionHash, tableId, firstKey, secondKey);
+            access.isMissing = access.borrowedRow == null;
+        }
+        hasMissingRows |= access.isMissing;
+        lastAccess = access;
+        accessCount++;
+        return access;
+    }
+
+    private RowKeys collectKeys(boolean onlyMissingRows) {
+        keys.clear();
+        for (Access access = head; access != lastAccess; ) {
+            access = Objects.requireNonNull(access.next);
+            if (access.isMissing || !onlyMissingRows) {
+                keys.addKey(access.partitionHash, access.tableId, access.firstKey, access.secondKey);
+            }
+        }
+        return keys;
     }
 }

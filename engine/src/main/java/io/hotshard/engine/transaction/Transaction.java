@@ -1,5 +1,6 @@
 package io.hotshard.engine.transaction;
 
+import io.hotshard.engine.transaction.LendableAccesses.Access;
 import io.hotshard.api.AbstractTransactionContext;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.Limits;
@@ -117,12 +118,12 @@ public final class Transaction extends AbstractTransactionContext {
     private <R extends Record> @Nullable R readEncodedRow(
             Table<R> table, long partitionId, long firstKey, long secondKey) {
         long partitionHash = resolvePartition(table, partitionId);
-        int accessIndex = accessIfLendable(table, partitionHash, firstKey, secondKey);
+        Access access = accessIfLendable(table, partitionHash, firstKey, secondKey);
         Write write = writeSet.findWrite(partitionHash, table.getId(), firstKey, secondKey);
         if (write != null) {
             return readWrite(table, partitionId, write);
         }
-        ByteReader value = readValue(accessIndex, partitionHash, table.getId(), firstKey, secondKey);
+        ByteReader value = readValue(access, partitionHash, table.getId(), firstKey, secondKey);
         if (partitionHash != homeHash) {
             coldAccesses.recordForeignPartition(table.getId(), partitionId);
         } else if (table.getKeyCount() > 0) {
@@ -274,9 +275,9 @@ public final class Transaction extends AbstractTransactionContext {
     }
 
     private void writeRow(Table<?> table, long partitionHash, long firstKey, long secondKey, int offset, int length) {
-        int accessIndex = accessIfLendable(table, partitionHash, firstKey, secondKey);
+        Access access = accessIfLendable(table, partitionHash, firstKey, secondKey);
         Write write = writeSet.addWrite(partitionHash, table.getId(), firstKey, secondKey, offset, length);
-        write.borrowedIndex = lendableAccesses.isBorrowed(accessIndex) ? accessIndex : LendableAccesses.NO_ACCESS;
+        write.borrowedRow = access.borrowedRow;
     }
 
     private <R extends Record> @Nullable R readWrite(Table<R> table, long partitionId, Write write) {
@@ -298,12 +299,12 @@ public final class Transaction extends AbstractTransactionContext {
     }
 
     private @Nullable ByteReader readValue(
-            int accessIndex, long partitionHash, int tableId, long firstKey, long secondKey) {
-        if (lendableAccesses.isMissing(accessIndex)) {
+            Access access, long partitionHash, int tableId, long firstKey, long secondKey) {
+        if (access.isMissing) {
             return null;
         }
-        if (lendableAccesses.isBorrowed(accessIndex)) {
-            return lendableAccesses.readBorrowedValue(accessIndex, valueReader);
+        if (access.borrowedRow != null) {
+            return access.borrowedRow.readValue(valueReader);
         }
         int length = readStored(partitionHash, tableId, firstKey, secondKey);
         return length == RowStore.ABSENT ? null : valueReader.wrap(storedValue.getArray(), 0, length);
@@ -356,7 +357,7 @@ public final class Transaction extends AbstractTransactionContext {
         }
     }
 
-    private int accessIfLendable(Table<?> table, long partitionHash, long firstKey, long secondKey) {
+    private Access accessIfLendable(Table<?> table, long partitionHash, long firstKey, long secondKey) {
         // A bulk function waits only for the rows that are lent, so only those count toward MAX_LENDABLE_ROWS.
         boolean isTracked = table.isLendable()
                 && (!getCall().function.isBulk()

@@ -30,8 +30,8 @@ public final class WriteApplier {
     private void applyWrite(Write write) {
         byte[] values = writeSet.getValues().getArray();
         boolean deleted = write.length == WriteSet.DELETED;
-        if (accesses.isBorrowed(write.borrowedIndex)) {
-            accesses.writeBorrowedValue(write.borrowedIndex, values, write.offset, write.length);
+        if (write.borrowedRow != null) {
+            write.borrowedRow.writeValue(values, write.offset, write.length);
             return;
         }
         if (deleted) {
@@ -62,9 +62,9 @@ public final class WriteApplier {
         int fullShardId = 0;
         for (int index = 0; index < writeSet.getWriteCount(); index++) {
             Write write = writeSet.getWrite(index);
-            if (accesses.isBorrowed(write.borrowedIndex) && !accesses.canGrow(write.borrowedIndex)) {
-                growthBytes += getRowBytes(write.length) - getRowBytes(accesses.getBorrowedLength(write.borrowedIndex));
-                fullShardId = accesses.getOwnerShardId(write.borrowedIndex);
+            if (write.borrowedRow != null && !write.borrowedRow.canGrow()) {
+                growthBytes += getRowBytes(write.length) - getRowBytes(write.borrowedRow.getValueLength());
+                fullShardId = write.borrowedRow.getOwnerShardId();
             }
         }
         return growthBytes > 0
@@ -77,7 +77,7 @@ public final class WriteApplier {
         long growthBytes = rowCache.measureGrowthBytes();
         for (int index = 0; index < writeSet.getWriteCount(); index++) {
             Write write = writeSet.getWrite(index);
-            if (!accesses.isBorrowed(write.borrowedIndex)) {
+            if (write.borrowedRow == null) {
                 storedValue.clear();
                 int storedLength = effects.getRows()
                         .get(write.partitionHash, write.tableId, write.firstKey, write.secondKey, storedValue);

@@ -1,5 +1,6 @@
 package io.hotshard.engine.transaction;
 
+import io.hotshard.engine.loan.BorrowedValue;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Limits;
@@ -28,8 +29,9 @@ final class WriteSet {
         /** The value's length, or DELETED. */
         int length;
 
-        /** The index of a borrowed row in {@link LendableAccesses}, or NO_ACCESS. */
-        int borrowedIndex;
+        /** Null for a row of this shard. */
+        @Nullable
+        BorrowedValue borrowedRow;
 
         RowKey getKey() {
             return new RowKey(partitionHash, tableId, firstKey, secondKey);
@@ -130,7 +132,7 @@ final class WriteSet {
         write.firstKey = firstKey;
         write.secondKey = secondKey;
 
-        write.borrowedIndex = LendableAccesses.NO_ACCESS;
+        write.borrowedRow = null;
         tableBits |= 1L << tableId;
         if (writeCount > MAX_UNINDEXED_WRITES) {
             indexWrites();
