@@ -14,7 +14,7 @@ public abstract sealed class FunctionCall extends Call permits ClientCall, DueCa
     public TransactionFunction<?, ?> function;
     public Record arguments;
     public long partitionHash;
-    private int argumentBytes;
+    public int argumentBytes;
     /** 0 until the function asks for it. It is kept across executions. */
     public long transactionId;
 

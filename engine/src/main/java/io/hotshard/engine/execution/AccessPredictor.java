@@ -1,5 +1,6 @@
 package io.hotshard.engine.execution;
 
+import java.util.Arrays;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
@@ -23,9 +24,16 @@ final class AccessPredictor {
     /** Prime, so that the samples do not fall in step with a client's batches. */
     private static final int SAMPLE_INTERVAL = 31;
 
-    private record Predictors(KeyPredictor partitionId, KeyPredictor homeRowKey, LoanPredictor loan) {
+    private static final int LOAN_PREDICTOR_COUNT = 8;
+
+    private static final class Predictors {
+        final KeyPredictor partitionId = new KeyPredictor();
+        final KeyPredictor homeRowKey = new KeyPredictor();
+        /** The length tells which optional arguments a call has, and those often decide how likely a rejection is. */
+        final LoanPredictor[] loansByArgumentBytes = new LoanPredictor[LOAN_PREDICTOR_COUNT];
+
         Predictors() {
-            this(new KeyPredictor(), new KeyPredictor(), new LoanPredictor());
+            Arrays.setAll(loansByArgumentBytes, _ -> new LoanPredictor());
         }
     }
 
@@ -62,7 +70,7 @@ final class AccessPredictor {
     /** Returns the lendable rows that a new call will almost certainly access, or null. It may set the transaction ID. */
     @Nullable
     RowKeys predictLendableRows(ClientCall call) {
-        LoanPredictor predictor = getPredictors(call.function).loan;
+        LoanPredictor predictor = getLoanPredictor(call);
         if (!predictor.isConfident(call.partitionHash) || call.catalog != catalog) {
             return null;
         }
@@ -75,7 +83,7 @@ final class AccessPredictor {
     /** Follows each execution of call. */
     void recordExecution(ClientCall call, Transaction transaction) {
         if (transaction.getLendableAccesses().isEmpty()) {
-            getPredictors(call.function).loan.recordCallWithoutRows(call.partitionHash);
+            getLoanPredictor(call).recordCallWithoutRows(call.partitionHash);
         }
         if (--callsUntilSample < 0 && call.catalog == catalog) {
             callsUntilSample = SAMPLE_INTERVAL - 1;
@@ -98,12 +106,16 @@ final class AccessPredictor {
     }
 
     private void sampleLendableAccesses(ClientCall call, LendableAccesses accesses) {
-        LoanPredictor predictor = getPredictors(call.function).loan;
+        LoanPredictor predictor = getLoanPredictor(call);
         if (accesses.hasSoleRemoteOwner()) {
             predictor.recordLoan(call.partitionHash, accesses.getKeys(), operands, catalog);
         } else if (!accesses.isEmpty()) {
             predictor.recordMiss();
         }
+    }
+
+    private LoanPredictor getLoanPredictor(ClientCall call) {
+        return getPredictors(call.function).loansByArgumentBytes[call.argumentBytes & (LOAN_PREDICTOR_COUNT - 1)];
     }
 
     private Predictors getPredictors(TransactionFunction<?, ?> function) {
