@@ -1,5 +1,6 @@
 package io.hotshard.engine;
 
+import io.hotshard.engine.execution.DecodedFrames;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
@@ -60,6 +61,7 @@ final class Leader {
     private final Moves moves;
 
     private final Executor executor;
+    private final DecodedFrames decodedFrames;
     private final LinkUser linkUser;
     private final CallHandler<ClientConnection> callHandler = this::startCall;
     private final SliceTimer sliceTimer = new SliceTimer();
@@ -75,12 +77,14 @@ final class Leader {
             long term,
             Replica replica,
             StreamReceiver<ClientConnection> queue,
+            DecodedFrames decodedFrames,
             CallStatistics callStatistics,
             PipelineStatistics pipelineStatistics) {
         this.shardId = context.shardId();
         this.clock = context.clock();
         this.replica = replica;
         this.queue = queue;
+        this.decodedFrames = decodedFrames;
         this.metadata = new ShardMetadata(
                 context.store().getRows(),
                 context.clusterCreationTimeMs(),
@@ -299,7 +303,7 @@ final class Leader {
     }
 
     private boolean startCall(ClientConnection connection, CallFrame frame, long arrivalNs) {
-        executor.decodeCall(connection, frame, arrivalNs);
+        executor.decodeCall(connection, frame, arrivalNs, decodedFrames);
         return !executor.hasOverrun();
     }
 }

@@ -1,5 +1,6 @@
 package io.hotshard.engine;
 
+import io.hotshard.engine.execution.DecodedFrames;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
@@ -55,7 +56,8 @@ public final class ShardEngine implements StateMachine {
     private final StoreWriter storeWriter = new StoreWriter();
     private final Replica replica;
     private Directory directory;
-    private Catalog catalog;
+    private final DecodedFrames decodedFrames = new DecodedFrames();
+    private volatile Catalog catalog;
     private @Nullable Leader leader;
     private LongConsumer stepDownListener = _ -> {};
     private long stalledUntilNs;
@@ -93,6 +95,11 @@ public final class ShardEngine implements StateMachine {
 
     public long getLoggedBatchCount() {
         return pipelineStatistics.getBatchCount();
+    }
+
+    /** Can precede {@link #receiveClientFrame} for a frame of calls. Any thread. */
+    public void decodeFrame(ClientConnection connection, byte[] frame) {
+        decodedFrames.decodeFrame(catalog, context.clock(), connection, frame);
     }
 
     public void receiveClientFrame(ClientConnection connection, byte[] frame) {
@@ -225,7 +232,7 @@ public final class ShardEngine implements StateMachine {
     public void startLeading(long term) {
         queue.startTerm(context.clock().getMonotonicNs());
         LOGGER.info("shardId={} is led by this node in term={}", context.shardId(), term);
-        leader = new Leader(context, () -> directory, term, replica, queue, callStatistics, pipelineStatistics);
+        leader = new Leader(context, () -> directory, term, replica, queue, decodedFrames, callStatistics, pipelineStatistics);
         leader.updateCatalog(catalog);
     }
 

@@ -36,6 +36,7 @@ final class InProcessNode {
     }
 
     void queueClientFrame(ClientConnection connection, byte[] frame) {
+        replica.decodeFrame(connection, frame);
         inputs.add(() -> replica.receiveClientFrame(connection, frame));
     }
 
