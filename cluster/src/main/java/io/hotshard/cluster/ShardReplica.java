@@ -335,9 +335,4 @@ public final class ShardReplica implements AutoCloseable {
         log.close();
         store.close();
     }
-
-    /** See {@link ShardEngine#decodeFrame}. */
-    public void decodeFrame(ClientConnection connection, byte[] frame) {
-        engine.decodeFrame(connection, frame);
-    }
 }

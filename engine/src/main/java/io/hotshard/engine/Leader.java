@@ -1,6 +1,5 @@
 package io.hotshard.engine;
 
-import io.hotshard.engine.execution.DecodedFrames;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
@@ -61,7 +60,6 @@ final class Leader {
     private final Moves moves;
 
     private final Executor executor;
-    private final DecodedFrames decodedFrames;
     private final LinkUser linkUser;
     private final CallHandler<ClientConnection> callHandler = this::startCall;
     private final SliceTimer sliceTimer = new SliceTimer();
@@ -77,14 +75,12 @@ final class Leader {
             long term,
             Replica replica,
             StreamReceiver<ClientConnection> queue,
-            DecodedFrames decodedFrames,
             CallStatistics callStatistics,
             PipelineStatistics pipelineStatistics) {
         this.shardId = context.shardId();
         this.clock = context.clock();
         this.replica = replica;
         this.queue = queue;
-        this.decodedFrames = decodedFrames;
         this.metadata = new ShardMetadata(
                 context.store().getRows(),
                 context.clusterCreationTimeMs(),
@@ -303,7 +299,7 @@ final class Leader {
     }
 
     private boolean startCall(ClientConnection connection, CallFrame frame, long arrivalNs) {
-        executor.decodeCall(connection, frame, arrivalNs, decodedFrames);
+        executor.decodeCall(connection, frame, arrivalNs);
         return !executor.hasOverrun();
     }
 }

@@ -1,6 +1,5 @@
 package io.hotshard.engine;
 
-import io.hotshard.engine.execution.DecodedFrames;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
@@ -56,8 +55,7 @@ public final class ShardEngine implements StateMachine {
     private final StoreWriter storeWriter = new StoreWriter();
     private final Replica replica;
     private Directory directory;
-    private final DecodedFrames decodedFrames = new DecodedFrames();
-    private volatile Catalog catalog;
+    private Catalog catalog;
     private @Nullable Leader leader;
     private LongConsumer stepDownListener = _ -> {};
     private long stalledUntilNs;
@@ -95,11 +93,6 @@ public final class ShardEngine implements StateMachine {
 
     public long getLoggedBatchCount() {
         return pipelineStatistics.getBatchCount();
-    }
-
-    /** Can precede {@link #receiveClientFrame} for a frame of calls. Any thread. */
-    public void decodeFrame(ClientConnection connection, byte[] frame) {
-        decodedFrames.decodeFrame(catalog, context.clock(), connection, frame);
     }
 
     public void receiveClientFrame(ClientConnection connection, byte[] frame) {
@@ -232,7 +225,7 @@ public final class ShardEngine implements StateMachine {
     public void startLeading(long term) {
         queue.startTerm(context.clock().getMonotonicNs());
         LOGGER.info("shardId={} is led by this node in term={}", context.shardId(), term);
-        leader = new Leader(context, () -> directory, term, replica, queue, decodedFrames, callStatistics, pipelineStatistics);
+        leader = new Leader(context, () -> directory, term, replica, queue, callStatistics, pipelineStatistics);
         leader.updateCatalog(catalog);
     }
 

@@ -36,7 +36,6 @@ final class InProcessNode {
     }
 
     void queueClientFrame(ClientConnection connection, byte[] frame) {
-        replica.decodeFrame(connection, frame);
         inputs.add(() -> replica.receiveClientFrame(connection, frame));
     }
 

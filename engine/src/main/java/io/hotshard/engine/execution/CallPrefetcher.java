@@ -35,15 +35,6 @@ final class CallPrefetcher {
         usesPartitionHints = true;
     }
 
-    void prefetchObjects(DecodedCalls calls) {
-        long sum = 0;
-        for (int index = 0; index < calls.getCallCount(); index++) {
-            ClientCall call = calls.getCall(index);
-            sum += call.partitionHash + call.fingerprint + (call.isValid() ? 1 : 0);
-        }
-        prefetchSink = sum;
-    }
-
     void prefetchNewCalls(DecodedCalls calls, AccessPredictor predictor) {
         for (int index = 0; index < calls.getCallCount(); index++) {
             ClientCall call = calls.getCall(index);

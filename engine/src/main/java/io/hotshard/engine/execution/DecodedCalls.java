@@ -41,13 +41,6 @@ final class DecodedCalls {
         return slot;
     }
 
-    void addCall(ClientCall call) {
-        if (endIndex == slots.length) {
-            slots = Arrays.copyOf(slots, 2 * endIndex);
-        }
-        slots[endIndex++] = call;
-    }
-
     void addNextSlot() {
         endIndex++;
     }

@@ -151,23 +151,15 @@ public final class Executor {
     }
 
     /** Queues the current call of frame for {@link #startDecodedCall}, or answers it if it is invalid. */
-    public void decodeCall(ClientConnection connection, CallFrame frame, long arrivalNs, DecodedFrames decodedFrames) {
-        ClientCall decodedCall = decodedFrames.takeCall(frame.getArray());
-        if (decodedCall != null) {
-            decodedCalls.addCall(decodedCall);
-            return;
-        }
+    public void decodeCall(ClientConnection connection, CallFrame frame, long arrivalNs) {
         ClientCall call = decodedCalls.getNextSlot();
         if (decoder.decodeCall(call, catalog, connection, frame, arrivalNs)) {
+            requests.hashRequest(call);
             decodedCalls.addNextSlot();
         }
     }
 
     public void prefetchDecodedCalls() {
-        prefetcher.prefetchObjects(decodedCalls);
-        for (int index = 0; index < decodedCalls.getCallCount(); index++) {
-            requests.hashRequest(decodedCalls.getCall(index));
-        }
         prefetcher.prefetchNewCalls(decodedCalls, predictor);
     }
 
