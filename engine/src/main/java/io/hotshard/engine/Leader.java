@@ -276,7 +276,7 @@ final class Leader {
         if (executor.getDueCallStartNs() <= nowNs) {
             executor.queueDueCalls(GROUP_SIZE);
         }
-        executor.prefetchAwakenedCalls(2 * GROUP_SIZE);
+        executor.prepareAwakenedCalls(2 * GROUP_SIZE);
         for (int count = 0; count < 2 * GROUP_SIZE && executor.canResumeCall(); count++) {
             executor.resumeCall(nowNs);
             if (!canStartCall()) {

@@ -193,9 +193,15 @@ public final class Executor {
         return waiters.getAwakenedCallCount() > 0 || requests.hasCompletedLookups();
     }
 
-    /** Loads what the next callCount awakened calls will touch into the processor's cache. */
-    public void prefetchAwakenedCalls(int callCount) {
+    /** Prefetches the next callCount awakened calls. It groups them by function, since two exceed the instruction cache. */
+    public void prepareAwakenedCalls(int callCount) {
+        if (waiters.getAwakenedCallCount() == 0) {
+            return;
+        }
         prefetcher.prefetchAwakenedCalls(waiters, callCount);
+        if (waiters.getAwakenedCall(0) instanceof ClientCall first) {
+            waiters.partitionAwakenedCalls(callCount, waiter -> waiter instanceof ClientCall call && call.function == first.function);
+        }
     }
 
     /** Continues one call whose row or disk lookup has arrived. */

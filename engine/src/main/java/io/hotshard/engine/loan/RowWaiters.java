@@ -1,5 +1,6 @@
 package io.hotshard.engine.loan;
 
+import java.util.function.Predicate;
 import java.util.Arrays;
 import java.util.Objects;
 import org.agrona.collections.Int2IntCounterMap;
@@ -14,6 +15,7 @@ public final class RowWaiters {
 
     private int headIndex;
     private int awakenedCallCount;
+    private int partitionedCallCount;
 
     public int getAwakenedCallCount() {
         return awakenedCallCount;
@@ -28,6 +30,7 @@ public final class RowWaiters {
         awakenedCalls[headIndex] = null;
         headIndex = getSlot(1);
         awakenedCallCount--;
+        partitionedCallCount = Math.max(0, partitionedCallCount - 1);
         return call;
     }
 
@@ -36,6 +39,31 @@ public final class RowWaiters {
             doubleCapacity();
         }
         awakenedCalls[getSlot(awakenedCallCount++)] = call;
+    }
+
+    /**
+     * Moves those of the first maxCallCount calls that match condition ahead of the others. It does nothing until the calls
+     * of the previous partition have been taken, so that none starves.
+     */
+    public void partitionAwakenedCalls(int maxCallCount, Predicate<RowWaiter> condition) {
+        if (partitionedCallCount > 0) {
+            return;
+        }
+        int callCount = Math.min(maxCallCount, awakenedCallCount);
+        partitionedCallCount = callCount;
+        RowWaiter[] otherCalls = new RowWaiter[callCount];
+        int matchCount = 0;
+        for (int index = 0; index < callCount; index++) {
+            RowWaiter call = getAwakenedCall(index);
+            if (condition.test(call)) {
+                awakenedCalls[getSlot(matchCount++)] = call;
+            } else {
+                otherCalls[index - matchCount] = call;
+            }
+        }
+        for (int index = matchCount; index < callCount; index++) {
+            awakenedCalls[getSlot(index)] = otherCalls[index - matchCount];
+        }
     }
 
     private void doubleCapacity() {
