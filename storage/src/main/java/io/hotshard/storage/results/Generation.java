@@ -1,5 +1,6 @@
 package io.hotshard.storage.results;
 
+import io.hotshard.storage.NativeMemory;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.storage.NativeAllocator;
@@ -30,6 +31,10 @@ final class Generation {
 
     private long maxTimestampMs = Long.MIN_VALUE;
     private int pinCount;
+
+    /** Written so that the compiler keeps the prefetching loads. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
 
     /**
      * Takes over sizeBytes of uninitialized memory from {@link NativeAllocator}. slotCount is a power of two, and at
@@ -75,6 +80,12 @@ final class Generation {
 
     void prefetchSlots(long[] keyHashes, int count) {
         index.prefetchGroups(keyHashes, count);
+    }
+
+    /** Loads the memory to which about addedCount small records will be written. */
+    void prefetchFreeSpace(int addedCount) {
+        int byteCount = Math.min(addedCount * NativeMemory.CACHE_LINE_BYTES, arenaBytes - usedBytes);
+        prefetchSink = NativeMemory.prefetchLines(arena.address() + usedBytes, byteCount);
     }
 
     boolean hasCapacity(int resultLength) {

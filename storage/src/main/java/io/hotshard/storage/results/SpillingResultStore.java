@@ -147,6 +147,7 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
             Generation generation = openGenerations[lane];
             if (generation != null && lane == LaneSelector.PRESENT_LANE) {
                 generation.prefetchSlots(prefetchHashes, prefetchCount);
+                generation.prefetchFreeSpace(prefetchCount);
             } else if (generation != null && generation.getMaxTimestampMs() >= minTimestampMs) {
                 prefetchCoveredSlots(generation);
             }
