@@ -64,10 +64,10 @@ final class CounterApplication implements Application {
                 throw new IllegalStateException("incrementAndThrow always throws");
             });
 
-    /** Also adds a row to the buyer's partition. Without counters, it is rejected before any access. */
+    /** Also adds a row to the buyer's partition. A negative key is rejected before any access. */
     static final TransactionFunction<Command, Counts> BUY = defineFunction("buy")
             .writes((context, command) -> {
-                if (command.counterIds().isEmpty()) {
+                if (command.counterIds().getFirst().key() < 0) {
                     return Result.reject(Rejection.ABSENT);
                 }
                 context.put(COUNTERS, new Counter(command.buyerId(), context.getTransactionId(), 1, ""));

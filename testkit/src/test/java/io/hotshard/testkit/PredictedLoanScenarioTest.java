@@ -53,6 +53,15 @@ final class PredictedLoanScenarioTest {
     }
 
     @Test
+    void predictsNothingForArgumentsOfAnotherLength() {
+        int initialAcquireCount = countAcquires();
+        List<CounterId> counterIds = List.of(scenario.getCounterId(OWNER, -1));
+        assertFalse(
+                scenario.sendPaddedCall(BUY, HOME, counterIds, 3).awaitResult().isOk());
+        assertEquals(initialAcquireCount, countAcquires());
+    }
+
+    @Test
     void needsOneAcquireForPredictedRowsAndTwoForOthers() {
         int initialAcquireCount = countAcquires();
         assertEquals(TRAINING_CALL_COUNT + 1, sendPurchase(wallet).awaitCount());
@@ -65,7 +74,7 @@ final class PredictedLoanScenarioTest {
     @Test
     void rejectsCallWhileOwnerOfPredictedRowsIsUnavailable() {
         HeldFrames grants = scenario.network.holdMessages(Grant.class);
-        DirectCall rejection = sendCall(List.of());
+        DirectCall rejection = sendRejectedCall();
         DirectCall purchase = sendPurchase(wallet);
         scenario.runForRoundTrip();
         assertFalse(rejection.isAnswered());
@@ -79,7 +88,7 @@ final class PredictedLoanScenarioTest {
     @Test
     void predictsNoRowsOfOwnerUntilItsGrantIsOnTime() {
         HeldFrames grants = scenario.network.holdMessages(Grant.class);
-        assertFalse(sendCall(List.of()).awaitResult().isOk());
+        assertFalse(sendRejectedCall().awaitResult().isOk());
         grants.releaseFrames();
         scenario.runForRoundTrip();
         assertEquals(0, countAcquiresOfRejection());
@@ -112,7 +121,7 @@ final class PredictedLoanScenarioTest {
 
     private int countAcquiresOfRejection() {
         int initialAcquireCount = countAcquires();
-        assertFalse(sendCall(List.of()).awaitResult().isOk());
+        assertFalse(sendRejectedCall().awaitResult().isOk());
         scenario.runForRoundTrip();
         return countAcquires() - initialAcquireCount;
     }
@@ -127,12 +136,17 @@ final class PredictedLoanScenarioTest {
 
     private DirectCall sendPurchase(CounterId counterId) {
         purchaseCount++;
-        return sendCall(List.of(counterId));
+        return sendCall(counterId);
     }
 
-    private DirectCall sendCall(List<CounterId> counterIds) {
+    /** Its arguments are as long as those of a purchase, so both have the same prediction. */
+    private DirectCall sendRejectedCall() {
+        return sendCall(scenario.getCounterId(OWNER, -1));
+    }
+
+    private DirectCall sendCall(CounterId counterId) {
         Command command =
-                new Command(scenario.getCounterId(HOME, 0).partitionId(), counterIds, "", wallet.partitionId());
+                new Command(scenario.getCounterId(HOME, 0).partitionId(), List.of(counterId), "", wallet.partitionId());
         return new DirectCall(scenario.cluster, BUY, command, scenario.createRequestId(0))
                 .sendTo(scenario.getLeader(HOME));
     }

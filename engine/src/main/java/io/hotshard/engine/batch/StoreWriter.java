@@ -34,7 +34,8 @@ public final class StoreWriter {
         while (effectCount < GROUP_SIZE && reader.readEffect(group[effectCount])) {
             Effect effect = group[effectCount++];
             if (effect.type == BatchFormat.RESULT) {
-                results.queuePrefetch(results.hashKey(effect.partitionHash, effect.firstKey, effect.secondKey), effect.firstKey);
+                results.queuePrefetch(
+                        results.hashKey(effect.partitionHash, effect.firstKey, effect.secondKey), effect.firstKey);
             } else if (!SystemTables.isSystemTable(effect.tableId)) {
                 // Nearly all system rows that a batch changes were written within the last few batches.
                 rows.queuePrefetch(effect.partitionHash, effect.tableId, effect.firstKey, effect.secondKey);

@@ -1,6 +1,5 @@
 package io.hotshard.engine.execution;
 
-import java.util.Arrays;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
@@ -10,6 +9,7 @@ import io.hotshard.engine.loan.RowKeys;
 import io.hotshard.engine.transaction.ColdAccesses;
 import io.hotshard.engine.transaction.LendableAccesses;
 import io.hotshard.engine.transaction.Transaction;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.agrona.collections.Int2ObjectHashMap;

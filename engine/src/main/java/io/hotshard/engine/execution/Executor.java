@@ -3,11 +3,9 @@ package io.hotshard.engine.execution;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
-import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.batch.ReplyBuffer;
-import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.call.Call;
 import io.hotshard.engine.call.Caller;
@@ -18,7 +16,6 @@ import io.hotshard.engine.call.InvalidCall;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.context.EngineContext;
 import io.hotshard.engine.context.WriteLimits;
-import io.hotshard.engine.export.ExportPage;
 import io.hotshard.engine.loan.Loans;
 import io.hotshard.engine.loan.RowKeys;
 import io.hotshard.engine.loan.RowWaiters;
@@ -53,7 +50,6 @@ public final class Executor {
     private static final int REDIRECT_DELAY_MS = 1;
 
     private final FunctionRunner runner;
-    private final RowStore rows;
     private final CallPrefetcher prefetcher;
     private final ShardMetadata metadata;
     private final Loans loans;
@@ -71,11 +67,12 @@ public final class Executor {
     private final RowCache rowCache;
     private final Transaction transaction;
     private final WriteApplier writeApplier;
+    private final DueCallExecutor dueCalls;
+    private final ExportExecutor exports;
+    private final DecodedCalls decodedCalls = new DecodedCalls();
     private final ByteWriter result = new ByteWriter();
     private Catalog catalog;
     private AccessPredictor predictor;
-    private final DecodedCalls decodedCalls = new DecodedCalls();
-
     private int observedEpoch;
 
     // These are constant during a slice.
@@ -94,7 +91,7 @@ public final class Executor {
         this.predictor = new AccessPredictor(catalog, metadata::allocateId);
         this.metadata = metadata;
         this.runner = new FunctionRunner(context.clock());
-        this.rows = context.store().getRows();
+        RowStore rows = context.store().getRows();
         this.loans = loans;
         this.waiters = loans.getWaiters();
         this.writeLimits = context.writeLimits();
@@ -113,6 +110,10 @@ public final class Executor {
         this.transaction = new Transaction(rows, metadata, loans, scheduler, rowCache);
         this.writeApplier = new WriteApplier(
                 transaction.getWriteSet(), transaction.getLendableAccesses(), pipeline.getEffects(), rowCache);
+        this.dueCalls =
+                new DueCallExecutor(runner, transaction, writeApplier, scheduler, ownership, parkedCalls, statistics);
+        this.exports =
+                new ExportExecutor(rows, rowCache, ownership, loans, parkedCalls, requests, this::createRedirect);
     }
 
     /** Applies to the calls that start from now on. */
@@ -180,27 +181,25 @@ public final class Executor {
     }
 
     public void startExport(ClientConnection connection, ExportFrame frame) {
-        Caller caller = new Caller(connection, frame.callId());
-        if (catalog.findTable(frame.tableId()) == null) {
-            String message = "no table has tableId=" + frame.tableId();
-            requests.failCaller(caller, new CallError(ErrorCode.INVALID_ARGUMENT, Outcome.NOT_APPLIED, message));
-        } else {
-            executeExport(new ExportCall(caller, frame));
-        }
+        exports.startExport(catalog, connection, frame);
     }
 
     public boolean canResumeCall() {
         return waiters.getAwakenedCallCount() > 0 || requests.hasCompletedLookups();
     }
 
-    /** Prefetches the next callCount awakened calls. It groups them by function, since two exceed the instruction cache. */
+    /**
+     * Prefetches the next callCount awakened calls. It also groups them by function, since the code of two functions
+     * exceeds the instruction cache.
+     */
     public void prepareAwakenedCalls(int callCount) {
         if (waiters.getAwakenedCallCount() == 0) {
             return;
         }
         prefetcher.prefetchAwakenedCalls(waiters, callCount);
         if (waiters.getAwakenedCall(0) instanceof ClientCall first) {
-            waiters.partitionAwakenedCalls(callCount, waiter -> waiter instanceof ClientCall call && call.function == first.function);
+            waiters.partitionAwakenedCalls(
+                    callCount, waiter -> waiter instanceof ClientCall call && call.function == first.function);
         }
     }
 
@@ -235,8 +234,8 @@ public final class Executor {
                     parkedCalls.removeCall(call);
                 }
             }
-            case DueCall dueCall -> scheduler.executePaced(dueCall, this::executeDueCall);
-            case ExportCall exportCall -> executeExport(exportCall);
+            case DueCall dueCall -> scheduler.executePaced(dueCall, dueCalls::executeCall);
+            case ExportCall exportCall -> exports.executeCall(exportCall);
         }
     }
 
@@ -371,59 +370,6 @@ public final class Executor {
 
     private void refuseCall(ClientCall call, String reason) {
         requests.failCall(call, Requests.createOverloadError(reason));
-        parkedCalls.removeCall(call);
-    }
-
-    private void executeDueCall(DueCall call) {
-        if (ownership.isServed(call.partitionHash) && scheduler.isPending(call.key)) {
-            result.clear();
-            Status status = runner.runFunction(call, transaction, result);
-            if (transaction.getLendableAccesses().hasMissingRows()) {
-                parkedCalls.parkCall(call, transaction.getLendableAccesses().getKeys());
-                return;
-            }
-            if (status == Status.INTERRUPTED) {
-                parkedCalls.removeCall(call);
-                scheduler.endCall(call.key);
-                scheduler.rewind();
-                return;
-            }
-            if (status == Status.FAILED) {
-                ByteReader error = new ByteReader(result.getArray(), 1, result.getLength() - 1);
-                scheduler.recordFailure(call.key, CallError.decode(error).message());
-            } else {
-                if (status == Status.OK) {
-                    writeApplier.applyWrites();
-                }
-                scheduler.completeCall(call.key);
-            }
-            statistics.countScheduledResult(call.function, result.getArray(), result.getLength());
-        }
-        scheduler.endCall(call.key);
-        parkedCalls.removeCall(call);
-    }
-
-    private void executeExport(ExportCall call) {
-        long startHash = call.startKey.partitionHash();
-        if (!ownership.isServed(startHash)) {
-            requests.failCaller(call.caller, createRedirect(startHash));
-            return;
-        }
-        // The stored value of a lent row may be stale, so a page ends before one, or else waits for it.
-        RowKey endKey = loans.findFirstLentKey(call.startKey);
-        if (call.startKey.equals(endKey)) {
-            call.ownershipEpoch = ownership.getEpoch();
-            parkedCalls.parkExport(call, call.startKey);
-            return;
-        }
-        long lastHash = Math.min(call.lastHash, ownership.getLastServedHash(startHash));
-        if (lastHash < Long.MAX_VALUE && (endKey == null || endKey.partitionHash() > lastHash)) {
-            endKey = new RowKey(lastHash + 1, call.startKey.tableId(), Long.MIN_VALUE, Long.MIN_VALUE);
-        }
-        rowCache.flush();
-        result.clear();
-        new ExportPage(call.startKey).writePage(rows, endKey, result);
-        requests.sendReply(call.caller, result.getArray(), 0, result.getLength());
         parkedCalls.removeCall(call);
     }
 }

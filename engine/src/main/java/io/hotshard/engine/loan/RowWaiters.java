@@ -1,8 +1,8 @@
 package io.hotshard.engine.loan;
 
-import java.util.function.Predicate;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.Predicate;
 import org.agrona.collections.Int2IntCounterMap;
 import org.jspecify.annotations.Nullable;
 

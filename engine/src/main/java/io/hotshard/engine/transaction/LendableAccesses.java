@@ -1,13 +1,11 @@
 package io.hotshard.engine.transaction;
 
 import io.hotshard.api.Limits;
-import io.hotshard.api.codec.ByteReader;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.loan.BorrowedValue;
 import io.hotshard.engine.loan.Loans;
 import io.hotshard.engine.loan.RowKeys;
 import io.hotshard.protocol.Frames;
-import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -122,7 +120,10 @@ public final class LendableAccesses {
     private @Nullable Access findAccess(long partitionHash, int tableId, long firstKey, long secondKey) {
         for (Access access = head; access != lastAccess; ) {
             access = Objects.requireNonNull(access.next);
-            if (access.tableId == tableId && access.partitionHash == partitionHash && access.firstKey == firstKey && access.secondKey == secondKey) {
+            if (access.tableId == tableId
+                    && access.partitionHash == partitionHash
+                    && access.firstKey == firstKey
+                    && access.secondKey == secondKey) {
                 return access;
             }
         }
@@ -140,7 +141,8 @@ public final class LendableAccesses {
         access.tableId = tableId;
         access.firstKey = firstKey;
         access.secondKey = secondKey;
-        access.isOwned = previous != head && previous.partitionHash == partitionHash ? previous.isOwned : loans.isOwned(partitionHash);
+        boolean isSamePartition = previous != head && previous.partitionHash == partitionHash;
+        access.isOwned = isSamePartition ? previous.isOwned : loans.isOwned(partitionHash);
         if (access.isOwned) {
             access.borrowedRow = null;
             access.isMissing = !loans.tryAccessOwnedRow(partitionHash, tableId, firstKey, secondKey);

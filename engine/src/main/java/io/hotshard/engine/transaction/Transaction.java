@@ -1,6 +1,5 @@
 package io.hotshard.engine.transaction;
 
-import io.hotshard.engine.transaction.LendableAccesses.Access;
 import io.hotshard.api.AbstractTransactionContext;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.Limits;
@@ -15,6 +14,7 @@ import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.SystemTables;
 import io.hotshard.engine.call.FunctionCall;
 import io.hotshard.engine.loan.Loans;
+import io.hotshard.engine.transaction.LendableAccesses.Access;
 import io.hotshard.engine.transaction.WriteSet.Write;
 import io.hotshard.storage.rows.RowStore;
 import java.util.Collections;

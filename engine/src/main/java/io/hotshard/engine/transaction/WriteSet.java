@@ -1,12 +1,12 @@
 package io.hotshard.engine.transaction;
 
-import io.hotshard.engine.loan.BorrowedValue;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Limits;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.RowKey;
+import io.hotshard.engine.loan.BorrowedValue;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -1,9 +1,9 @@
 package io.hotshard.storage.results;
 
-import io.hotshard.storage.NativeMemory;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.storage.NativeAllocator;
+import io.hotshard.storage.NativeMemory;
 import org.agrona.collections.LongArrayQueue;
 
 /**

@@ -153,7 +153,10 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
             }
         }
         // The longer calls have waited, the more generations can hold them, and a backlog must not slow the shard.
-        for (int index = 0; index < sealedGenerations.size() && sealedGenerations.get(index).generation().getMaxTimestampMs() >= minTimestampMs; index++) {
+        for (int index = 0;
+                index < sealedGenerations.size()
+                        && sealedGenerations.get(index).generation().getMaxTimestampMs() >= minTimestampMs;
+                index++) {
             prefetchCoveredSlots(sealedGenerations.get(index).generation());
         }
         evictedResults.prefetchKeys(prefetchHashes, prefetchCount);

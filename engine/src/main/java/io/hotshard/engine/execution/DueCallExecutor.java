@@ -1,0 +1,71 @@
+package io.hotshard.engine.execution;
+
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.call.DueCall;
+import io.hotshard.engine.move.Ownership;
+import io.hotshard.engine.scheduling.Scheduler;
+import io.hotshard.engine.statistics.CallStatistics;
+import io.hotshard.engine.transaction.FunctionRunner;
+import io.hotshard.engine.transaction.FunctionRunner.Status;
+import io.hotshard.engine.transaction.Transaction;
+import io.hotshard.engine.transaction.WriteApplier;
+import io.hotshard.protocol.CallError;
+
+/** Runs scheduled calls. One that fails stays pending. */
+final class DueCallExecutor {
+    private final FunctionRunner runner;
+    private final Transaction transaction;
+    private final WriteApplier writeApplier;
+    private final Scheduler scheduler;
+    private final Ownership ownership;
+    private final ParkedCalls parkedCalls;
+    private final CallStatistics statistics;
+    private final ByteWriter result = new ByteWriter();
+
+    DueCallExecutor(
+            FunctionRunner runner,
+            Transaction transaction,
+            WriteApplier writeApplier,
+            Scheduler scheduler,
+            Ownership ownership,
+            ParkedCalls parkedCalls,
+            CallStatistics statistics) {
+        this.runner = runner;
+        this.transaction = transaction;
+        this.writeApplier = writeApplier;
+        this.scheduler = scheduler;
+        this.ownership = ownership;
+        this.parkedCalls = parkedCalls;
+        this.statistics = statistics;
+    }
+
+    void executeCall(DueCall call) {
+        if (ownership.isServed(call.partitionHash) && scheduler.isPending(call.key)) {
+            result.clear();
+            Status status = runner.runFunction(call, transaction, result);
+            if (transaction.getLendableAccesses().hasMissingRows()) {
+                parkedCalls.parkCall(call, transaction.getLendableAccesses().getKeys());
+                return;
+            }
+            if (status == Status.INTERRUPTED) {
+                parkedCalls.removeCall(call);
+                scheduler.endCall(call.key);
+                scheduler.rewind();
+                return;
+            }
+            if (status == Status.FAILED) {
+                ByteReader error = new ByteReader(result.getArray(), 1, result.getLength() - 1);
+                scheduler.recordFailure(call.key, CallError.decode(error).message());
+            } else {
+                if (status == Status.OK) {
+                    writeApplier.applyWrites();
+                }
+                scheduler.completeCall(call.key);
+            }
+            statistics.countScheduledResult(call.function, result.getArray(), result.getLength());
+        }
+        scheduler.endCall(call.key);
+        parkedCalls.removeCall(call);
+    }
+}
