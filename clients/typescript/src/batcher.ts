@@ -1,9 +1,10 @@
 import type { NodeSelector } from "./node-selector.js";
 import type { Attempt, Request, Transport } from "./transport.js";
 
-/** With fewer requests in progress, a call is sent at once and alone. */
-const MIN_BATCHING_REQUESTS = 8;
-const BATCH_DELAY_MS = 1;
+/** With fewer requests in progress, a call is sent at once. So a slower cluster gets fewer, larger requests. */
+const MIN_BATCHING_REQUESTS = 4;
+/** Requests that wait for an unavailable shard delay other calls by at most this. */
+const MAX_BATCH_DELAY_MS = 10;
 const MAX_BATCH_CALLS = 64;
 /** A node handles only a few larger bodies at a time. */
 const MAX_BATCH_BYTES = 8 * 1024;
@@ -38,7 +39,7 @@ export class Batcher {
 
   async sendAttempt(request: Request, signal: AbortSignal): Promise<RoutedAttempt> {
     const { requestId, call } = request;
-    if (call && (this.#openBatch || this.#transport.countActiveRequests() >= MIN_BATCHING_REQUESTS)) {
+    if (call && (this.#openBatch || this.#isBusy())) {
       const text = `{"function":${JSON.stringify(call.functionName)},"requestId":"${requestId}","arguments":${call.argumentsJson}}`;
       const byteCount = Buffer.byteLength(text) + 1;
       // A node refuses a whole batch if one call's arguments are not an object, or are nested a thousand deep.
@@ -47,7 +48,19 @@ export class Batcher {
       }
     }
     const nodeUrl = this.#nodes.selectNode(performance.now());
-    return { nodeUrl, attempt: await this.#transport.sendAttempt(nodeUrl, request, signal) };
+    const attempt = await this.#transport.sendAttempt(nodeUrl, request, signal);
+    this.#handleRequestEnd();
+    return { nodeUrl, attempt };
+  }
+
+  #isBusy(): boolean {
+    return this.#transport.countActiveRequests() >= MIN_BATCHING_REQUESTS;
+  }
+
+  #handleRequestEnd(): void {
+    if (!this.#isBusy()) {
+      this.#sendOpenBatch();
+    }
   }
 
   #reserveBytes(byteCount: number): Batch {
@@ -60,7 +73,7 @@ export class Batcher {
     this.#openBatch ??= {
       nodeUrl: this.#nodes.selectNode(performance.now()),
       calls: new Set(),
-      timer: setTimeout(() => this.#sendOpenBatch(), BATCH_DELAY_MS),
+      timer: setTimeout(() => this.#sendOpenBatch(), MAX_BATCH_DELAY_MS),
       byteCount: 1,
     };
     this.#openBatch.byteCount += byteCount;
@@ -96,7 +109,10 @@ export class Batcher {
           calls.map((call) => call.text),
           (index, attempt) => calls[index]?.finishAttempt(attempt),
         )
-        .then((failure) => calls.forEach((call) => call.finishAttempt(failure)));
+        .then((failure) => {
+          calls.forEach((call) => call.finishAttempt(failure));
+          this.#handleRequestEnd();
+        });
     }
   }
 }

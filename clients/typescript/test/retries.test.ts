@@ -109,7 +109,7 @@ test("bounds pending calls, and cancels them by signal and by close", async (con
 });
 
 test("ends each call of a batch by itself", async (context) => {
-  const singleCallCount = 8;
+  const singleCallCount = 4;
   const lines = [
     { index: 2, result: { status: "OK" } },
     { index: 0, error: { error: "INVALID_ARGUMENT", outcome: "NOT_APPLIED", message: "cause" } },

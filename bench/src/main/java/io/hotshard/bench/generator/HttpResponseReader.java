@@ -19,6 +19,8 @@ import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.ReadTimeoutException;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
@@ -87,6 +89,13 @@ final class HttpResponseReader extends SimpleChannelInboundHandler<HttpObject> {
                 var _ = context.close();
             }
             endRequest();
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof IdleStateEvent && awaitingResponse) {
+            exceptionCaught(context, ReadTimeoutException.INSTANCE);
         }
     }
 

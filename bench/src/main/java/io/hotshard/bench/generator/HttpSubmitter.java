@@ -26,7 +26,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.Future;
 import java.net.URI;
 import java.util.ArrayList;
@@ -37,8 +37,10 @@ import org.jspecify.annotations.Nullable;
 /** One web server's calls to one node's HTTP port. It never retries. Event loop only; the connections close with it. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes its channel, which fails its calls.
 final class HttpSubmitter implements CallSubmitter {
-    /** As in the TypeScript client. */
+    // These three are as in the TypeScript client.
     private static final int MAX_CONNECTION_COUNT = 256;
+    private static final int MIN_BATCHING_REQUESTS = 4;
+    private static final int MAX_BATCH_DELAY_MS = 10;
 
     private static final int INITIAL_CONNECTION_COUNT = 8;
 
@@ -50,6 +52,8 @@ final class HttpSubmitter implements CallSubmitter {
     private final FixedChannelPool pool;
     private final CallBatch batch = new CallBatch();
     private final List<AwaitedCall<?>> batchedCalls = new ArrayList<>();
+    private @Nullable Future<?> batchTimer;
+    private int activeRequestCount;
 
     HttpSubmitter(ClusterFile cluster, ClusterFile.Node node, Workload.Client settings, EventLoop eventLoop) {
         this.url = URI.create(node.httpUrl());
@@ -89,17 +93,29 @@ final class HttpSubmitter implements CallSubmitter {
             sendRequest(request, List.of(call));
             return;
         }
-        if (batch.isEmpty()) {
-            eventLoop.schedule(this::sendBatch, settings.batchIntervalUs(), TimeUnit.MICROSECONDS);
-        }
         batch.addCall(function, arguments, requestId);
         batchedCalls.add(call);
-        if (batch.isFull() || batchedCalls.size() == settings.maxCallsPerFrame()) {
+        if (batch.isFull()
+                || batchedCalls.size() == settings.maxCallsPerFrame()
+                || activeRequestCount < MIN_BATCHING_REQUESTS) {
+            sendBatch();
+        } else if (batchTimer == null) {
+            batchTimer = eventLoop.schedule(this::sendBatch, MAX_BATCH_DELAY_MS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void endRequest(Channel channel) {
+        pool.release(channel);
+        if (--activeRequestCount < MIN_BATCHING_REQUESTS) {
             sendBatch();
         }
     }
 
     private void sendBatch() {
+        if (batchTimer != null) {
+            batchTimer.cancel(false);
+            batchTimer = null;
+        }
         if (!batch.isEmpty()) {
             List<AwaitedCall<?>> calls = List.copyOf(batchedCalls);
             batchedCalls.clear();
@@ -114,12 +130,14 @@ final class HttpSubmitter implements CallSubmitter {
     }
 
     private void sendRequest(FullHttpRequest request, List<AwaitedCall<?>> calls) {
+        activeRequestCount++;
         Future<Channel> acquisition = pool.acquire();
         acquisition.addListener(_ -> {
             if (acquisition.isSuccess()) {
                 acquisition.getNow().pipeline().get(HttpResponseReader.class).awaitCalls(calls);
                 acquisition.getNow().writeAndFlush(request);
             } else {
+                activeRequestCount--;
                 calls.forEach(
                         call -> call.failWithoutResponse(acquisition.cause().toString()));
             }
@@ -142,8 +160,8 @@ final class HttpSubmitter implements CallSubmitter {
         }
         channel.pipeline()
                 .addLast(
-                        new ReadTimeoutHandler(settings.timeoutMs(), TimeUnit.MILLISECONDS),
+                        new IdleStateHandler(0, 0, settings.timeoutMs(), TimeUnit.MILLISECONDS),
                         new HttpClientCodec(),
-                        new HttpResponseReader(() -> pool.release(channel)));
+                        new HttpResponseReader(() -> endRequest(channel)));
     }
 }

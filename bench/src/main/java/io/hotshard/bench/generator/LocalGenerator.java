@@ -46,9 +46,11 @@ public final class LocalGenerator implements Generator, AutoCloseable {
         if (plan.workload().warmUpSeconds() == 0) {
             return;
         }
+        // At the full rate, an HTTP stub in this process would leave the compiler no CPU time.
+        double hotRateFactor = plan.workload().client().hotCallsUseHttp() ? 0.2 : 1;
         Workload workload = WorkloadFile.copyOf(plan.workload())
                 .setValue("fault.action", "NONE")
-                .setValue("phases", List.of(new Workload.Phase(plan.workload().warmUpSeconds(), 1, 1)))
+                .setValue("phases", List.of(new Workload.Phase(plan.workload().warmUpSeconds(), hotRateFactor, 1)))
                 .parseWorkload();
         RunPlan stubPlan = RunPlan.createWithFreshIds(workload, plan.seed());
         try (StubNode stub = new StubNode(new Dataset(stubPlan));

@@ -97,6 +97,7 @@ class BenchCommandTest {
             strings = {
                 "--fault kill --fault-target hot_leader --queue 1000",
                 "--fault kill --fault-target wallet_leader",
+                "--fault partition --set fault.pauseMs=1000 --set client.hotCallsUseHttp=true",
                 "--fault pause --fault-target hot_follower --set fault.pauseMs=1000",
                 "--fault pause --fault-target hot_leader --set fault.pauseMs=1000",
                 "--fault partition --set fault.pauseMs=1000 --queue 1000",
