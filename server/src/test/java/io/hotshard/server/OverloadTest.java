@@ -133,13 +133,17 @@ final class OverloadTest {
         }
         assertEquals(CONNECTION_COUNT, readHotBalance(cluster));
 
-        // The admin client holds a few connections too.
         while (sockets.size() < maxConnectionCount) {
-            sockets.add(connectHttp(cluster));
+            sockets.add(sendPost(cluster, "depositFunds", deposit, "keep-alive"));
+            assertEquals(
+                    "HTTP/1.1 200",
+                    new String(sockets.getLast().getInputStream().readNBytes(12), UTF_8));
         }
-        Socket excess = connectHttp(cluster);
+        Socket excess = sendPost(cluster, "depositFunds", deposit, "keep-alive");
         excess.setSoTimeout(5_000);
-        assertEquals(-1, excess.getInputStream().read(), "end of stream, before the timeout of a first request");
+        String refusal = new String(excess.getInputStream().readAllBytes(), UTF_8);
+        assertTrue(refusal.matches("(?s)HTTP/1.1 429.*maxClientConnections.*NOT_APPLIED.*"), refusal);
+        assertEquals(maxConnectionCount, readHotBalance(cluster));
     }
 
     @Test

@@ -53,7 +53,7 @@ final class ResourceLimitTest {
             cluster.startNode(0);
             String report = StatusReport.formatStatus(cluster.waitForStatus(status -> status.healthy()
                     && String.valueOf(status.shards().getFirst().problem()).contains("out of disk space")));
-            assertTrue(report.startsWith("All replicas are up to date, but"), report);
+            assertTrue(report.startsWith("The cluster needs attention: 1 shard with a warning."), report);
         }
     }
 

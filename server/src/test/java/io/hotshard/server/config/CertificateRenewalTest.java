@@ -57,7 +57,7 @@ final class CertificateRenewalTest {
             cluster.fundWallets();
             restartAllNodes(cluster, renewCertificates(Instant.now().minus(VALIDITY.plusDays(1))));
             String error = cluster.admin.getClusterStatus().nodes().getFirst().error();
-            assertTrue(error.contains("validity check failed"), error);
+            assertTrue(error.contains("a certificate has expired"), error);
 
             restartAllNodes(cluster, renewCertificates(Instant.now()));
             new AdminClient(readClusterFile("cluster.json")).waitUntilHealthy(TestCluster.TIMEOUT);
