@@ -40,9 +40,9 @@ final class ProgressPrinter implements Progress {
     String summarizeBackup(BackupManifest manifest) {
         return String.format(
                 Locale.ROOT,
-                "%,.1f MB as of %s in %.1f s",
+                "%,.1f MB in %.1f s, with the writes through %s",
                 manifest.getSizeBytes() / 1e6,
-                Instant.ofEpochMilli(manifest.counters().timeMs()),
-                (System.nanoTime() - startNs) / 1e9);
+                (System.nanoTime() - startNs) / 1e9,
+                Instant.ofEpochMilli(manifest.counters().timeMs()));
     }
 }
