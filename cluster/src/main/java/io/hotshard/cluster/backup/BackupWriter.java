@@ -16,12 +16,15 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.ToLongFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Writes one backup of a running cluster. It copies all shards in rounds, and makes the {@link Cut} once all are scanned.
  * The cut comes last, so a replica that fails costs only the copy of its own shard.
  */
 public final class BackupWriter implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BackupWriter.class);
     /** Each copy follows its shard's log once per round, so that the replica can compact it. */
     private static final long ROUND_NS = 1_000_000_000;
     /** Above this rate of changes the cluster is busy, and scans are paced. A checkpoint has the same threshold. */
@@ -132,6 +135,11 @@ public final class BackupWriter implements AutoCloseable {
         });
         copiesByShardId.put(shardId, copy);
         if (previous != null) {
+            LOGGER.warn(
+                    "The copy of shardId={} starts again from nodeId={}: {}",
+                    shardId,
+                    copy.getNodeId(),
+                    previous.getFailure());
             previous.getImage().close();
         }
         return copy;

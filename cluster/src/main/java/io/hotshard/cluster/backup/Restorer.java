@@ -50,16 +50,24 @@ public final class Restorer {
             throw new IOException("the cluster is not empty: it already has the data of this backup");
         }
         // A shard resumes only after all have been loaded.
-        if (!hasShardInPhase(Phase.RESTORED)) {
-            RangeMap owners = beginRestore();
-            preparation.run(backup);
-            LongConsumer counter = progress.createCounter(
-                    Progress.Step.LOADING, backup.getManifest().getSizeBytes());
-            environment.runTasks(
-                    backup.getManifest().shards(),
-                    shard -> new RestoreStream(client, backup, shard, owners, options.chunkBytes()).loadShard(counter));
+        RangeMap owners = hasShardInPhase(Phase.RESTORED) ? null : beginRestore();
+        try {
+            if (owners != null) {
+                preparation.run(backup);
+                loadShards(owners, progress);
+            }
+            askAllShards(new FinishRestore(backupId, backup.getManifest().counters()));
+        } catch (IOException e) {
+            throw new IOException(e.getMessage() + "\nThe cluster stays unavailable until you repeat the restore.", e);
         }
-        askAllShards(new FinishRestore(backupId, backup.getManifest().counters()));
+    }
+
+    private void loadShards(RangeMap owners, Progress progress) throws IOException {
+        LongConsumer counter = progress.createCounter(
+                Progress.Step.LOADING, backup.getManifest().getSizeBytes());
+        environment.runTasks(
+                backup.getManifest().shards(),
+                shard -> new RestoreStream(client, backup, shard, owners, options.chunkBytes()).loadShard(counter));
     }
 
     /** Returns the ranges of the shards, which no longer move. */
