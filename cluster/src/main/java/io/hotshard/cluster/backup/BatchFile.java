@@ -21,8 +21,8 @@ import java.io.IOException;
  */
 final class BatchFile {
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
-    /** Each batch costs one fsync. */
-    private static final int FULL_BATCH_BYTES = 2 * 1024 * 1024;
+    /** Each batch is synced. A log on the same disk waits behind one, as it does behind a checkpoint's block. */
+    private static final int FULL_BATCH_BYTES = 512 * 1024;
 
     private final FileSystem files;
     private final String name;
