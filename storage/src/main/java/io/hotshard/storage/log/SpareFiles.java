@@ -27,7 +27,7 @@ final class SpareFiles {
     private static final int WRITE_BYTES = 32 * 1024;
 
     /** With larger groups the log is limited by bandwidth, which prewriting would halve. */
-    private static final int MAX_GROUP_BYTES_FOR_PREWRITING = 32 * 1024;
+    private static final int MAX_GROUP_BYTES_FOR_PREWRITING = 128 * 1024;
 
     /**
      * The zeros that each logged byte permits. Logs of equal rates need new files at the same time, and would otherwise

@@ -88,7 +88,7 @@ class SegmentedLogTest {
     void stopsPrewritingWhenGroupsAreLarge() throws IOException {
         SegmentedLog log = SegmentedLog.open(disk, SEGMENT_BYTES, SECRET);
         for (int count = 0; count < 40; count++) {
-            appendAndFlush(log, 100_000);
+            appendAndFlush(log, 200_000);
             disk.runUntilIdle();
         }
         long emptyFileCount = files.copyFiles().values().stream()
