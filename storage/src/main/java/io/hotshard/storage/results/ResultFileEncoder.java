@@ -5,13 +5,13 @@ import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.files.BlockChecksum;
 import io.hotshard.storage.files.FileAppender;
 import java.io.IOException;
-import java.util.Arrays;
 
 /** Writes one file in {@link ResultFileFormat}, a window of consecutive blocks at a time. */
 final class ResultFileEncoder {
-    private static final int INITIAL_BLOCK_BYTES = 4096;
-    private static final int APPEND_BYTES = 2 << 20;
+    /** An fsync of any log on the disk can wait behind one append. See journal/latency.md. */
+    private static final int APPEND_BYTES = 512 * 1024;
 
+    private final EncodingBuffers buffers = EncodingBuffers.acquireBuffers();
     private final FileAppender appender;
     private final long hashSeed;
     private final int blockCount;
@@ -22,23 +22,14 @@ final class ResultFileEncoder {
     private final long[] lastPartitionHashes;
     private int windowStartIndex;
 
-    /** output is a scratch buffer, which the tasks of one queue can share. */
-    ResultFileEncoder(
-            String fileName,
-            long hashSeed,
-            int blockCount,
-            int windowBlockCount,
-            long minTimestampMs,
-            ByteWriter output) {
+    ResultFileEncoder(String fileName, long hashSeed, int blockCount, int windowBlockCount, long minTimestampMs) {
         this.appender = new FileAppender(fileName);
         this.hashSeed = hashSeed;
         this.blockCount = blockCount;
         this.minTimestampMs = minTimestampMs;
-        this.output = output;
-        this.windowBlocks = new ByteWriter[windowBlockCount];
+        this.output = buffers.getOutput();
+        this.windowBlocks = buffers.getBlocks(windowBlockCount);
         this.lastPartitionHashes = new long[windowBlockCount];
-        Arrays.setAll(windowBlocks, _ -> new ByteWriter(INITIAL_BLOCK_BYTES));
-        output.clear();
         output.writeInt(ResultFileFormat.MAGIC);
         output.writeInt(ResultFileFormat.VERSION);
     }
@@ -79,6 +70,7 @@ final class ResultFileEncoder {
         blockOffsets.writeInt(getFileOffset());
         output.writeBytes(blockOffsets.getArray(), 0, blockOffsets.getLength());
         appendOutput(files);
+        buffers.releaseBuffers();
         return new ResultFileDescriptor(appender.getDigest(), minTimestampMs, maxTimestampMs, hashSeed, blockCount);
     }
 

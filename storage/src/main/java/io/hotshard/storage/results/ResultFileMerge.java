@@ -1,6 +1,5 @@
 package io.hotshard.storage.results;
 
-import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;
 import java.io.IOException;
@@ -23,8 +22,7 @@ record ResultFileMerge(String fileName, List<ResultFile> sources) implements Dis
                 sources.getFirst().getDescriptor().hashSeed(),
                 windowCount * windowBlockCount,
                 windowBlockCount,
-                streamValues(ResultFileDescriptor::minTimestampMs).min().orElseThrow(),
-                new ByteWriter());
+                streamValues(ResultFileDescriptor::minTimestampMs).min().orElseThrow());
         for (int window = 0; window < windowCount; window++) {
             for (ResultFile source : sources) {
                 int blockCount = source.getDescriptor().blockCount();

@@ -6,8 +6,8 @@ import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;
 import java.io.IOException;
 
-/** The disk task that writes the records before endOffset in an arena as one file. output is a scratch buffer. */
-record ResultFileWriter(String fileName, RecordArena arena, int endOffset, long hashSeed, ByteWriter output)
+/** The disk task that writes the records before endOffset in an arena as one file. */
+record ResultFileWriter(String fileName, RecordArena arena, int endOffset, long hashSeed)
         implements Disk.Task<ResultFileDescriptor> {
     /** Records shrink by about a third when they are encoded, so a block is a little smaller than a page. */
     private static final int ARENA_BYTES_PER_BLOCK = 4096;
@@ -27,8 +27,7 @@ record ResultFileWriter(String fileName, RecordArena arena, int endOffset, long 
         }
         // With a single window the arena is read in order. Each random read would miss the cache.
         int blockCount = countBlocks(endOffset);
-        ResultFileEncoder encoder =
-                new ResultFileEncoder(fileName, hashSeed, blockCount, blockCount, minTimestampMs, output);
+        ResultFileEncoder encoder = new ResultFileEncoder(fileName, hashSeed, blockCount, blockCount, minTimestampMs);
         ByteWriter result = new ByteWriter();
         for (int offset = 0; offset < endOffset; offset = arena.getNextOffset(offset)) {
             result.clear();

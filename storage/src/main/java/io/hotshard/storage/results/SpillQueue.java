@@ -1,6 +1,5 @@
 package io.hotshard.storage.results;
 
-import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.storage.files.FileAllocator;
 import io.hotshard.storage.files.FileKind;
 import io.hotshard.storage.files.SharedFile;
@@ -15,8 +14,6 @@ final class SpillQueue {
     private final long hashSeed;
     private final Runnable onUnpinned;
     private final List<Spill> uncommittedSpills = new ArrayList<>();
-    /** Used only by BACKGROUND tasks. */
-    private final ByteWriter encodingBuffer = new ByteWriter();
 
     SpillQueue(FileAllocator allocator, long hashSeed, Runnable onUnpinned) {
         this.allocator = allocator;
@@ -54,8 +51,7 @@ final class SpillQueue {
 
     private void submitSpill(Generation generation, int endOffset, ResultFile resultFile) {
         SharedFile file = resultFile.getFile();
-        ResultFileWriter writer =
-                new ResultFileWriter(file.getName(), generation.getArena(), endOffset, hashSeed, encodingBuffer);
+        ResultFileWriter writer = new ResultFileWriter(file.getName(), generation.getArena(), endOffset, hashSeed);
         file.submitWrite(writer, descriptor -> {
             resultFile.markWritten(descriptor);
             file.release();

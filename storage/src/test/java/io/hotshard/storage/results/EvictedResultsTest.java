@@ -129,8 +129,8 @@ final class EvictedResultsTest {
         long minTimestampMs = START_MS - random.nextInt(1000);
         long maxTimestampMs = START_MS + random.nextInt(1000);
         SharedFile target = fileAllocator.allocateFile(FileKind.RESULTS);
-        ResultFileEncoder encoder = new ResultFileEncoder(
-                target.getName(), hashSeed, blockCount, blockCount, minTimestampMs, new ByteWriter());
+        ResultFileEncoder encoder =
+                new ResultFileEncoder(target.getName(), hashSeed, blockCount, blockCount, minTimestampMs);
         for (int index = 0; index < RESULTS_PER_FILE; index++) {
             RequestId id = RequestId.create(random.nextLong(minTimestampMs, maxTimestampMs + 1), random);
             byte[] result = new byte[random.nextInt(1, 20)];
