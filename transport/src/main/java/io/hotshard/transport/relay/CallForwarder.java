@@ -22,6 +22,9 @@ final class CallForwarder implements CallHandler<StreamConnection> {
     /** The latest deadline in frame, so that one client's short timeout fails no call of another. */
     private long frameDeadlineNs;
 
+    private long holdEndNs = Long.MIN_VALUE;
+    private boolean canHold;
+
     private long reportedRefusalCount;
 
     CallForwarder(
@@ -35,10 +38,19 @@ final class CallForwarder implements CallHandler<StreamConnection> {
         this.forwardedCalls = forwardedCalls;
     }
 
+    /** Delays the next burst until endNs, unless it has been delayed before. */
+    void holdNextBurst(long endNs) {
+        if (canHold) {
+            canHold = false;
+            holdEndNs = endNs;
+        }
+    }
+
     /** Passes a burst of CALLS frames to leader if one is due. Returns when the next is, or Long.MAX_VALUE. */
     long sendDueBurst(Consumer<byte[]> leader, long nowNs) {
         if (nowNs >= getBurstTimeNs()) {
             sender.beginBurst(nowNs);
+            canHold = true;
             // Without credit, the one frame is empty and asks for it.
             do {
                 leader.accept(buildFrame(canSend(Priority.HIGH) ? Priority.HIGH : Priority.NORMAL, nowNs));
@@ -58,7 +70,7 @@ final class CallForwarder implements CallHandler<StreamConnection> {
         if (receiver.isEmpty()) {
             return Long.MAX_VALUE;
         }
-        return canSendAny() ? sender.getSendTimeNs() : sender.getProbeTimeNs();
+        return Math.max(holdEndNs, canSendAny() ? sender.getSendTimeNs() : sender.getProbeTimeNs());
     }
 
     private boolean canSendAny() {

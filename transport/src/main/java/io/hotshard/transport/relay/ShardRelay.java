@@ -130,8 +130,10 @@ final class ShardRelay {
             if (replies.getStatus().ackedSequence() != 0) {
                 receiver.setLeaderOverloaded(replies.getStatus().overloaded());
                 reviewClients(frame.crowdLoad(), nowNs);
-                receiver.setIntervalNs(
-                        computeAnswerIntervalNs(replies.getStatus().intervalUs() * 1000L));
+                long leaderIntervalNs = replies.getStatus().intervalUs() * 1000L;
+                receiver.setIntervalNs(computeAnswerIntervalNs(leaderIntervalNs));
+                // Clients send when they are answered. Their calls would just miss a burst that left now.
+                forwarder.holdNextBurst(nowNs + leaderIntervalNs / 4);
             }
         }
         receiver.releaseAnswers();
