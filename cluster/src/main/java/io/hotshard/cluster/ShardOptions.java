@@ -86,6 +86,6 @@ public record ShardOptions(
                 16 * MIB,
                 128 * MIB,
                 200,
-                1_000);
+                500);
     }
 }

@@ -200,6 +200,7 @@ final class Leader {
         links.flushLinks(nowNs);
         queue.poll(nowNs);
         executor.beginSlice();
+        long sliceStartNs = nowNs;
         long sliceEndNs = sliceTimer.startSlice(released, nowNs);
         for (int round = 0;
                 canExecute && round < MAX_ROUNDS_PER_SLICE && nowNs < sliceEndNs && hasWork(nowNs);
@@ -208,6 +209,7 @@ final class Leader {
             nowNs = clock.getMonotonicNs();
         }
         executor.endSlice();
+        pipeline.recordExecution(nowNs - sliceStartNs);
         sliceTimer.endSlice(canExecute && hasWork(nowNs), nowNs);
         if (pipeline.isOpenBatchEmpty()) {
             // A recall or a timeout can return a loan without any call.

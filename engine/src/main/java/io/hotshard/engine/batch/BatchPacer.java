@@ -10,9 +10,16 @@ final class BatchPacer {
     /** Commits that take longer are due to distance or to a slow disk, and fewer batches would not shorten them. */
     private static final long MAX_COMMIT_INTERVAL_NS = 12_000_000;
 
+    /** Beside this much execution, the fixed cost of a batch is small. */
+    private static final long MAX_EXECUTION_NS = 2_000_000;
+
+    private static final int MEAN_WEIGHT = 16;
+
     private final LongSupplier commitLatencyNs;
     private final long minIntervalNs;
     private long baseIntervalNs;
+    private long executionNs;
+    private long meanExecutionNs;
     private long closeTimeNs;
     private long earlyCloseTimeNs;
     private long idleCloseTimeNs;
@@ -32,6 +39,10 @@ final class BatchPacer {
         return shortened ? Math.min(earlyCloseTimeNs, closeTimeNs) : closeTimeNs;
     }
 
+    void recordExecution(long durationNs) {
+        executionNs += durationNs;
+    }
+
     /** Halves the current interval. */
     void shortenInterval() {
         shortened = true;
@@ -48,7 +59,11 @@ final class BatchPacer {
     /** Starts the interval after a batch. */
     void startInterval(long nowNs) {
         // Commits slow down when cores or disks are busy, and fewer batches then relieve both.
-        baseIntervalNs = Math.max(minIntervalNs, Math.min(commitLatencyNs.getAsLong() * 3 / 2, MAX_COMMIT_INTERVAL_NS));
+        long commitIntervalNs = Math.min(commitLatencyNs.getAsLong() * 3 / 2, MAX_COMMIT_INTERVAL_NS);
+        // The packets of a batch must fit in the time that execution leaves to the thread.
+        meanExecutionNs += (Math.min(executionNs, MAX_EXECUTION_NS) - meanExecutionNs) / MEAN_WEIGHT;
+        executionNs = 0;
+        baseIntervalNs = Math.max(minIntervalNs + meanExecutionNs, commitIntervalNs);
         idleCloseTimeNs = nowNs + minIntervalNs;
         earlyCloseTimeNs = nowNs + baseIntervalNs / 2;
         // Bursts come once per interval, so the batch after one waits a little longer, for the next.

@@ -121,6 +121,11 @@ public final class CommitPipeline {
         isOpenBatchAwaited = true;
     }
 
+    /** Reports that calls were executed for durationNs. */
+    public void recordExecution(long durationNs) {
+        pacer.recordExecution(durationNs);
+    }
+
     public long getOpenBatchNumber() {
         return openBatchNumber;
     }

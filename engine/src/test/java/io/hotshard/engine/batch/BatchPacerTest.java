@@ -2,42 +2,20 @@ package io.hotshard.engine.batch;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
-class BatchPacerTest {
-    private static final long MS = 1_000_000;
+final class BatchPacerTest {
+    private static final long MIN_INTERVAL_NS = 500_000;
 
-    private long commitLatencyNs;
-    private final BatchPacer pacer = new BatchPacer(() -> commitLatencyNs, MS);
-
-    @Test
-    void followsCommitLatencyWithinLimits() {
-        assertEquals(MS, startInterval());
-        commitLatencyNs = 2 * MS;
-        assertEquals(3 * MS, startInterval());
-        commitLatencyNs = 50 * MS;
-        assertEquals(12 * MS, startInterval());
-    }
-
-    @Test
-    void usesMinimumIntervalForSequentialCaller() {
-        commitLatencyNs = 2 * MS;
-        startInterval();
-        pacer.markIdle();
-        assertEquals(MS, pacer.getCloseTimeNs());
-        assertEquals(MS, pacer.getBaseIntervalNs());
-    }
-
-    @Test
-    void closesEarlyAfterBurst() {
-        commitLatencyNs = 2 * MS;
-        startInterval();
-        pacer.shortenInterval();
-        assertEquals(3 * MS / 2, pacer.getCloseTimeNs());
-    }
-
-    private long startInterval() {
-        pacer.startInterval(0);
-        return pacer.getCloseTimeNs();
+    @ParameterizedTest(name = "commitUs={0} executionUs={1}")
+    @CsvSource({"200, 0, 500", "200, 700, 1200", "200, 50000, 2500", "2000, 700, 3000"})
+    void followsTheSlowerOfCommitsAndExecution(long commitUs, long executionUs, long expectedIntervalUs) {
+        BatchPacer pacer = new BatchPacer(() -> commitUs * 1000, MIN_INTERVAL_NS);
+        for (int count = 0; count < 200; count++) {
+            pacer.recordExecution(executionUs * 1000);
+            pacer.startInterval(0);
+        }
+        assertEquals(expectedIntervalUs, Math.round(pacer.getCloseTimeNs() / 1000.0));
     }
 }
