@@ -286,10 +286,10 @@ final class Borrower {
     void wakeCalls(OptimisticGroup group) {
         long contendedRowMask = group.findContendedRows(group.pendingRowMask);
         group.owner.removeRows(group, group.pendingRowMask);
-        for (int index = 0; index < group.calls.size(); index++) {
-            RowWaiter call = group.calls.get(index);
-            waiters.wakeCall(call);
-            if (contendedRowMask != 0 && (call.groupRowMask & contendedRowMask) != 0) {
+        waiters.wakeCalls(group.calls, group.callCount);
+        for (int index = 0; contendedRowMask != 0 && index < group.callCount; index++) {
+            RowWaiter call = group.calls[index];
+            if ((call.groupRowMask & contendedRowMask) != 0) {
                 // A row that several of the calls need must stay until the last has run.
                 claimGroupRows(call);
             }

@@ -2,8 +2,7 @@ package io.hotshard.engine.loan;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.engine.loan.LoanMessage.Grant;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class OptimisticGroup extends RowGroup {
     private static final int[] NO_OFFSETS = {};
 
-    final List<RowWaiter> calls;
+    RowWaiter[] calls;
+    int callCount;
 
     /** The timestamp of the oldest known call of another shard that waits for any of the rows. */
     long contenderTimestamp = CallTimestamps.NONE;
@@ -29,14 +29,17 @@ final class OptimisticGroup extends RowGroup {
 
     OptimisticGroup(RemoteOwner owner, long acquireNumber, int expectedRowCount) {
         super(owner, acquireNumber, CallTimestamps.NONE, expectedRowCount);
-        calls = new ArrayList<>(expectedRowCount);
+        calls = new RowWaiter[Math.ceilDiv(expectedRowCount, 2)];
     }
 
     void addCall(RowWaiter call, RowKeys callKeys) {
         long rowMask = LoanMessage.getMaskOfFirstRows(callKeys.getKeyCount()) << keys.getKeyCount();
         keys.addKeys(callKeys);
         pendingRowMask |= rowMask;
-        calls.add(call);
+        if (callCount == calls.length) {
+            calls = Arrays.copyOf(calls, 2 * callCount);
+        }
+        calls[callCount++] = call;
         call.group = this;
         call.groupRowMask = rowMask;
         owner.chargedBytes += call.getChargedBytes();

@@ -41,6 +41,18 @@ public final class RowWaiters {
         awakenedCalls[getSlot(awakenedCallCount++)] = call;
     }
 
+    /** Copies in bulk, because the type check of a single array store would read each call, which is a cache miss. */
+    void wakeCalls(RowWaiter[] calls, int callCount) {
+        while (awakenedCallCount + callCount > awakenedCalls.length) {
+            doubleCapacity();
+        }
+        int tailIndex = getSlot(awakenedCallCount);
+        int unwrappedCount = Math.min(callCount, awakenedCalls.length - tailIndex);
+        System.arraycopy(calls, 0, awakenedCalls, tailIndex, unwrappedCount);
+        System.arraycopy(calls, unwrappedCount, awakenedCalls, 0, callCount - unwrappedCount);
+        awakenedCallCount += callCount;
+    }
+
     /**
      * Moves those of the first maxCallCount calls that match condition ahead of the others. It does nothing until the calls
      * of the previous partition have been taken, so that none starves.
@@ -67,8 +79,9 @@ public final class RowWaiters {
     }
 
     private void doubleCapacity() {
-        awakenedCalls = Arrays.copyOf(awakenedCalls, 2 * awakenedCallCount);
-        System.arraycopy(awakenedCalls, 0, awakenedCalls, awakenedCallCount, headIndex);
+        int oldCapacity = awakenedCalls.length;
+        awakenedCalls = Arrays.copyOf(awakenedCalls, 2 * oldCapacity);
+        System.arraycopy(awakenedCalls, 0, awakenedCalls, oldCapacity, headIndex);
         Arrays.fill(awakenedCalls, 0, headIndex, null);
     }
 
