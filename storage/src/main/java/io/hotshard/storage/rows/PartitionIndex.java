@@ -14,6 +14,7 @@ final class PartitionIndex {
     static final int MAX_GROUP_SIZE = 64;
 
     private static final int CACHE_SLOT_COUNT = 8 * MAX_GROUP_SIZE;
+    private static final long[] NO_ENTRIES = {};
 
     private final BlockAllocator allocator;
     private final BucketDirectory directory;
@@ -23,6 +24,12 @@ final class PartitionIndex {
     private final long[] cachedHashes = new long[CACHE_SLOT_COUNT];
 
     private final long[] cachedEntries = new long[CACHE_SLOT_COUNT];
+
+    /** The last result of listEntries and its argument, since a scan that seeks often would sort one bucket repeatedly. */
+    private long[] listedEntries = NO_ENTRIES;
+
+    private long listedMinHash;
+    private final long[] sortBuffer = new long[PartitionBucket.MAX_ENTRY_COUNT];
 
     /** Written so that the compiler keeps the prefetching loads. */
     @SuppressWarnings("UnusedVariable")
@@ -70,6 +77,7 @@ final class PartitionIndex {
 
     /** Returns the entry of a new partition without rows. The partition must be absent. */
     long insertPartition(long partitionHash) {
+        listedEntries = NO_ENTRIES;
         long bucket = directory.findBucket(partitionHash);
         while (bucket != NULL && PartitionBucket.isFull(bucket)) {
             replaceBucket(
@@ -115,11 +123,17 @@ final class PartitionIndex {
     }
 
     /**
-     * Stores the first entries whose hash is at least minHash in ascending order, and returns their number. That is at
-     * most PartitionBucket.MAX_ENTRY_COUNT, and 0 only if there is none.
+     * Returns consecutive entries in ascending order, among them the first whose hash is at least minHash, or none if there
+     * is no such entry. The caller must not change the array.
      */
-    int listEntries(long minHash, long[] entries) {
-        return directory.listEntries(minHash, entries);
+    long[] listEntries(long minHash) {
+        if (listedEntries.length == 0
+                || minHash < listedMinHash
+                || minHash > PartitionEntry.getHash(listedEntries[listedEntries.length - 1])) {
+            listedEntries = Arrays.copyOf(sortBuffer, directory.listEntries(minHash, sortBuffer));
+            listedMinHash = minHash;
+        }
+        return listedEntries;
     }
 
     private long searchEntry(long partitionHash) {
@@ -144,6 +158,7 @@ final class PartitionIndex {
     /** Must accompany each change that moves or removes an entry. */
     private void clearCache() {
         Arrays.fill(cachedEntries, NULL);
+        listedEntries = NO_ENTRIES;
     }
 
     private static int getCacheSlot(long partitionHash) {

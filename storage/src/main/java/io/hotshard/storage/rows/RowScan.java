@@ -11,6 +11,9 @@ import io.hotshard.storage.rows.RowStore.RowVisitor;
 sealed class RowScan permits RunScan {
     private static final int INITIAL_BUFFER_BYTES = 64;
 
+    /** About as many cache misses as a core has in flight. */
+    private static final int PREFETCHED_ROOT_COUNT = 16;
+
     private final RowVisitor visitor;
     private final int lastTableId;
     private final TrieKey startKey = new TrieKey();
@@ -39,16 +42,20 @@ sealed class RowScan permits RunScan {
 
     /** Visits the rows of the partition startHash from the start key on, and then all later partitions. */
     void scanPartitions(PartitionIndex partitions, long startHash) {
-        long[] entries = new long[PartitionBucket.MAX_ENTRY_COUNT];
-        int entryCount = partitions.listEntries(startHash, entries);
-        while (entryCount > 0) {
-            prefetchRoots(entries, entryCount);
-            for (int index = 0; index < entryCount; index++) {
-                if (!scanPartition(entries[index], PartitionEntry.getHash(entries[index]) == startHash)) {
+        long minHash = startHash;
+        long[] entries = partitions.listEntries(minHash);
+        while (entries.length > 0) {
+            for (int index = findFirstIndex(entries, minHash); index < entries.length; index++) {
+                if (index % PREFETCHED_ROOT_COUNT == 0) {
+                    prefetchRoots(entries, index);
+                }
+                if (!scanPartition(entries[index], PartitionEntry.getHash(entries[index]) == startHash)
+                        || partitionHash == Long.MAX_VALUE) {
                     return;
                 }
             }
-            entryCount = partitionHash == Long.MAX_VALUE ? 0 : partitions.listEntries(partitionHash + 1, entries);
+            minHash = partitionHash + 1;
+            entries = partitions.listEntries(minHash);
         }
     }
 
@@ -61,9 +68,17 @@ sealed class RowScan permits RunScan {
         return scanSubtree(PartitionEntry.getRoot(entry), isBounded) && (inlineEntry == NULL || visitInlineRow());
     }
 
-    private void prefetchRoots(long[] entries, int entryCount) {
+    private static int findFirstIndex(long[] entries, long minHash) {
+        int index = 0;
+        while (index < entries.length && PartitionEntry.getHash(entries[index]) < minHash) {
+            index++;
+        }
+        return index;
+    }
+
+    private void prefetchRoots(long[] entries, int firstIndex) {
         int sum = 0;
-        for (int index = 0; index < entryCount; index++) {
+        for (int index = firstIndex; index < Math.min(firstIndex + PREFETCHED_ROOT_COUNT, entries.length); index++) {
             long block = Subtree.getAddress(PartitionEntry.getRoot(entries[index]));
             sum += block == NULL ? 0 : getUnsignedByte(block);
         }
