@@ -24,7 +24,7 @@ clears.
 
 Two spare files are kept ready and filled with zeros in synced steps of 512 KiB. Compacted segments join them, so
 zeros are written only while the log grows. Filling stops when groups average over 32 KiB: there bandwidth matters more
-than the metadata commit. The threshold was estimated, not tuned.
+than the metadata commit. The threshold was estimated, not tuned. [latency.md](latency.md) later raised it, and paced the filling.
 
 ## Measurements
 
