@@ -58,6 +58,19 @@ final class RelayRouterTest {
     }
 
     @Test
+    void holdsBurstForQuarterOfIntervalAfterFirstAnswer() {
+        Client client = new Client().sendCall();
+        assertEquals(1, collectAttempts().size());
+
+        answerLastFrame(1, 8);
+        client.sendCall();
+        assertEquals(1, collectAttempts().size());
+
+        answerLastFrame(1, 8);
+        assertEquals(2, collectAttempts().size());
+    }
+
+    @Test
     void answersUnknownAfterLosingLeaderAndNeverForwardsAgain() {
         Client client = new Client().sendCall();
         Attempt attempt = collectAttempts().get(0);
@@ -200,6 +213,11 @@ final class RelayRouterTest {
     private List<Kind> collectNotices(int leaderLoad) {
         Client client = new Client().sendCall();
         host.advanceMs(60);
+        answerLastFrame(leaderLoad, 0);
+        return client.notices;
+    }
+
+    private void answerLastFrame(int leaderLoad, int intervalMs) {
         RelayFrame calls = host.sentFrames.get(host.sentFrames.size() - 1).frame();
         StreamReceiver<StreamConnection> leader = new StreamReceiver<>(0, 1 << 20, functionId -> false);
         StreamConnection relay = new StreamConnection() {
@@ -214,9 +232,9 @@ final class RelayRouterTest {
                 return true;
             }
         };
+        leader.setIntervalNs(intervalMs * 1_000_000L);
         leader.offerFrame(relay, calls.payload(), host.getMonotonicNs());
         leader.refuseAll(FIRST_REPLY, host.getMonotonicNs());
-        return client.notices;
     }
 
     private void announceLeader(int nodeId, long sessionId) {
