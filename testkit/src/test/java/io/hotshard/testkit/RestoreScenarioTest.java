@@ -59,6 +59,8 @@ final class RestoreScenarioTest {
         source.cluster.runFor(RETENTION_MS + 1);
         storedCall = source.sendCall(INCREMENT, HOME, homeCounter, ownerCounter);
         storedCall.awaitResult();
+        // The scan has the result only if the follower has applied it.
+        source.checkConvergence();
         backup = new ScriptedCommand(source.cluster, (_, shardId, request) -> {
                     if (request instanceof GetBarrier && shardId == HOME) {
                         source.sendCall(INCREMENT_LATER, HOME, ownerCounter).awaitResult();
