@@ -1,0 +1,38 @@
+# Batches over HTTP
+
+## The problem
+
+A web tier sends one request per call. On one node, a profile gave about 22 us per such call outside the executor, a third of
+it in `send` and `recv`. At the full `churn` rate that nearly saturates the socket threads of eight two-core nodes. Real small
+machines afford about 7,000 round trips a second each, so eight of them cannot take the 137,000 at all.
+
+## The protocol
+
+`POST /v1/functions` carries up to 64 calls, and cost about 8 us per call in the same profile.
+
+| Option | Verdict |
+|---|---|
+| One JSON array as the response | One purchase whose wallet shard is down would hold 63 others. Rejected. |
+| HTTP/2 or WebSocket | Saves packets, but HTTP/2 keeps the headers' cost per call, and Node.js 20 has no WebSocket client. Not built. |
+| A stream of JSON lines | Chosen. The lines of one pass of the event loop share a packet. |
+
+## When to send
+
+Both designs were built, and alternated three times on an idle 32-core machine: 64 hot clients, the full `churn` rate for
+6 s on new nodes, 500,000 fans. All audits passed.
+
+| Sender | Paid p50, ms | Paid p99, ms | Background p99, ms |
+|---|---|---|---|
+| One request per call (the generator fell 14 to 28 ms behind) | 20; 25; 27 | 160; 311; 147 | 73; 102; 69 |
+| A batch every millisecond (d557389) | 84; 15; 21 | 619; 363; 602 | 118; 51; 77 |
+| At most four requests in progress, or else a batch after 10 ms (fd3d93f) | 11; 15; 14 | 63; 102; 69 | 17; 21; 18 |
+| The Java client | 7; 7; 7 | 14; 16; 18 | 11; 12; 15 |
+
+**The timer was worse than no batching.** A client has two calls per millisecond, and their lines usually come in different
+packets, so it saved almost none. Each stall then opened up to 256 connections per client. A sender that is clocked by its
+responses does the opposite: the slower the cluster, the larger its batches.
+
+## What remains
+
+The first second has a p99 of 87 to 124 ms, and the fifth 22 to 49. The cause of that difference was not traced; the generator
+warms up at only a fifth of the rate. Lines are also sent in as many packets as a batch's calls have commits.
