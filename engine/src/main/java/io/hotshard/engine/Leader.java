@@ -104,6 +104,7 @@ final class Leader {
                 context.store().getResults(),
                 metadata,
                 loans::hasLentRows,
+                loans::cancelFences,
                 () -> limits.getLogRefusal() == null && limits.getGrowthRefusal() == null));
         this.executor = new Executor(context, directory, pipeline, metadata, ownership, loans, callStatistics);
         this.linkUser = new LinkDispatcher(loans, moves, executor);

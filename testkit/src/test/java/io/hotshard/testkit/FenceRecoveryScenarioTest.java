@@ -6,9 +6,11 @@ import static io.hotshard.testkit.Scenario.THIRD;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.hotshard.engine.loan.LoanMessage.FenceReply;
+import io.hotshard.protocol.Directory;
 import io.hotshard.testkit.DataLossCluster.Backup;
 import io.hotshard.testkit.DataLossCluster.Conflict;
 import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -76,9 +78,7 @@ final class FenceRecoveryScenarioTest {
         scenario.restoreReplicas(payWithoutOwnerCommit());
         scenario.restoreReplicas(borrowerBackups);
         assertEquals(List.of(new Conflict(HOME, OWNER)), scenario.collectConflicts());
-        assertEquals(
-                List.of(HOME),
-                scenario.getLeader(OWNER).findStatus().engine().earlyGrants().awaitedShardIds());
+        assertEquals(List.of(HOME), listAwaitedShardIds());
 
         scenario.acceptDataLoss(HOME);
 
@@ -96,6 +96,31 @@ final class FenceRecoveryScenarioTest {
         scenario.cluster.getShards().get(HOME).forceRecovery();
 
         scenario.completePayment(THIRD, OWNER, 0);
+    }
+
+    @Test
+    void endsFenceWhenOwnerIsRecoveredAfterBorrowerHasLeftTheDirectory() {
+        List<Backup> backups = payWithoutOwnerCommit();
+        scenario.getHosts(HOME).forEach(ReplicaHost::closeReplica);
+        scenario.restoreReplicas(backups);
+        Directory directory = scenario.cluster.getDirectory();
+        Directory reducedDirectory = new Directory(
+                directory.getVersion() + 1,
+                Collections.nCopies(directory.getNodeCount(), "node"),
+                List.of(List.of(), directory.getReplicaNodeIds(OWNER), directory.getReplicaNodeIds(THIRD)),
+                directory.getRangeMap());
+        scenario.getHosts(OWNER)
+                .forEach(host -> host.deliverInput(replica -> replica.updateDirectory(reducedDirectory)));
+        scenario.cluster.runFor(2000);
+        assertEquals(List.of(HOME), listAwaitedShardIds());
+
+        scenario.acceptDataLoss(OWNER);
+
+        scenario.submitPayment(THIRD, OWNER, 1).get().requireResult();
+    }
+
+    private List<Integer> listAwaitedShardIds() {
+        return scenario.getLeader(OWNER).findStatus().engine().earlyGrants().awaitedShardIds();
     }
 
     /** Returns copies of OWNER that have all its committed entries, and none of the payments' loans. */

@@ -45,7 +45,7 @@ final class RestorableCluster implements AutoCloseable {
                         2,
                         2,
                         2,
-                        ClusterOptions.createUnreplicated(1).shardOptions())
+                        ClusterOptions.createUnreplicated(1).shardOptions().withHotBorrowerRate(0))
                 .withControlPlane(
                         new ControlOptions(100, 10 * TIMEOUT_MS, 10 * TIMEOUT_MS, 10_000, TIMEOUT_MS, 1L << 32),
                         spareNodeCount,

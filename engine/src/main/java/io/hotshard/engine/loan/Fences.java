@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 
 /**
  * Closes the lending epochs that a leader inherits. Until each borrower has replied, any lendable row may be on loan, so
@@ -101,6 +102,14 @@ final class Fences {
         if (fence != null) {
             link.sendMessage(fence);
         }
+    }
+
+    void cancelFences(IntPredicate isDeletedShard) {
+        new TreeMap<>(fencesByShardId).forEach((shardId, fence) -> {
+            if (isDeletedShard.test(shardId)) {
+                closeEpoch(shardId, new FenceReply(fence.lastLoggedId(), List.of()));
+            }
+        });
     }
 
     /** Returns whether reply answers a pending fence. Its loans must then be restored in the open batch. */

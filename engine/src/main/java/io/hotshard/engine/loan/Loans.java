@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -371,6 +372,11 @@ public final class Loans {
             reply.loans().reversed().forEach(lender::restoreLoan);
             fences.runDeferredActions();
         }
+    }
+
+    /** Accepts the loss of the unlogged loans of the borrowers that a recovery found to exist no more. */
+    public void cancelFences(IntPredicate isDeletedShard) {
+        fences.cancelFences(isDeletedShard);
     }
 
     /** Closes the lending epochs of this term, so that the next leader needs no fence. Returns whether there were any. */

@@ -10,12 +10,12 @@ import org.jspecify.annotations.Nullable;
 public final class RowKeys {
     private static final int FIELD_COUNT = 4;
 
-    private record Encoding(long rowMask, byte[] bytes) {}
-
     private long[] fields;
     private int keyCount;
     /** A loan's record usually has all the keys of its acquire. */
-    private @Nullable Encoding lastEncoding;
+    private byte @Nullable [] lastEncoding;
+
+    private long lastEncodedRowMask;
 
     public RowKeys(int initialCapacity) {
         fields = new long[FIELD_COUNT * initialCapacity];
@@ -100,20 +100,22 @@ public final class RowKeys {
 
     /** Writes the keys whose index has a bit in rowMask. */
     void encode(ByteWriter writer, long rowMask) {
-        if (lastEncoding != null && lastEncoding.rowMask == rowMask) {
-            writer.writeBytes(lastEncoding.bytes);
+        if (lastEncoding != null && lastEncodedRowMask == rowMask) {
+            writer.writeBytes(lastEncoding);
             return;
         }
         int offset = writer.getLength();
         RowKeysFormat.writeKeys(this, rowMask, writer);
-        lastEncoding = new Encoding(rowMask, Arrays.copyOfRange(writer.getArray(), offset, writer.getLength()));
+        lastEncoding = Arrays.copyOfRange(writer.getArray(), offset, writer.getLength());
+        lastEncodedRowMask = rowMask;
     }
 
     /** Reads the keys whose index has a bit in rowMask. The others are zero. */
     static RowKeys decode(ByteReader reader, long rowMask) {
         int offset = reader.getPosition();
         RowKeys keys = RowKeysFormat.readKeys(reader, rowMask);
-        keys.lastEncoding = new Encoding(rowMask, Arrays.copyOfRange(reader.getArray(), offset, reader.getPosition()));
+        keys.lastEncoding = Arrays.copyOfRange(reader.getArray(), offset, reader.getPosition());
+        keys.lastEncodedRowMask = rowMask;
         return keys;
     }
 }

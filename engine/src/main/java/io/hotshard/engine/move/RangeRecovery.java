@@ -7,6 +7,8 @@ import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ShardRange;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,6 +30,7 @@ final class RangeRecovery {
     private final ClaimExchange exchange;
     private final MoveDestination destination;
     private final RangeCleaner cleaner;
+    private final Consumer<IntPredicate> fenceCanceller;
 
     /** The shards and the claims of the current round. */
     private List<Integer> roundShardIds = List.of();
@@ -45,6 +48,7 @@ final class RangeRecovery {
         this.exchange = exchange;
         this.destination = destination;
         this.cleaner = cleaner;
+        this.fenceCanceller = context.fenceCanceller();
     }
 
     void handleReport(int senderShardId, ClaimReport report) {
@@ -96,6 +100,7 @@ final class RangeRecovery {
             claimRanges(ownedRanges);
             ownership.getUnownedRanges().forEach(cleaner::addRange);
             table.writeRecord(Conflicts.class, null);
+            fenceCanceller.accept(borrowerShardId -> !ownership.isKnownShard(borrowerShardId));
             ownership.finishRecovery();
             LOGGER.info("shardId={} has recovered with ranges={}", shardId, ownedRanges);
         }
