@@ -11,13 +11,24 @@ import io.hotshard.ticketing.CreateEventRequest;
 import io.hotshard.ticketing.DepositRequest;
 import io.hotshard.ticketing.Functions;
 import io.hotshard.ticketing.SectionSpec;
+import io.hotshard.ticketing.Tables;
 import java.util.List;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 
 /** Creates a run's events and wallets through the public functions. */
 final class Loader {
     /** The seats of these sections fit in one createEvent call. */
     private static final int MAX_INITIAL_SECTIONS = 4;
+
+    /** Gives each of a thousand shards several runs, and takes 16 MiB. */
+    private static final int FANS_PER_BLOCK = 1 << 21;
+
+    /** This many consecutive calls go to one shard and fill a frame, however many shards there are. */
+    private static final int FANS_PER_RUN = 256;
+
+    /** Consecutive runs come from this many parts of the hash space, so that several shards work at once. */
+    private static final int STRIPE_COUNT = 32;
 
     private final HotshardClient client;
     private final Dataset dataset;
@@ -39,12 +50,31 @@ final class Loader {
             }
         }
         pipeline.waitUntilDrained();
-        for (int fanIndex = 0; fanIndex < dataset.getFanCount(); fanIndex++) {
-            submitCall(
-                    Functions.DEPOSIT_FUNDS,
-                    new DepositRequest(dataset.getFanId(fanIndex), dataset.getInitialBalanceCents(fanIndex)));
+        for (long startIndex = 0; startIndex < dataset.getFanCount(); startIndex += FANS_PER_BLOCK) {
+            loadWallets((int) startIndex, (int) Math.min(startIndex + FANS_PER_BLOCK, dataset.getFanCount()));
         }
         pipeline.waitUntilDrained();
+    }
+
+    /** In the order of their IDs, the calls for a large cluster would each take a packet. See journal/bulk-load.md. */
+    private void loadWallets(int startFanIndex, int endFanIndex) {
+        long[] hashes = IntStream.range(startFanIndex, endFanIndex)
+                .mapToLong(fanIndex -> Tables.FAN.hashPartition(dataset.getFanId(fanIndex)))
+                .sorted()
+                .toArray();
+        int stripeLength = Math.ceilDiv(hashes.length, STRIPE_COUNT * FANS_PER_RUN) * FANS_PER_RUN;
+        for (int offset = 0; offset < stripeLength; offset += FANS_PER_RUN) {
+            for (int runStart = offset; runStart < hashes.length; runStart += stripeLength) {
+                for (int index = runStart; index < Math.min(runStart + FANS_PER_RUN, hashes.length); index++) {
+                    loadWallet(Tables.FAN.getPartitionId(hashes[index]));
+                }
+            }
+        }
+    }
+
+    private void loadWallet(long fanId) {
+        long balanceCents = dataset.getInitialBalanceCents(dataset.findFanIndex(fanId));
+        submitCall(Functions.DEPOSIT_FUNDS, new DepositRequest(fanId, balanceCents));
     }
 
     private void loadEvent(int eventIndex) {
