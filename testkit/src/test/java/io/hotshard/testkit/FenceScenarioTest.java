@@ -133,6 +133,7 @@ final class FenceScenarioTest extends EarlyGrantScenario {
 
         HeldFrames replies = network.holdMessages(FenceReply.class);
         replies.waitForFrames(1);
+        scenario.runForRoundTrip();
         // The link would drop the earlier frame, so its messages get the header of the current one.
         PeerFrame reply = replies.getFrames().getFirst();
         ByteWriter frame = new ByteWriter();

@@ -72,6 +72,17 @@ final class LinkScenarioTest {
     }
 
     @Test
+    void findsAnyLeaderAtFirstContact() {
+        scenario.waitForSuccessor(scenario.crashLeader(Scenario.THIRD));
+        scenario.runForRoundTrip();
+
+        DirectCall increment = scenario.sendCall(INCREMENT, HOME, scenario.getCounterId(Scenario.THIRD, 0));
+        scenario.runForRoundTrip();
+
+        assertTrue(increment.isAnswered());
+    }
+
+    @Test
     void repeatsNoMessageToPausedLeader() {
         SimulatedNode ownerNode = scenario.getLeader(OWNER).getNode();
         ownerNode.pauseProcess();

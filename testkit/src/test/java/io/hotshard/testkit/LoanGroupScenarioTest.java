@@ -75,14 +75,20 @@ final class LoanGroupScenarioTest {
     @Test
     void appliesRepeatedReturnOnceWhileItsLoanIsOpen() {
         HeldFrames acknowledgements = network.holdMessages(ReturnAck.class);
-        holdFirstRowOfLoan();
+        network.holdFrames(frame -> frame.senderShardId() == THIRD && frame.hasMessage(Grant.class));
+        stallHomeExecutor(5);
+        DirectCall increment = scenario.sendCall(INCREMENT, HOME, second, scenario.getCounterId(HOME, 0));
+        scenario.sendCall(INCREMENT, HOME, first, scenario.getCounterId(THIRD, 0));
+        increment.awaitResult();
         assertEquals(2, scenario.sendCall(INCREMENT, OWNER, second).awaitCount());
-        scenario.crashLeader(OWNER);
+        assertEquals(1, scenario.getStatistics(OWNER).lentRowCount());
+
+        // The next leader repeats the return of second before it answers the recall of first.
+        scenario.crashLeader(HOME);
         acknowledgements.dropFrames();
-        scenario.waitUntil(() -> countMessages(Return.class) == 2);
 
         assertEquals(
-                List.of(2L, 2L), scenario.sendCall(READ, OWNER, first, second).awaitCounts());
+                List.of(0L, 2L), scenario.sendCall(READ, OWNER, first, second).awaitCounts());
     }
 
     @Test

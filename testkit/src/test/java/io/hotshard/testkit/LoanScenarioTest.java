@@ -313,7 +313,7 @@ final class LoanScenarioTest {
         assertEquals(List.of(1L, 1L), List.of(first.awaitCount(), second.awaitCount()));
         assertEquals(1, scenario.getStatistics(HOME).unacknowledgedReturnCount());
 
-        // The frame with the answer to the recalls, if there is one, overtakes the repeated return.
+        // The next owner must get the changed rows before the answer to its recalls.
         HeldFrames recalls = holdRecallsOfNextOwner();
         returns.dropFrames();
         recalls.releaseFrames();

@@ -210,8 +210,10 @@ final class RangeRecoveryScenarioTest {
         // The next leader of THIRD does not know that HOME has a later term.
         HeldFrames frames = network.holdFrames(frame -> frame.isFromShardToShard(HOME, THIRD));
         scenario.crashLeader(THIRD);
-        network.findSentFrames(Begin.class).forEach(this::deliverToDestination);
-        network.findSentFrames(Activate.class).forEach(this::deliverToDestination);
+        scenario.waitUntil(() -> scenario.isServing(THIRD));
+        scenario.runForRoundTrip();
+        network.findSentFrames(Begin.class).forEach(frame -> deliverToDestination(frame.readdressFrame()));
+        network.findSentFrames(Activate.class).forEach(frame -> deliverToDestination(frame.readdressFrame()));
         assertRefusedAt(THIRD);
 
         frames.dropFrames();

@@ -11,8 +11,10 @@ import io.hotshard.client.core.ClientOptions;
 import io.hotshard.cluster.ShardOptions;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.RelayFrame;
 import io.hotshard.testkit.CrowdApplication.Count;
 import io.hotshard.testkit.CrowdApplication.Request;
+import io.hotshard.transport.StreamSender;
 import io.hotshard.transport.relay.NodeGrid;
 import io.hotshard.transport.relay.RelayRouter;
 import java.util.ArrayList;
@@ -103,10 +105,8 @@ final class RelayScenarioTest {
         assertEquals(preferredNode, getLeaderNode());
 
         buyers.addAll(pausedBuyers);
-        for (Buyer buyer : buyers) {
-            buyer.lastResultNs = cluster.getEvents().getMonotonicNs();
-            buyer.submitPurchases();
-        }
+        buyers.forEach(Buyer::restartGap);
+        buyers.forEach(Buyer::submitPurchases);
 
         assertMaxGap(500);
     }
@@ -147,9 +147,47 @@ final class RelayScenarioTest {
         startBuyers(4);
         failNode(getLeaderNode(), false, 100);
 
-        // A leader borrows from 66 nodes that are not its neighbors, and has 10 relays.
+        // A leader borrows from 66 nodes that are not its neighbors. The handshake budget allows fewer than half.
         peerNodeIdsByNodeId.forEach((nodeId, peerNodeIds) ->
-                assertTrue(peerNodeIds.size() <= 20, "nodeId=" + nodeId + " connected to " + peerNodeIds));
+                assertTrue(peerNodeIds.size() <= 30, "nodeId=" + nodeId + " connected to " + peerNodeIds));
+    }
+
+    @Test
+    void releasesCreditOfCallsThatWaitForDeadOwner() {
+        startCluster(4);
+        startBuyers(1);
+        List<ReplicaHost> ownerHosts = cluster.getShard((shardId + 1) % 4).getHosts();
+
+        ownerHosts.forEach(ReplicaHost::closeReplica);
+        cluster.runFor(500);
+
+        assertMaxGap(50);
+        assertTrue(purchaseCount - resultCount > StreamSender.INITIAL_CREDIT, "too few calls are parked");
+        ownerHosts.forEach(ReplicaHost::openReplica);
+    }
+
+    @Test
+    void restoresCreditOfLostCalls() {
+        startCluster(8);
+        startBuyers(CROWD_SIZE);
+
+        dropRelayFrames(RelayFrame.Kind.CALLS, 5);
+        cluster.runFor(2_000);
+
+        assertMaxGap(50);
+    }
+
+    @Test
+    void asksBusyLeaderToRepeatLostCredit() {
+        startCluster(8);
+        startBuyers(CROWD_SIZE);
+        cluster.getShard(shardId).findLeader().deliverInput(replica -> replica.stallExecutor(60));
+        cluster.runFor(55);
+
+        dropRelayFrames(RelayFrame.Kind.REPLIES, 100);
+        buyers.forEach(Buyer::restartGap);
+
+        assertMaxGap(170);
     }
 
     @Test
@@ -268,6 +306,14 @@ final class RelayScenarioTest {
         cluster.runFor(150);
     }
 
+    private void dropRelayFrames(RelayFrame.Kind kind, int durationMs) {
+        cluster.getNetwork()
+                .setFrameFilter((_, _, frame) -> Frames.getType(frame) != FrameType.RELAY
+                        || RelayFrame.decodeFrame(frame).kind() != kind);
+        cluster.runFor(durationMs);
+        cluster.getNetwork().setFrameFilter((_, _, _) -> true);
+    }
+
     private void cutLink(int endpoint, int otherEndpoint) {
         cluster.getNetwork().blockLink(endpoint, otherEndpoint);
         cluster.getNetwork().blockLink(otherEndpoint, endpoint);
@@ -341,6 +387,10 @@ final class RelayScenarioTest {
                 }
                 cluster.getEvents().schedule(intervalNs, this::submitPurchases);
             }
+        }
+
+        void restartGap() {
+            lastResultNs = cluster.getEvents().getMonotonicNs();
         }
 
         void endGap() {

@@ -1,8 +1,10 @@
 package io.hotshard.testkit;
 
+import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.LinkFrame;
 import io.hotshard.engine.link.LinkHeader;
 import io.hotshard.engine.link.LinkMessage;
+import io.hotshard.engine.link.StreamHeader;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import java.util.ArrayList;
@@ -22,6 +24,18 @@ final class ScriptedNetwork implements SimulatedNetwork.FrameFilter {
 
         boolean isFromShardToShard(int shardId, int receiverShardId) {
             return senderShardId == shardId && Frames.getShardId(bytes) == receiverShardId;
+        }
+
+        /** Returns the frame as its sender would repeat it at the start of a stream to any leader. */
+        PeerFrame readdressFrame() {
+            LinkHeader header = LinkFrame.decodeFrame(bytes).header();
+            long sequence = header.stream().sequence();
+            ByteWriter writer = new ByteWriter();
+            Frames.writeHeader(writer, FrameType.LOANS, Frames.getShardId(bytes));
+            new LinkHeader(senderShardId, header.history(), new StreamHeader(0, sequence, sequence, 0, 0), false)
+                    .encode(writer);
+            messages.forEach(message -> message.encode(writer));
+            return new PeerFrame(senderNodeId, receiverNodeId, senderShardId, messages, writer.toByteArray());
         }
 
         boolean hasMessage(Class<? extends LinkMessage> type) {

@@ -124,14 +124,8 @@ final class Outbox {
         contendedRowCount = 0;
     }
 
-    /** Returns as unchanged those of the rows that the outbox lacks. None may be present. Modifies rowMasksByLoanId. */
+    /** Returns absent rows as unchanged. The return of any change precedes that in the stream, and takes effect instead. */
     void returnUnusedRows(Map<Long, Long> rowMasksByLoanId) {
-        forEachRow((_, row) -> {
-            ReturnedRows logged = new ReturnedRows(row);
-            while (logged.readNextEntry()) {
-                rowMasksByLoanId.computeIfPresent(logged.getLoanId(), (_, rowMask) -> rowMask & ~logged.getRowMask());
-            }
-        });
         rowMasksByLoanId.forEach(returnedRows::writeUnchangedRows);
         flushReturnedRows();
     }

@@ -23,7 +23,7 @@ final class RemoteOwner {
     private final ShardLink link;
     private final Long2ObjectHashMap<RowGroup> groupsByAcquireNumber = new Long2ObjectHashMap<>();
 
-    /** Recalls are answered together, since that takes a pass over all groups and outbox rows. */
+    /** Recalls are answered together, since that takes a pass over all groups. */
     private final Map<Long, Long> recalledRowMasksByLoanId = new TreeMap<>();
 
     private final Runnable unsentGroupSender = this::sendUnsentGroups;
