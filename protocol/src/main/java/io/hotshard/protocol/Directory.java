@@ -4,6 +4,7 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -15,6 +16,7 @@ public final class Directory {
     private final List<List<Integer>> replicaNodeIdsByShard;
     private final RangeMap rangeMap;
     private final RelayCandidates relayCandidates;
+    private final BitSet relayCandidateIds = new BitSet();
 
     /**
      * Creates a directory in which no node is reserved or removed.
@@ -46,6 +48,8 @@ public final class Directory {
                 replicaNodeIdsByShard.stream().map(List::copyOf).toList();
         this.rangeMap = rangeMap;
         this.relayCandidates = relayCandidates;
+        relayCandidates.spareNodeIds().forEach(relayCandidateIds::set);
+        relayCandidates.generalNodeIds().forEach(relayCandidateIds::set);
     }
 
     public long getVersion() {
@@ -75,8 +79,7 @@ public final class Directory {
 
     /** Returns false for a node that is removed, or reserved for an isolated shard. */
     public boolean canRelay(int nodeId) {
-        return relayCandidates.generalNodeIds().contains(nodeId)
-                || relayCandidates.spareNodeIds().contains(nodeId);
+        return relayCandidateIds.get(nodeId);
     }
 
     public int getMaxRelayCount() {

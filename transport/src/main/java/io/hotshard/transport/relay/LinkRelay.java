@@ -2,7 +2,6 @@ package io.hotshard.transport.relay;
 
 import io.hotshard.protocol.Frames;
 import io.hotshard.transport.relay.RoutedLinkFrame.Reason;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,12 +26,6 @@ final class LinkRelay {
     /** A path that stays silent for this long is replaced by the next. */
     private static final long PATH_TIMEOUT_NS = 100_000_000;
 
-    /** Two nodes in different rows and columns have this many common neighbors. */
-    private static final int COMMON_NEIGHBOR_COUNT = 2;
-
-    /** An intermediary is selected anew after this long, since it may have become busy. */
-    private static final long INTERMEDIARY_TIMEOUT_NS = 500_000_000;
-
     /** A relay and two nodes of the grid suffice, so a frame that needs more is in a loop. */
     private static final int MAX_HOP_COUNT = 3;
 
@@ -46,23 +39,14 @@ final class LinkRelay {
         int returnRelayNodeId = Frames.NO_NODE;
         long returnPathExpiryNs = Long.MIN_VALUE;
 
-        /** Selects among the relays, and among the intermediaries, that can carry frames to the peer. */
-        int pathIndex;
+        /** The number of relays through which the peer has stayed silent. */
+        int relayFailureCount;
 
+        long lastRoutedFrameNs = Long.MIN_VALUE;
         long pathDeadlineNs = Long.MIN_VALUE;
-
-        @Nullable
-        Peer intermediary;
-
-        long intermediaryExpiryNs;
 
         Peer(int nodeId) {
             this.nodeId = nodeId;
-        }
-
-        void setIntermediary(@Nullable Peer peer, long nowNs) {
-            intermediary = peer;
-            intermediaryExpiryNs = nowNs + INTERMEDIARY_TIMEOUT_NS;
         }
 
         void excludeUntil(long timeNs) {
@@ -82,6 +66,7 @@ final class LinkRelay {
     private final CrowdDetector detector;
     private final MergedStreams streams;
     private final DirectPaths paths;
+    private final Intermediaries intermediaries;
     private final Map<Integer, Peer> peersByNodeId = new HashMap<>();
     /** Those of the shard whose frame started the crowd. */
     private List<Integer> relayNodeIds = List.of();
@@ -89,10 +74,11 @@ final class LinkRelay {
     private volatile long useEndNs = Long.MIN_VALUE;
 
     LinkRelay(RelayContext context, DirectPaths paths) {
-        this.paths = paths;
         this.context = context;
         this.detector = new CrowdDetector(context.framesPerSecond, 1);
         this.streams = new MergedStreams(context);
+        this.paths = paths;
+        this.intermediaries = new Intermediaries(context, paths);
     }
 
     /** Returns false if {@link #sendFrame} would send every frame for targetNodeId directly. Any thread. */
@@ -133,10 +119,11 @@ final class LinkRelay {
     }
 
     private void sendWithoutRelay(int targetNodeId, byte[] frame, long nowNs) {
-        Peer intermediary = paths.isDirect(targetNodeId) ? null : selectIntermediary(ensurePeer(targetNodeId), nowNs);
-        if (intermediary != null) {
+        int intermediaryNodeId =
+                paths.isDirect(targetNodeId) ? Frames.NO_NODE : intermediaries.selectNodeId(targetNodeId, nowNs);
+        if (intermediaryNodeId != Frames.NO_NODE) {
             Reason reason = paths.recordDetour(targetNodeId, nowNs);
-            streams.addFrame(intermediary.nodeId, wrapFrame(targetNodeId, reason, frame), false, nowNs);
+            streams.addFrame(intermediaryNodeId, wrapFrame(targetNodeId, reason, frame), false, nowNs);
         } else if (admitDirectFrame(targetNodeId, nowNs)) {
             context.sendFrame(targetNodeId, frame);
         }
@@ -150,6 +137,10 @@ final class LinkRelay {
                 // This node has no address for it yet. The link sends the frame again.
                 context.host.countUnroutableFrame();
                 continue;
+            }
+            if (routed.sourceNodeId() != senderNodeId && routed.reason() != Reason.TARGET_BUSY) {
+                // The path that has just worked is the best one for the answer.
+                intermediaries.setNodeId(routed.sourceNodeId(), senderNodeId, nowNs);
             }
             if (routed.targetNodeId() == context.nodeId) {
                 deliverFrame(senderNodeId, routed, nowNs);
@@ -165,7 +156,9 @@ final class LinkRelay {
     }
 
     void handleDecline(int relayNodeId, long nowNs) {
-        ensurePeer(relayNodeId).excludeUntil(nowNs + RelayContext.BUSY_RETRY_DELAY_MS * 1_000_000L);
+        long retryTimeNs = nowNs + RelayContext.BUSY_RETRY_DELAY_MS * 1_000_000L;
+        ensurePeer(relayNodeId).excludeUntil(retryTimeNs);
+        intermediaries.markBusy(relayNodeId, retryTimeNs);
     }
 
     void handleDisconnect(int peerNodeId, long nowNs) {
@@ -177,8 +170,8 @@ final class LinkRelay {
         Peer peer = ensurePeer(peerNodeId);
         if (nowNs >= peer.pathDeadlineNs) {
             peer.pathDeadlineNs = nowNs + PATH_TIMEOUT_NS;
-            peer.pathIndex++;
-            peer.intermediary = null;
+            peer.relayFailureCount += peer.lastRoutedFrameNs < nowNs - PATH_TIMEOUT_NS ? 1 : 0;
+            intermediaries.replaceIntermediary(peerNodeId, nowNs);
         }
         paths.suspectPath(peerNodeId, nowNs);
     }
@@ -194,12 +187,14 @@ final class LinkRelay {
 
     private void forwardFrame(RoutedLinkFrame routed, long nowNs) {
         int targetNodeId = routed.targetNodeId();
-        Peer intermediary = paths.isUnconnected(targetNodeId) && routed.hopCount() < MAX_HOP_COUNT
-                ? selectIntermediary(ensurePeer(targetNodeId), nowNs)
-                : null;
-        if (intermediary != null) {
-            streams.addFrame(intermediary.nodeId, routed, false, nowNs);
-            if (routed.reason() == Reason.SOURCE_BUSY && routed.hopCount() == 1) {
+        int intermediaryNodeId = !paths.isDirect(targetNodeId) && routed.hopCount() < MAX_HOP_COUNT
+                ? intermediaries.selectNodeId(targetNodeId, nowNs)
+                : Frames.NO_NODE;
+        if (intermediaryNodeId != Frames.NO_NODE) {
+            streams.addFrame(intermediaryNodeId, routed, false, nowNs);
+            if (!paths.isUnconnected(targetNodeId)) {
+                paths.sendPing(targetNodeId, nowNs);
+            } else if (routed.reason() == Reason.SOURCE_BUSY && routed.hopCount() == 1) {
                 paths.connectWithinBudget(targetNodeId, nowNs);
             }
         } else if (admitDirectFrame(targetNodeId, nowNs)) {
@@ -217,15 +212,14 @@ final class LinkRelay {
     }
 
     private void deliverFrame(int senderNodeId, RoutedLinkFrame routed, long nowNs) {
+        Peer source = ensurePeer(routed.sourceNodeId());
+        source.lastRoutedFrameNs = nowNs;
         if (routed.reason() == Reason.SOURCE_BUSY) {
-            Peer source = ensurePeer(routed.sourceNodeId());
             source.returnRelayNodeId = senderNodeId;
             source.returnPathExpiryNs = nowNs + RETURN_PATH_TIMEOUT_NS;
             extendUse(source.returnPathExpiryNs);
         } else if (routed.reason() == Reason.SUSPECTED) {
             paths.suspectPath(routed.sourceNodeId(), nowNs);
-            // The path that has just worked is the best one for the answer.
-            ensurePeer(routed.sourceNodeId()).setIntermediary(ensurePeer(senderNodeId), nowNs);
         } else if (routed.reason() == Reason.INVITATION) {
             paths.connectWithinBudget(routed.sourceNodeId(), nowNs);
         }
@@ -236,7 +230,7 @@ final class LinkRelay {
     /** A target keeps its relay while that works, so its frames stay in order. A relay is its own first choice. */
     private @Nullable Peer selectRelay(Peer target, long nowNs) {
         int ownIndex = relayNodeIds.indexOf(target.nodeId);
-        int firstIndex = ownIndex >= 0 ? ownIndex : target.nodeId + target.pathIndex;
+        int firstIndex = ownIndex >= 0 ? ownIndex : target.nodeId + target.relayFailureCount;
         for (int offset = 0; offset < relayNodeIds.size(); offset++) {
             Peer relay = ensurePeer(relayNodeIds.get((firstIndex + offset) % relayNodeIds.size()));
             if (!paths.isDirect(relay.nodeId)) {
@@ -246,29 +240,6 @@ final class LinkRelay {
             }
         }
         return null;
-    }
-
-    /** Returns null if no neighbor can forward frames, or if they may not know one of the two nodes yet. */
-    private @Nullable Peer selectIntermediary(Peer target, long nowNs) {
-        if (target.intermediary != null
-                && paths.isDirect(target.intermediary.nodeId)
-                && nowNs < target.intermediaryExpiryNs) {
-            return target.intermediary;
-        }
-        int nodeCount = context.directory.getNodeCount();
-        if (Math.max(context.nodeId, target.nodeId) >= nodeCount) {
-            return null;
-        }
-        List<Peer> candidates = NodeGrid.streamIntermediaries(context.nodeId, target.nodeId, nodeCount)
-                .filter(paths::isDirect)
-                .mapToObj(this::ensurePeer)
-                .sorted(Comparator.comparing(peer -> !peer.checkUsable(nowNs)))
-                .filter(peer -> context.directory.canRelay(peer.nodeId))
-                .limit(NodeGrid.areNeighbors(context.nodeId, target.nodeId) ? nodeCount : COMMON_NEIGHBOR_COUNT)
-                .toList();
-        target.setIntermediary(
-                candidates.isEmpty() ? null : candidates.get(target.pathIndex % candidates.size()), nowNs);
-        return target.intermediary;
     }
 
     private void extendUse(long timeNs) {
