@@ -34,7 +34,7 @@ public record ShardOptions(
      */
     private static final int DEFAULT_HOT_BORROWER_ROWS_PER_SECOND = 20_000;
 
-    /** Takes the default of hotBorrowerRowsPerSecond, which only simulations change. */
+    /** Takes the default of hotBorrowerRowsPerSecond. */
     public ShardOptions(
             long clusterCreationTimeMs,
             long resultRetentionMs,

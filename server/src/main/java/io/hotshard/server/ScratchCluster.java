@@ -39,6 +39,9 @@ final class ScratchCluster implements AutoCloseable {
     /** Low enough that the warm-up's clients exceed it. */
     private static final long RELAY_FRAMES_PER_SECOND = 250;
 
+    /** Bursts exceed this rate even on a slow machine, so lending epochs open and close. */
+    private static final long HOT_BORROWER_ROWS_PER_SECOND = 1_000;
+
     /** The properties of a cluster that select code paths. */
     record Layout(int nodeCount, int shardCount, int replicaCount, boolean usesRelays) {
         /** For each shard, two nodes hold no replica and act as its relays. */
@@ -95,9 +98,13 @@ final class ScratchCluster implements AutoCloseable {
     }
 
     boolean isRelaying() {
-        return nodes.stream()
-                .anyMatch(running ->
-                        !running.node().collectStatus().join().relayNodeIds().isEmpty());
+        return layout.usesRelays()
+                && nodes.stream()
+                        .anyMatch(running -> !running.node()
+                                .collectStatus()
+                                .join()
+                                .relayNodeIds()
+                                .isEmpty());
     }
 
     /** Makes the calls of the next durationMs a backlog. */
@@ -145,6 +152,8 @@ final class ScratchCluster implements AutoCloseable {
                 MAX_ROW_MEMORY_BYTES / layout.nodeCount(),
                 Setting.RESULT_MEMORY_BYTES.getKey(),
                 4 * MIB,
+                Setting.HOT_BORROWER_ROWS_PER_SECOND.getKey(),
+                HOT_BORROWER_ROWS_PER_SECOND,
                 Setting.RELAY_FRAMES_PER_SECOND.getKey(),
                 layout.usesRelays() ? RELAY_FRAMES_PER_SECOND : Integer.MAX_VALUE);
         return new NodeConfig(

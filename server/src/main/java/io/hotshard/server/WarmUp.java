@@ -50,6 +50,7 @@ final class WarmUp {
     private static final int MIN_SHARD_COUNT = 3;
 
     private static final int FAILOVER_COUNT = 3;
+    private static final int RELAYED_FAILOVER_COUNT = 2;
     private static final long STALL_MS = 100;
     private static final long LATE_REQUEST_AGE_MS = 5_000;
     /** After this time, a warm-up that a function has blocked is abandoned. */
@@ -92,7 +93,7 @@ final class WarmUp {
         stages.add(new Stage(Layout.createReplicated(shardCount), this::runRareBranches));
         boolean hasRelays = config.cluster().nodes().size() > config.cluster().replicaCount();
         Layout steadyLayout = hasRelays ? Layout.RELAYED : Layout.createReplicated(MIN_SHARD_COUNT);
-        stages.add(new Stage(steadyLayout, (_, clients) -> runUntilCompiled(clients)));
+        stages.add(new Stage(steadyLayout, this::runUntilCompiled));
     }
 
     boolean isPending() {
@@ -183,20 +184,30 @@ final class WarmUp {
 
     private void runRareBranches(ScratchCluster cluster, WarmUpClients clients) throws IOException {
         for (int failover = 0; failover < FAILOVER_COUNT && runLightWaves(clients); failover++) {
-            cluster.stallExecutors(STALL_MS);
-            CompletableFuture<?> results =
-                    clients.submitRounds(HEAVY_WAVE_ROUND_COUNT, failover == 1 ? LATE_REQUEST_AGE_MS : 0);
-            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(STALL_MS));
-            cluster.restartNextNode();
-            waitForWave(results);
+            failOverWithBacklog(cluster, clients, failover == 1 ? LATE_REQUEST_AGE_MS : 0);
         }
         application.application().getTables().stream()
                 .takeWhile(_ -> !stopSignal.isDone())
                 .forEach(clients::exportTable);
     }
 
-    private void runUntilCompiled(WarmUpClients clients) {
+    private void failOverWithBacklog(ScratchCluster cluster, WarmUpClients clients, long requestAgeMs)
+            throws IOException {
+        cluster.stallExecutors(STALL_MS);
+        CompletableFuture<?> results = clients.submitRounds(HEAVY_WAVE_ROUND_COUNT, requestAgeMs);
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(STALL_MS));
+        cluster.restartNextNode();
+        waitForWave(results);
+    }
+
+    private void runUntilCompiled(ScratchCluster cluster, WarmUpClients clients) throws IOException {
+        int failoverCount = 0;
         while (runLightWaves(clients)) {
+            // The relays' first sessions precede the JIT's profiling, and a sale opens new ones.
+            if (failoverCount < RELAYED_FAILOVER_COUNT && cluster.isRelaying()) {
+                failoverCount++;
+                failOverWithBacklog(cluster, clients, 0);
+            }
             waitForWave(clients.submitRounds(HEAVY_WAVE_ROUND_COUNT, 0));
             long callCount = resultCount + clients.getResultCount();
             if (hasCompilerBecomeIdle(callCount) && callCount >= minCallCount) {

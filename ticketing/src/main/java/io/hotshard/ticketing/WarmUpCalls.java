@@ -53,7 +53,7 @@ final class WarmUpCalls {
 
     private static final List<SectionSpec> STADIUM_SECTIONS = List.of(
             new SectionSpec("floor", 7, 50, 15_000),
-            new SectionSpec("lower", 700, 60, 9_000),
+            new SectionSpec("lower", 1_100, 60, 9_000),
             new SectionSpec("upper", 2, 1_500, 4_000));
     private static final int STADIUM_SEAT_COUNT =
             STADIUM_SECTIONS.stream().mapToInt(SectionSpec::getSeatCount).sum();

@@ -121,6 +121,7 @@ public record NodeConfig(
                 getIntSetting(Setting.LOG_SEGMENT_BYTES),
                 getSetting(Setting.MIN_CHECKPOINT_INTERVAL_BYTES),
                 getIntSetting(Setting.ELECTION_TIMEOUT_MS),
-                (int) getSetting(Setting.BATCH_INTERVAL_US));
+                (int) getSetting(Setting.BATCH_INTERVAL_US),
+                getIntSetting(Setting.HOT_BORROWER_ROWS_PER_SECOND));
     }
 }

@@ -34,6 +34,8 @@ public enum Setting {
     HOT_CALLS_PER_SECOND("hotCallsPerSecond", 1_000, 1L << 40, fromControl(ControlOptions::hotCallsPerSecond)),
     ISOLATION_DELAY_MS("isolationDelayMs", 1_000, 1L << 40, fromControl(ControlOptions::isolationDelayMs)),
     RELAY_FRAMES_PER_SECOND("relayFramesPerSecond", 1, Integer.MAX_VALUE, () -> RelayRouter.DEFAULT_FRAMES_PER_SECOND),
+    HOT_BORROWER_ROWS_PER_SECOND(
+            "hotBorrowerRowsPerSecond", 1, Integer.MAX_VALUE, fromShard(ShardOptions::hotBorrowerRowsPerSecond)),
     ELECTION_TIMEOUT_MS("electionTimeoutMs", 20, 60_000, fromShard(ShardOptions::electionTimeoutMs));
 
     /** A released node.json can hold these. They have no effect. */
