@@ -27,7 +27,10 @@ public enum Rejection {
     /** A named seat costs more than maxPriceCents. */
     PRICE_EXCEEDED;
 
+    @SuppressWarnings("ImmutableEnumChecker") // A rejection has no value.
+    private final Result<?> result = Result.reject(this);
+
     <V extends Record> Result<V> toResult() {
-        return Result.reject(this);
+        return result.propagateRejection();
     }
 }

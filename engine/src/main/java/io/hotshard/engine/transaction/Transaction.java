@@ -40,6 +40,7 @@ public final class Transaction extends AbstractTransactionContext {
     private @Nullable FunctionCall call;
     private long homeHash;
     private boolean readOnly;
+    private boolean bulk;
     private int scannedRowCount;
 
     public Transaction(
@@ -62,6 +63,7 @@ public final class Transaction extends AbstractTransactionContext {
         call = newCall;
         homeHash = newCall.partitionHash;
         readOnly = newCall.function.isReadOnly();
+        bulk = newCall.function.isBulk();
         writeSet.clear();
         unknownFields.clear();
         coldAccesses.clear();
@@ -339,7 +341,7 @@ public final class Transaction extends AbstractTransactionContext {
     }
 
     private void checkForeignAccess(Table<?> table, long partitionHash, long partitionId) {
-        if (getCall().function.isBulk()) {
+        if (bulk) {
             if (!loans.isOwned(partitionHash)) {
                 throw WriteSet.createLimitError(
                         table.getPartitionKind() + ":" + partitionId + " is not on the home partition's shard");
@@ -360,7 +362,7 @@ public final class Transaction extends AbstractTransactionContext {
     private Access accessIfLendable(Table<?> table, long partitionHash, long firstKey, long secondKey) {
         // A bulk function waits only for the rows that are lent, so only those count toward MAX_LENDABLE_ROWS.
         boolean isTracked = table.isLendable()
-                && (!getCall().function.isBulk()
+                && (!bulk
                         || !loans.tryAccessOwnedRow(partitionHash, table.getId(), firstKey, secondKey));
         return isTracked
                 ? lendableAccesses.accessRow(partitionHash, table.getId(), firstKey, secondKey)
