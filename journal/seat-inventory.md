@@ -39,6 +39,19 @@ Five puts are the minimum for this schema: event, block, order, wallet and the f
 block often has only single seats, or fills at once, which causes the extra gets. Keeping the tree's root in the event
 row would save some of them; that is untried.
 
+## Less work for the same rows
+Every change measured all free runs of its block, which took 5% of a real leader's loop in `churn`. A flatter block was
+rejected by reasoning: one object would allocate 96 bytes per change instead of 88, and a deploy would refuse its schema as
+incompatible. Tree entries that are only upper bounds would spare purchases the tree, but a rejected search cannot repair
+them, so a fragmented stadium would be scanned by every request. The rows therefore stayed, and 2a773a6 changed the work:
+
+- A refund measures only the run that it joins, and raises the block's entry if that run is longer.
+- A purchase stops measuring at the first run that is as long as the old entry.
+- A search for several seats skips single free seats with one mask operation.
+- Adjacent seats change in one operation, and a node's parent is read only if no sibling has as long a run.
+
+The leader's time per `churn` call fell from 2,738 to 2,569 ns, in one alternating run.
+
 ## Refunds cannot overflow
 A refund into a full wallet would have to fail or lose money. Instead a wallet counts its unrefunded payments, and
 deposits are refused if the balance plus that count would overflow. This costs one varint per wallet.

@@ -362,8 +362,7 @@ public final class Transaction extends AbstractTransactionContext {
     private Access accessIfLendable(Table<?> table, long partitionHash, long firstKey, long secondKey) {
         // A bulk function waits only for the rows that are lent, so only those count toward MAX_LENDABLE_ROWS.
         boolean isTracked = table.isLendable()
-                && (!bulk
-                        || !loans.tryAccessOwnedRow(partitionHash, table.getId(), firstKey, secondKey));
+                && (!bulk || !loans.tryAccessOwnedRow(partitionHash, table.getId(), firstKey, secondKey));
         return isTracked
                 ? lendableAccesses.accessRow(partitionHash, table.getId(), firstKey, secondKey)
                 : LendableAccesses.NO_ACCESS;
