@@ -14,7 +14,7 @@ import java.util.zip.CRC32C;
  * Writes, and iterates over, a batch of calls of one priority to one shard.
  *
  * <pre>
- * header priority:1 timeoutMs:4 sequence:4 sendTimeNs:8 backlogCallCount:4 refusedCallCount:4
+ * header priority:1 timeoutMs:4 clientCount:4 sequence:4 sendTimeNs:8 backlogCallCount:4 refusedCallCount:4
  * { partitionHash:8 callId:4 functionId:4 requestId:16 length:var arguments }*
  * </pre>
  *
@@ -26,7 +26,7 @@ import java.util.zip.CRC32C;
  * <p>sequence numbers the frames of a stream, which a {@link StreamStatus} acknowledges. sendTimeNs is a lower bound
  * for the receiver's monotonic time when the frame was sent. Either is 0 if the sender has none.
  * backlogCallCount is the number of calls that still wait at the sender, and refusedCallCount the number that it has
- * refused since its last report.
+ * refused since its last report. clientCount is the number of a relay's clients, and 0 from a client.
  */
 public final class CallFrame {
     /**
@@ -53,11 +53,13 @@ public final class CallFrame {
     private static final int PROBE_TIMEOUT_MS = 1_000;
     private static final int MIN_CALL_BYTES = LENGTH_OFFSET + 1;
     private static final int TIMEOUT_OFFSET = Frames.HEADER_BYTES + 1;
-    private static final int SEQUENCE_OFFSET = TIMEOUT_OFFSET + Integer.BYTES;
+    private static final int CLIENT_COUNT_OFFSET = TIMEOUT_OFFSET + Integer.BYTES;
+    private static final int SEQUENCE_OFFSET = CLIENT_COUNT_OFFSET + Integer.BYTES;
     private static final Priority[] PRIORITIES = Priority.values();
 
     private final byte[] frame;
     private final Priority priority;
+    private final int clientCount;
     private final int sequence;
     private final long sendTimeNs;
     private final int backlogCallCount;
@@ -72,6 +74,7 @@ public final class CallFrame {
         ByteReader reader = Frames.readBody(frame);
         priority = reader.readEnum(PRIORITIES);
         timeoutMs = reader.readInt();
+        clientCount = reader.readInt();
         sequence = reader.readInt();
         sendTimeNs = reader.readLong();
         backlogCallCount = reader.readInt();
@@ -84,6 +87,7 @@ public final class CallFrame {
         writer.writeByte(priority.ordinal());
         writer.writeInt(timeoutMs);
         writer.writeInt(0);
+        writer.writeInt(0);
         writer.writeLong(0);
         writer.writeInt(0);
         writer.writeInt(0);
@@ -92,6 +96,11 @@ public final class CallFrame {
     /** Changes a frame that has not been sent. */
     public static void setTimeoutMs(byte[] frame, int timeoutMs) {
         ByteBuffer.wrap(frame).order(ByteOrder.LITTLE_ENDIAN).putInt(TIMEOUT_OFFSET, timeoutMs);
+    }
+
+    /** Changes a frame that has not been sent. */
+    public static void setClientCount(byte[] frame, int clientCount) {
+        INT.set(frame, CLIENT_COUNT_OFFSET, clientCount);
     }
 
     /** Changes a frame that has not been sent. */
@@ -222,6 +231,10 @@ public final class CallFrame {
 
     public int getRefusedCallCount() {
         return refusedCallCount;
+    }
+
+    public int getClientCount() {
+        return clientCount;
     }
 
     public int getSequence() {

@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class FairQueue<C extends StreamConnection> {
     /** A connection keeps the head of the queue for this many calls, so that small frames do not lower its share. */
     private static final int QUANTUM_CALLS = 32;
+    /** A relay's quantum grows with its clients, or those of the largest relay would have all of a small backlog. */
+    private static final long QUANTUM_CALLS_PER_CLIENT = 2;
+    /** Bounds the wait of the other connections. */
+    private static final int MAX_QUANTUM_CALLS = 256;
 
     private static final int RETRY_DELAY_MS = 50;
     private static final byte[] QUEUE_FULL = encodeRefusal("the shard's queue is full");
@@ -180,12 +184,14 @@ final class FairQueue<C extends StreamConnection> {
             backlog.removeFirstFrame();
             onFrameRemoved.accept(frame);
         }
+        int quantum = (int) Math.max(
+                QUANTUM_CALLS, Math.min(MAX_QUANTUM_CALLS, QUANTUM_CALLS_PER_CLIENT * frame.stream.clientCount));
         if (backlog.isEmpty()) {
             backlog.quantumCallCount = 0;
-        } else if (backlog.quantumCallCount < QUANTUM_CALLS) {
+        } else if (backlog.quantumCallCount < quantum) {
             turnOrder.addFirst(backlog);
         } else {
-            backlog.quantumCallCount %= QUANTUM_CALLS;
+            backlog.quantumCallCount %= quantum;
             turnOrder.add(backlog);
         }
         return callCount;

@@ -15,6 +15,8 @@ final class InboundStream<C extends StreamConnection> {
     final C connection;
     /** The arrival of the last frame, or else the creation of this stream. */
     long lastArrivalNs;
+    /** The clients for which the sender relays. */
+    int clientCount;
     /** When {@link AnswerScheduler} answers even without a commit. */
     long answerDeadlineNs;
     // One for each list of AnswerScheduler.
@@ -86,6 +88,7 @@ final class InboundStream<C extends StreamConnection> {
     /** Charges a frame of callCount calls to the sender's credit, and its time in transit to its timeout. */
     void recordArrival(CallFrame calls, int callCount, long nowNs) {
         lastArrivalNs = nowNs;
+        clientCount = calls.getClientCount();
         unackedCallCount += callCount;
         if (calls.getSequence() != 0) {
             lastSequence = calls.getSequence();

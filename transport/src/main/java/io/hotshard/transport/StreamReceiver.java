@@ -56,6 +56,10 @@ public final class StreamReceiver<C extends StreamConnection> {
         return !getQueues(priority).isEmpty();
     }
 
+    public int getStreamCount() {
+        return streamsByConnection.size();
+    }
+
     public int getQueuedCallCount() {
         return totals.queuedCallCount;
     }

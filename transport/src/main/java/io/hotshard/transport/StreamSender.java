@@ -29,7 +29,7 @@ public final class StreamSender {
     private static final StreamStatus INITIAL_STATUS =
             new StreamStatus(false, false, 0, INITIAL_CREDIT, INITIAL_CREDIT, 0, 0, 0, 0);
 
-    private record SentFrame(int sequence, int burstNumber, Priority priority, int callCount) {}
+    private record SentFrame(int sequence, int burstNumber, long timeNs, Priority priority, int callCount) {}
 
     private final ArrayDeque<SentFrame> unackedFrames = new ArrayDeque<>(2);
     private final int[] unackedCallCountsByPriority = new int[Priority.values().length];
@@ -45,6 +45,10 @@ public final class StreamSender {
     private int burstNumber;
     private long burstTimeNs;
 
+    public int countUnackedFrames() {
+        return unackedFrames.size();
+    }
+
     public boolean isReceiverBusy() {
         return status.busy();
     }
@@ -52,7 +56,7 @@ public final class StreamSender {
     /**
      * Returns the earliest time of the next burst. A receiver that is not busy may be distant, so bursts to it overlap,
      * at intervals that grow with their number. The first interval is a little longer than the receiver's, so that its
-     * answer usually comes first.
+     * answer usually comes first. Until the first answer they double, since a crowd may have started at the same time.
      */
     public long getSendTimeNs() {
         SentFrame oldest = unackedFrames.peek();
@@ -60,7 +64,9 @@ public final class StreamSender {
             return Long.MIN_VALUE;
         }
         long intervalNs = status.intervalUs() * 1000L;
-        long delayNs = intervalNs * (burstNumber - oldest.burstNumber() + 1) + intervalNs / 4;
+        long delayNs = hasStatus()
+                ? intervalNs * (burstNumber - oldest.burstNumber() + 1) + intervalNs / 4
+                : burstTimeNs - oldest.timeNs();
         return burstTimeNs + (status.busy() ? ANSWER_TIMEOUT_NS : Math.min(delayNs, ANSWER_TIMEOUT_NS));
     }
 
@@ -97,7 +103,7 @@ public final class StreamSender {
     /** Makes a CALLS frame with callCount calls the next one of this stream. See {@link CallFrame}. */
     public void stampFrame(byte[] frame, Priority priority, int callCount, int backlogCallCount, int refusedCallCount) {
         lastSequence += lastSequence == -1 ? 2 : 1;
-        unackedFrames.add(new SentFrame(lastSequence, burstNumber, priority, callCount));
+        unackedFrames.add(new SentFrame(lastSequence, burstNumber, burstTimeNs, priority, callCount));
         unackedCallCountsByPriority[priority.ordinal()] += callCount;
         CallFrame.setStreamFields(
                 frame, lastSequence, hasStatus() ? burstTimeNs + clockOffsetNs : 0, backlogCallCount, refusedCallCount);

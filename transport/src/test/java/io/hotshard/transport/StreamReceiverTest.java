@@ -121,6 +121,35 @@ final class StreamReceiverTest {
     }
 
     @Test
+    void dividesTurnsAmongRelaysByTheirClients() {
+        int[] clientCounts = {0, 50, 75, Integer.MAX_VALUE};
+        List<Connection> senders = createConnections(clientCounts.length);
+        for (int index = 0; index < clientCounts.length; index++) {
+            byte[] frame = createFrame(Priority.NORMAL, 26_000, 0);
+            CallFrame.setClientCount(frame, clientCounts[index]);
+            queue.offerFrame(senders.get(index), frame, nowNs);
+        }
+        runFor(32 + 100 + 150 + 256, ms -> {});
+        assertEquals(
+                List.of(32L, 100L, 150L, 256L),
+                senders.stream()
+                        .map(sender -> Math.round(sender.servedCount / (double) CALLS_PER_MS))
+                        .toList());
+    }
+
+    @Test
+    void backsOffUntilFirstAnswer() {
+        int frameCount = 0;
+        for (; nowNs < 200 * MS; nowNs += MS) {
+            if (nowNs + SENDER_CLOCK_OFFSET_NS >= connection.stream.getSendTimeNs()) {
+                queue.offerFrame(connection, createSequencedFrame(connection, 1), nowNs);
+                frameCount++;
+            }
+        }
+        assertEquals(9, frameCount);
+    }
+
+    @Test
     void servesFailoverBurstBeforeLaterHighPriorityCalls() {
         queue.startTerm(nowNs);
         offerBurst(List.of(connection));

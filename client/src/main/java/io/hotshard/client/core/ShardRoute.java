@@ -185,7 +185,9 @@ final class ShardRoute {
         if (sendableCount == 0) {
             return countQueuedCalls() == 0 ? Long.MAX_VALUE : stream.getProbeTimeNs();
         }
-        if (!stream.isReceiverBusy() && (inFlightCount == 0 || sendableCount >= maxCallsPerFrame)) {
+        // Frames of one call are always full. Their bursts double in size until the receiver answers.
+        int fullBurstCount = Math.max(maxCallsPerFrame, stream.countUnackedFrames());
+        if (!stream.isReceiverBusy() && (inFlightCount == 0 || sendableCount >= fullBurstCount)) {
             return Long.MIN_VALUE;
         }
         return Math.max(stream.getSendTimeNs(), lastBurstTimeNs + batchIntervalNs);

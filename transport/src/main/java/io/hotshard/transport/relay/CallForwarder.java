@@ -96,6 +96,7 @@ final class CallForwarder implements CallHandler<StreamConnection> {
         }
         byte[] bytes = frame.toByteArray();
         CallFrame.setTimeoutMs(bytes, (int) Math.max(1, (frameDeadlineNs - nowNs) / 1_000_000));
+        CallFrame.setClientCount(bytes, receiver.getStreamCount());
         int refusedCallCount = (int) (receiver.getRefusedCallCount() - reportedRefusalCount);
         reportedRefusalCount = receiver.getRefusedCallCount();
         sender.stampFrame(bytes, priority, callCount, receiver.getBacklogCallCount(), refusedCallCount);
