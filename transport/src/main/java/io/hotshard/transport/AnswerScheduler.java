@@ -13,7 +13,7 @@ final class AnswerScheduler {
     /** Packets take their CPU time from the executor, so a backlog lowers their rate, by up to this factor. */
     private static final int MAX_SLOWDOWN = 4;
     /** The smallest machine sends this often without stalls. */
-    private static final long MAX_SPACING_NS = 200_000;
+    private static final long MAX_SPACING_NS = 150_000;
     /** The unused answers of this period remain available, so that only a sustained rate is limited. */
     private static final long MAX_SAVED_NS = 100_000_000;
     /** So many replies fill their packets, and gain nothing by waiting. */

@@ -32,8 +32,8 @@ final class ShardRelay {
     /** A session ends this long after the leader's last frame, and a call is abandoned after once to twice as long. */
     private static final long SESSION_TIMEOUT_NS = 10_000_000_000L;
 
-    /** Limits a relay to 5,000 round trips a second with its clients, which a two-core machine serves without stalls. */
-    private static final long INTERVAL_PER_CLIENT_NS = 200_000;
+    /** Limits a relay to 6,700 round trips a second with its clients, which a two-core machine serves without stalls. */
+    private static final long INTERVAL_PER_CLIENT_NS = 150_000;
 
     /** A short interval at the leader shows that packets are cheap. Each then has room for this many clients. */
     private static final int CLIENTS_PER_LEADER_INTERVAL = 16;
