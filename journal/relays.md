@@ -76,7 +76,8 @@ relays, and 17,386 and 18,039 with both. Eight direct clients paid 16,633 and 16
 | A relay | 15 ms | 261 ms |
 
 ## What remains
-- Failovers through relays have not been timed on real machines.
+Later runs, with timed failovers, are in [small-cluster.md](small-cluster.md).
+
 - No large cluster has run on real machines. With 17 relays, calls and link frames are separate streams, which could
   reach twice the leader's budget. Next, send a relay's link frames with its bursts of calls, and then add a second level.
 - A relay that no client uses yet connects to the leader and to its owners on its first frame. For an isolated

@@ -18,7 +18,7 @@ calls, so the budget is about 8,000 packets/s.
 | When to acknowledge | With the next commit, or after 10 ms. A lone call waits for its reply. | Acknowledging lone calls at a commit doubles an unbatched crowd's packets. |
 | How much credit | Per stream and priority: 25 ms times the rate at which it was served while it had calls waiting | Equal shares of one pool starve one heavy sender among thousands of light ones. |
 | Its encoding | Relative to the acknowledged frame, and repeated in every answer, so a lost frame leaks none | Increments |
-| Where to shed | In the client, once a backlog is both old and at a new peak | A limit on age alone refuses a failover's retries and a loader's burst. |
+| Where to shed | In the client, once the [leader reports overload](#the-leader-detects-overload) | A limit on age alone refuses a failover's retries and a loader's burst. |
 | Time in transit | The sender estimates the receiver's monotonic time from its least delayed answer | The last timestamp alone makes a client's own pause look like transit. |
 | A repeated attempt | Keeps its call ID, so either reply completes the call | A table of abandoned IDs |
 
@@ -64,16 +64,51 @@ At 10x the generators fell behind, by 25 ms at the 99th percentile. Alternating 
   the served ones took nearly all of it. A growing backlog whose calls near their timeouts now starts it too. That fix was
   tested only in simulation.
 
+## The leader detects overload
+
+At first each client decided alone: a backlog at a new peak whose calls had waited 1 s, or that had lasted 3 s. Frames
+already reported the backlog, and now also the refusals, so the leader compares their sum with its own recent peak rate.
+One limit, 0.6 s of work, gives a steep overload little time and a slight one 3 s. In `BackpressureTest`:
+
+| Client's latency limit, ms | b3c411d, in the leader's queue | Each client decides | The leader decides |
+|---|---|---|---|
+| Before shedding starts | 600 | 1,100 | 600 |
+| Time until it is 200 ms, at 10x; 2x; 1.2x | 1,000 each, or 3,400 with a new leader's grace | 1,500; 2,500; 3,400 | 1,000; 1,000; 3,400 |
+| Many partitions overload the shard | 100 | 130 | 100 |
+| A quiet partition beside a hot one | 5 | 30 | 5 |
+| With timeouts of 500 ms | Half the timeout | Not checked | 250 |
+
+- **The newest calls go first while a client sheds** (adaptive LIFO). In order, every served call had waited almost 100 ms.
+- **Quiet partitions have reserve credit**, of one more window. A third credit class was only reasoned about: the sender
+  and the receiver would have to agree on which partitions are hot. A relay has no reserve toward the leader.
+- **A client's one-time burst is not shed** because of other clients' overload.
+
+`scripts/simulate crowd`, seed 1, with 250 ms timeouts and half the leader's CPU. Each row includes those above.
+
+| Change | Paid/s at 10x | Of that leader's peak | Paid p99 of 320 ordinary clients at 10x |
+|---|---|---|---|
+| Before | 6,393 | 74% | 1,357 ms |
+| The leader decides; newest first | 6,288 | 74% | 879 |
+| A window's floor is 1 call, not 2 | 7,685 | 89% | 854 |
+| A queue's timeout leaves half the mean reply time; answers in bursts | 8,329 | 95% | 705 |
+
+So the floor was the main cause, as suspected: N streams queue N times the floor beyond the target delay. The check of
+`HIGH` calls with 2,000 clients then failed by up to 17 ms, because such a call waits for two rounds of a relay's
+answers. A larger floor for `HIGH` credit did not help. A round of 60 ms in place of 100 did, and seeds 1 to 3 pass all checks.
+
+Real machines showed three more defects ([small-cluster.md](small-cluster.md)):
+
+- **Five rising samples in a row** rarely occur on a slightly saturated machine, and the p99 reached 3 s. Growth now ends
+  only after 300 ms without a new peak.
+- **Requiring each client's own backlog to peak too** let some clients shed for all, while the others stayed 2 s behind.
+- **Frames of one call are always full**, so unbatched clients sent at once until their first answer. With 2,000 of them at
+  240,000 attempts/s, the first second had 2,000 decisions. With exponential backoff until that answer, it had 60,000.
+
 ## What remains
 
-- An overload is shed 1 to 3.4 s after it begins, since it cannot be told from a burst sooner. Each client decides alone,
-  from few calls. The leader sees the sum of all backlogs, and could decide for them.
-- A window is at least 2 calls, so thousands of streams can queue more than 25 ms. With half the leader's CPU, clients with
-  250 ms timeouts keep 74% of the peak goodput, which fails one check of `scripts/simulate crowd`. The floor is the
-  suspected cause. Credit that
-  streams get in turns would remove that floor.
-- A client's partitions share its credit, so a call to a quiet partition can wait one round for it: 26 ms in
-  `BackpressureTest`, against 5 ms in the leader's queue. Separate credit for hot partitions would remove that.
+- A window is at least one call, so thousands of streams can queue more than 25 ms.
+- Windows are wide when an overload begins, and the calls that they admit are not shed. A relay's queue has no LIFO.
 - A leader's `TIMEOUT` is retried with a fresh wait, and thousands of clients have thousands of retry budgets.
-- No metric counts the calls that clients refuse. A frame could report that count, as it reports the backlog.
-- Latency on one quiet machine was not compared with the old design.
+- Under lasting overload the paid p99 on real machines is 350 to 650 ms, against 100 ms for `HIGH` calls. Where those
+  calls wait was not measured.
+- A crowd of 2,000 clients that starts at three times the sale's rate still loses half of its first second.
