@@ -25,9 +25,6 @@ final class LeadershipPolicy {
      */
     private static final long REORDER_TIMEOUT_NS = 90_000_000_000L;
 
-    /** A leader is saturated if its backlog exceeds this at two consecutive checks. */
-    private static final int SATURATION_BACKLOG_CALLS = 5_000;
-
     private final ShardEngine engine;
     private final Replica replica;
     private final ResourceMonitor resources;
@@ -36,7 +33,6 @@ final class LeadershipPolicy {
     private long reorderDeadlineNs = Long.MIN_VALUE;
     private BooleanSupplier warmingUp = () -> false;
     private boolean draining;
-    private int saturatedCheckCount;
     private long nextCheckNs;
     private long lastBatchCount;
     private long lastLoggedBytes;
@@ -101,11 +97,6 @@ final class LeadershipPolicy {
             replica.transferLeadership(preferredNodeId);
         } else if (!isPreferred && quiet) {
             replica.transferLeadership(preferredNodeId, competingLoad);
-        }
-        saturatedCheckCount = engine.getBacklogCallCount() > SATURATION_BACKLOG_CALLS ? saturatedCheckCount + 1 : 0;
-        // Another replica's machine may be faster. Only the preferred leader tries one, so leadership moves once.
-        if (isPreferred && saturatedCheckCount >= 2) {
-            replica.transferLeadership(Frames.NO_NODE, competingLoad);
         }
         if (competingLoad > load.getCallsPerSecond()) {
             replica.transferLeadership(Frames.NO_NODE, competingLoad / 2);

@@ -221,11 +221,6 @@ public final class ShardEngine implements StateMachine {
         return context.store().getResults().isBacklogged();
     }
 
-    /** Returns the calls that wait in the leader's queue and at its senders. */
-    public int getBacklogCallCount() {
-        return queue.getBacklogCallCount();
-    }
-
     @Override
     public void startLeading(long term) {
         queue.startTerm(context.clock().getMonotonicNs());
