@@ -6,7 +6,6 @@ import io.hotshard.api.FunctionMonitor;
 import io.hotshard.api.Result;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
-import io.hotshard.api.codec.RecordSchema;
 import io.hotshard.server.application.RecordGenerator;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -70,26 +69,15 @@ final class CallGenerator {
             addSingleCall(corpus.drawBindings(corpus.drawElement(functions)), calls);
         }
         TransactionFunction<?, ?> function = corpus.drawElement(functions);
+        Map<String, ValueSource> sourcesByName = new HashMap<>();
         Mutation mutation = new Mutation(
                 corpus.drawBindings(function),
-                drawBurstSources(function),
+                name -> sourcesByName.computeIfAbsent(name, _ -> drawSource()),
                 function.isReadOnly() || isOverrepresented(function) ? 0 : MAX_REPETITIONS_PER_BURST);
         for (int index = 0; index < INITIAL_CALLS_PER_BURST && !mutation.bindings.isEmpty(); index++) {
             addCall(function, mutation, calls);
         }
         return calls;
-    }
-
-    /** Half of the bursts resemble a crowd: one component, such as the customer, ranges over known values. */
-    private Function<String, ValueSource> drawBurstSources(TransactionFunction<?, ?> function) {
-        List<RecordSchema.Component> components =
-                RecordSchema.getSchema(function.getArgumentType()).components();
-        if (!components.isEmpty() && random.nextBoolean()) {
-            String variedName = corpus.drawElement(components).getName();
-            return name -> name.equals(variedName) ? ValueSource.CORPUS : ValueSource.SAME_BINDING;
-        }
-        Map<String, ValueSource> sourcesByName = new HashMap<>();
-        return name -> sourcesByName.computeIfAbsent(name, _ -> drawSource());
     }
 
     /** Returns whether function has succeeded more often than the average function. */
