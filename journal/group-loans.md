@@ -66,7 +66,5 @@ where many attempts are rejected, that would be a loss.
   is prefetching and 15% writing. Keeping the partition's address in the loan would save half of the first.
 - **Claims at execution** (8% of `remote`). A call whose rows were all granted could read and write its group directly, and
   need a `BorrowedRow` and its two `RowClaim`s only if it parks again.
-- **Sequenced links.** One sweep every 250 ms still repeats late acquires and returns, now per group instead of per call. To
-  replace it, number the frames in `LinkHeader` under both terms, keep the unacknowledged ones in `ShardLink`, and call
-  `RemoteOwner.resendMessages` only after a term change. `Contention` would then be reliable too.
+- **Sequenced links** have since [replaced the sweep](sequenced-links.md) that repeated late acquires and returns.
 - **Early grants** were built later: see [early-grants.md](early-grants.md).
