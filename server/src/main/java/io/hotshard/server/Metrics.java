@@ -11,6 +11,7 @@ import io.hotshard.engine.statistics.ReplyCounter;
 import io.hotshard.replication.ReplicaStatus.FollowerStatus;
 import io.hotshard.server.admin.NodeStatus;
 import io.hotshard.server.http.ApiResponse;
+import io.hotshard.server.node.DroppedFrames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.ClassicHistogramBuckets;
@@ -48,7 +49,8 @@ final class Metrics {
     private final Catalog catalog;
     private final MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
 
-    private Metrics(NodeStatus status, Catalog catalog, @Nullable Instant certificateExpiry) {
+    private Metrics(
+            NodeStatus status, Catalog catalog, DroppedFrames droppedFrames, @Nullable Instant certificateExpiry) {
         this.catalog = catalog;
         shards = status.shards();
         addNodeGauge("client_connections", "Authenticated client connections", status.clientConnectionCount());
@@ -69,6 +71,7 @@ final class Metrics {
                 "Functions that the node refuses to run",
                 status.quarantines().size());
         addHttpErrorCounter(status.httpErrorCounts());
+        addDroppedFrameCounter(droppedFrames);
         addReplicaMetrics();
         addEngineMetrics();
         addReplyCounter();
@@ -76,15 +79,27 @@ final class Metrics {
     }
 
     /** certificateExpiry is null without TLS. */
-    static ApiResponse createResponse(NodeStatus status, Catalog catalog, @Nullable Instant certificateExpiry) {
+    static ApiResponse createResponse(
+            NodeStatus status, Catalog catalog, DroppedFrames droppedFrames, @Nullable Instant certificateExpiry) {
         PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         try {
-            writer.write(text, new Metrics(status, catalog, certificateExpiry).snapshots.build());
+            writer.write(text, new Metrics(status, catalog, droppedFrames, certificateExpiry).snapshots.build());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         return new ApiResponse(HttpResponseStatus.OK, writer.getContentType(), text.toByteArray());
+    }
+
+    private void addDroppedFrameCounter(DroppedFrames droppedFrames) {
+        CounterSnapshot.Builder counter = CounterSnapshot.builder()
+                .name(PREFIX + "dropped_frames")
+                .help("Frames between nodes that this node refused or discarded");
+        for (DroppedFrames.Reason reason : DroppedFrames.Reason.values()) {
+            counter.dataPoint(
+                    createCounterPoint(Labels.of("reason", reason.name()), droppedFrames.getFrameCount(reason)));
+        }
+        snapshots.metricSnapshot(counter.build());
     }
 
     private void addReplicaMetrics() {

@@ -43,8 +43,8 @@ final class OperatorRoutes {
                 "/metrics",
                 Access.PUBLIC,
                 _ -> node.collectStatus()
-                        .thenApplyAsync(
-                                status -> Metrics.createResponse(status, node.getCatalog(), certificateExpiry)));
+                        .thenApplyAsync(status -> Metrics.createResponse(
+                                status, node.getCatalog(), node.getDroppedFrames(), certificateExpiry)));
         router.addRoute(
                 HttpMethod.GET,
                 AdminPaths.STATUS,

@@ -1,8 +1,10 @@
 package io.hotshard.server;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;
+import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.config.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,11 +29,13 @@ final class InjectedFaultTest {
 
     @Test
     void servesWithoutPartitionedNodeAndTakesItBack() throws IOException {
+        double initialDroppedFrameCount = readDroppedFrameCount();
         cluster.admin.partitionNode(0, LONGEST_FAULT);
         cluster.fundWallets();
         cluster.waitForStatus(
                 status -> !status.healthy() && status.shards().stream().allMatch(InjectedFaultTest::isLedByOtherNode));
 
+        assertTrue(readDroppedFrameCount() > initialDroppedFrameCount);
         cluster.admin.partitionNode(0, Duration.ZERO);
         cluster.admin.waitUntilHealthy(TestCluster.TIMEOUT);
         assertEquals(TestCluster.getFundedBalances(), cluster.readBalances());
@@ -47,6 +51,17 @@ final class InjectedFaultTest {
         cluster.admin.slowDisk(0, Duration.ZERO, Duration.ZERO);
         cluster.admin.waitUntilHealthy(TestCluster.TIMEOUT);
         assertEquals(TestCluster.getFundedBalances(), cluster.readBalances());
+    }
+
+    private double readDroppedFrameCount() throws IOException {
+        String series = "hotshard_dropped_frames_total{reason=\"NO_CONNECTION\"}";
+        return new NodeHttpClient(cluster.file, "", TestCluster.TIMEOUT)
+                .sendGet(cluster.file.getNode(0), "/metrics")
+                .getText()
+                .lines()
+                .filter(line -> line.startsWith(series))
+                .mapToDouble(line -> Double.parseDouble(line.substring(series.length())))
+                .sum();
     }
 
     private static boolean isLedByOtherNode(ShardSummary shard) {
