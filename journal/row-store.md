@@ -1,5 +1,7 @@
 # The row store
 
+This entry covers the first two designs. [radix-trie.md](radix-trie.md) replaced their leaves and both of their indexes.
+
 ## Problem
 A paid order makes about 14 row operations, and the target of 2 million orders/s leaves 20 to 30 ns for each. One
 transaction mixes a huge partition (the event), a cold small one (the fan) and a queue-like system table. Scans need key
