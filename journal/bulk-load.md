@@ -40,6 +40,21 @@ The first guess was that this was enough. But a checkpoint copied only 20 MB/s o
 16 KiB runs every 400 us, and in those 50 s a hot shard would log over 1 GB. With low space, steps now run every 100 us.
 That change has not been measured.
 
+## Wallets for 800 shards
+One client loaded only 21,000 to 40,000 wallets a second into 786 shards. Consecutive IDs hash to different shards, and an
+idle shard's call leaves at once, so each took a packet. The loader now sorts the hashes, and submits runs of 256.
+
+`hotshard bench onsale --step load` (2 million wallets and 6,001 events) on 36 local nodes with 800 unreplicated shards,
+without TLS or a warm-up. The two orders alternated on one cluster, so the first sorted run also warmed the nodes.
+
+| Order | Duration |
+|---|---|
+| By ID | 8.5; 7.1; 5.8 s |
+| In runs of adjacent hashes | 7.0; 2.4; 1.8 s |
+
+Loopback packets are cheap, and 22 shards shared each connection, so the old order was fast enough here too. The load has
+not been repeated on 800 machines. The client is unchanged: an application's own loader gains only by sorting likewise.
+
 ## Limits
 - A leader keeps up to 1 GiB of log for a lagging follower. A transfer of 1 GB from a busy shard needs about that much,
   so the limit stays. Together with 2 GB of results and a checkpoint in progress it can fill 8 GiB, and writes are then

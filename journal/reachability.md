@@ -39,6 +39,9 @@ disables the mechanism.
 | The same, with the check of the majority: reads delayed, of 300, without and with backoff | 296 | At most 6 |
 | 100 nodes, a sale starts and its leader crashes: most connections opened by a node in 1.15 s | Over 30, of 66 possible | 20 |
 
+On 40 local processes, `churn` at 2,000 attempts/s lost its hot leader, paid no order for 55 ms, and passed its audit.
+The closing of idle connections has no test.
+
 ## What failed
 - **A client that took a follower's hint as proof of a live leader** broke nine of the client's tests. A hint can be stale,
   and the client then resent its calls to a slow leader. Hence the offer.
@@ -46,7 +49,7 @@ disables the mechanism.
   passed by the timing of its frames. Now a sender tries all its neighbors in turn, and every node on a path remembers it for the answer.
 
 ## What remains
-- Nothing here has run on more than 36 real nodes. Until busy pairs have connected, which takes at least 25 s on 1,000
+- Nothing here has run on separate machines. Until busy pairs have connected, which takes at least 25 s on 1,000
   nodes, their loans take twice the packets.
 - A starting node opens its up to 62 neighbors' connections at once, and each neighbor probes its address.
 - Replication and relayed calls take no detour. A relay's first call to a leader that is not its neighbor waits for a handshake.
