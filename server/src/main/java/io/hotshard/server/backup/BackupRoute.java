@@ -31,11 +31,12 @@ public record BackupRoute(Node node) {
         if (!request.pathSuffix().matches("[0-9]{1,6}")) {
             throw new InvalidArgumentException("the path must end in the ID of a data shard");
         }
-        BackupMessage message = decodeBody(request.body());
+        int shardId = Integer.parseInt(request.pathSuffix());
         CompletableFuture<BackupMessage> reply = new CompletableFuture<>();
-        return node.submitCommand(
-                        Integer.parseInt(request.pathSuffix()),
-                        replica -> replica.receiveBackupRequest(message, reply::complete))
+        // Decoding and encoding take too long for an event loop, above all the first time, which generates the codecs.
+        return CompletableFuture.supplyAsync(() -> decodeBody(request.body()))
+                .thenCompose(message ->
+                        node.submitCommand(shardId, replica -> replica.receiveBackupRequest(message, reply::complete)))
                 .thenCompose(_ -> reply)
                 .completeOnTimeout(
                         new Refusal("the replica did not reply"), REPLY_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
