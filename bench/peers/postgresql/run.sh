@@ -29,7 +29,7 @@ start_primary() {
 }
 
 start_standby() {
-  wait_until "the primary accepts connections" "$bin_directory/pg_isready" -q -h "$PRIMARY_HOST" -p "$BASE_PORT"
+  wait_until "the primary accepts connections" "$bin_directory/pg_isready" -q -U bench -d postgres -h "$PRIMARY_HOST" -p "$BASE_PORT"
   run_program pg_basebackup -h "$PRIMARY_HOST" -p "$BASE_PORT" -U bench -D "node$1" -R -c fast -C -S "node$1"
   start_node "$1" 127.0.0.1
 }

@@ -224,6 +224,17 @@ final class BackpressureTest {
     }
 
     @Test
+    void refusesNothingAfterStallOfSeveralSeconds() {
+        createClients(1);
+        timeoutMs = 30_000;
+        callsPerMs = 0;
+        runFor(7_000, ms -> hot.submitCalls(0, 5));
+        callsPerMs = CALLS_PER_MS;
+        runFor(1_000, ms -> {});
+        assertEquals(hot.submittedCount, hot.resultCount);
+    }
+
+    @Test
     void servesSlowlyGrowingBacklogForThreeSeconds() {
         createClients(1);
         IntConsumer overload = ms -> hot.submitCalls(0, CALLS_PER_MS * 6 / 5);
