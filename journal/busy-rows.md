@@ -54,6 +54,14 @@ four times in a row, for 10 s, and every audit passed. The machine was short of 
 | b3c411d, p50/p99 in ms | 5,702/17,564 | 553/3,850 | 1,360/11,141 | 2,671/10,420 |
 | 3942a81 | 67/930 | 16/102 | 21/106 | 23/91 |
 
+On 8 nodes of a 32-core machine, at 9f4b586, with 20,000 background calls/s, 200,000 fans and alternating runs of 6 s, every
+audit passed too:
+
+| Wallets | Transfers' p99 in ms | Other fans' p99 |
+|---|---|---|
+| 4 | 7.1; 7.6; 7.1 | 3.9; 4.1; 4.0 |
+| 32 | 4.9; 5.0 | 4.4; 4.1 |
+
 ## A wrong turn
 The first results were only ten times better than the key order, and tuning changed nothing. Raising the hold timeout to 1 s
 raised the latencies to multiples of 1 s: the owner named the wrong row in its message, and the timeout had been ending real
@@ -62,4 +70,5 @@ deadlocks. `DeadlockScenarioTest` therefore ends before that timeout.
 ## What remains
 - Beyond a cycle of 50 ms the hold timeout fires although every shard is up. At 4x slower, 200 ms instead would gain 10 to 25%,
   and would hold rows longer when a shard is down.
-- A visit could cost one commit, with early grants, or if a borrower passed the row directly to the next.
+- A visit could cost one commit if a borrower passed the row directly to the next. Early grants do not help, since a row
+  that was just returned waits for that commit.

@@ -38,7 +38,8 @@ borrower has long returned: the ordinary recall ends it, with the outbox's value
 
 On 8 real two-core servers at b4dad1e, with 70,000 attempts/s and early grants switched every 3 s, **the p99 did not gain**.
 The median of the seconds' paid p99 was 162 ms with them and 131 without on one leader, and 135 and 120 on another. Both
-leaders were near saturation, at 1.3 to 1.4 cores.
+leaders were near saturation, at 1.3 to 1.4 cores. With the cheaper executor of 2be5a87 and the full rate, it was 65 ms with
+them and 77 without (one leader, 24 s each).
 
 With a wallet shard's leader killed under `churn` on one machine, no paid order took more than 70 ms; with it paused, 289 ms
 (one run each).
