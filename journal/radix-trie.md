@@ -47,6 +47,17 @@ The directory's gain is below the noise. It stays because profiles show its walk
 from 160 to 97 for the owners. `UnsafeApi` had been rejected for needing a JVM flag. Nodes now pass the flag, and any other
 JVM falls back to segments.
 
+## All changes together
+1825e50, and then 1825e50 with only the classes of this entry. One alternating run, with the five mixes running at once.
+
+| Mix | Leader | Follower | Owners |
+|---|---|---|---|
+| `churn` | 3,183; 2,598 | 783; 384 | 1,103; 986 |
+| `remote` | 2,641; 2,212 | 711; 311 | 1,181; 1,104 |
+| `sales` | 1,779; 1,566 | 686; 513 | |
+| `shop-churn` | 2,419; 2,064 | 557; 326 | 661; 604 |
+| `shop-sales` | 1,290; 1,209 | 487; 397 | |
+
 ## Tried and dropped
 One more such run of `sales`. Each variant changes only the first build. None was committed.
 
@@ -101,6 +112,10 @@ One shard with 30.7 million rows of the history mix, in ms of one thread's CPU t
 With `bench/tasks/restart.sh` and no checkpoint, a single node with three shards on two cores replayed the 3,628 MB log of
 a 4 GB history in 12.1, 11.7 and 11.3 s from the start of its process: 301 to 322 MB/s of log. That log is a bulk load. A log
 of sales was not timed; the followers' figures above imply about 230 MB/s for each core.
+
+In a cluster of three such nodes at 27f26a5, without warm-up and with cached files, a restart from checkpoints took 5.8, 4.8
+and 4.7 s: 695 to 851 MB/s of encoded rows. A catch-up took 7.8, 7.9 and 7.3 s: 508 to 549 MB/s. Row memory was 0.99 times
+the encoded rows after the load and 0.94 after a restart, and the process had 4.6 to 4.7 GB resident.
 
 ## Wrong guesses, and what remains
 I expected the new leaves to halve the follower's `sales`. They gained nothing until the caches removed the repeated descents.
