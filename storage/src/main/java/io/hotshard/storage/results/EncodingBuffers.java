@@ -13,6 +13,8 @@ import java.util.concurrent.ArrayBlockingQueue;
  */
 final class EncodingBuffers {
     private static final int INITIAL_BLOCK_BYTES = 4096;
+    /** A few blocks of every file grow by chance. Replacing those each time would fill the old generation. */
+    private static final int MAX_RETAINED_BLOCK_BYTES = 2 * INITIAL_BLOCK_BYTES;
     /** One for each replica of a typical node. */
     private static final Queue<EncodingBuffers> POOL = new ArrayBlockingQueue<>(3);
 
@@ -39,7 +41,7 @@ final class EncodingBuffers {
 
     /** Requires that all buffers are empty. Blocks that large results have enlarged are not kept. */
     void releaseBuffers() {
-        blocks.removeIf(block -> block.getArray().length > INITIAL_BLOCK_BYTES);
+        blocks.removeIf(block -> block.getArray().length > MAX_RETAINED_BLOCK_BYTES);
         POOL.offer(this);
     }
 }
