@@ -67,7 +67,8 @@ It now waits a quarter of the interval, which adds no packet.
 |---|---|---|---|
 | Paid p50; p90 | 10.0; 15.2 | 8.9; 14.2 | 11.0; 15.2 |
 
-In separate runs, the median wait in a relay was 1.8 ms without it, and 0.4 to 0.5 with a third.
+In separate runs, the median wait in a relay was 1.8 ms without it, and 0.4 to 0.5 with a third. On eight two-core servers, the three
+variants had p99 values of 72, 68 and 70 ms, which is within the noise.
 
 A relay also answered a client only every 0.2 ms times their number, which suits a small machine. With two relays and 64 clients
 that was 6.4 ms, and `sales` took 6.0 ms of which the leader had 1.9. The spacing is now at most a sixteenth of the leader's
@@ -80,7 +81,8 @@ interval. With five relays this gained at most 0.3 ms. With two it was compared 
 | Paid p50; p90 | 2.8; 4.5 | 3.8; 5.0 | 5.0; 6.6 |
 
 A short interval is faster only while the loop has time for its packets. So the minimum is now 0.5 ms **plus the time that a
-batch takes to execute**, which is 0.5 / (1 - u) at an executor's share u. On B the commit latency decides, and nothing changed.
+batch takes to execute**, which is 0.5 / (1 - u) at an executor's share u. On A that took 3.8 / 8.1 to 3.5 / 7.6, and with the relay's
+wait to 3.0 / 7.6 (14 s each). On B the commit latency decides, and nothing changed.
 There, an interval of 1 or 0 commit latencies in place of 1.5 lowered the median by at most 0.6 ms, and had the higher p99 in
 all three comparisons. Four link frames per interval, in place of two, raised the median to 11 ms.
 
@@ -88,7 +90,12 @@ all three comparisons. Four link frames per interval, in place of two, raised th
 
 A young collection takes 2.5 to 4.5 ms, once or twice a second on the hot node and half as often on the others. Copying was
 half of it. Of 1.7 MB of survivors, 0.8 were older than three collections and no longer died, so they are now promoted. A
-spill allocated a generation's size in blocks, which are now reused. Neither change was timed by itself.
+spill allocated a generation's size in blocks, which are now reused. The median pause of the other nodes went from 4.5 to 2.8 ms
+on A, in single runs between which the executor changed too; the hot node's stayed at 2.5.
+
+The pool at first replaced every block that had grown. The replacements were promoted, and the old generation grew by 0.2 MB/s
+(0.3 on the hot node). Keeping them lowered that to 0.08 (0.2). At that rate the hot node needs a full collection after about 17
+minutes; no run was long enough to time one.
 
 ## Not chosen: peers' sockets on the clients' loop
 
@@ -96,3 +103,10 @@ A hot leader's clients use relays, so its first loop is idle. Moving the peers' 
 on B, and from 95 to 85% in cross-shard `sales` at 400,000/s, whose median fell from 12 to 10 ms. `churn` had 6.6 / 13 either way,
 in single runs of which only the unmoved one prewrote its log. But the other nodes' first loop rose from 35 to 66%, and a flood of clients could
 then delay heartbeats. Moving the sockets only while a node's clients are redirected is the next thing to try.
+
+## What remains
+
+- On B the hot loop is still 89% busy. Its ordinary seconds have a p99 of 11 to 13 ms, but any slowing of the host leaves a backlog.
+- Two long runs on B met heavy steal, of 818 and 292 CPU seconds. Their median seconds had a p99 of 40 ms (240 s) and 22 ms (150 s), so they
+  say little about the system's own stalls.
+- A client loads about 40 classes at its first redirect, which takes 5 ms of a sale's first moments.
