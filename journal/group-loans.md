@@ -55,7 +55,9 @@ Three alternating runs of `remote`, which also include the new row store and cal
 
 So loans still cost the leader about 0.65 us and the owners 1.7, where the prototype needs 0.25 and 0.5.
 
-## Not built: acquiring before the first execution
+## Not built at first: acquiring before the first execution
+[call-path.md](call-path.md) has the design that was built later.
+
 A purchase's order row has the transaction ID in its key, so `alsoAccesses` does not name the rows. The engine could learn
 them: each key component is a constant or that ID. In the profiles, the discarded executions of purchases took about 5% of
 `remote` and 3% of `churn`. A wrong guess costs a whole loan, and makes a rejection wait for a wallet's shard. In `churn`,
@@ -64,7 +66,5 @@ where many attempts are rejected, that would be a loss.
 ## What remains
 - **The owner finds each row in the store twice**, at the grant and at the return, and both times it is cold: 27% of its time
   is prefetching and 15% writing. Keeping the partition's address in the loan would save half of the first.
-- **Claims at execution** (8% of `remote`). A call whose rows were all granted could read and write its group directly, and
-  need a `BorrowedRow` and its two `RowClaim`s only if it parks again.
 - **Sequenced links** have since [replaced the sweep](sequenced-links.md) that repeated late acquires and returns.
 - **Early grants** were built later: see [early-grants.md](early-grants.md).

@@ -58,6 +58,12 @@ same thread between batches, which empties its caches.
 
 No fresh ID needed the disk, and memory never exceeded the budget. The cause of the 19.7 ms maximum was not isolated.
 
+## Later changes
+A group's 8 tags and 3-byte offsets now share 32 bytes, and are accessed unchecked; [call-path.md](call-path.md) has the
+figures. Only the open generation used to be prefetched. On a node with a backlog of 400 ms at 1.6 million calls/s, lookups in
+sealed generations took 8% of the executor, so every generation that covers an ID's timestamp is now prefetched. That change
+was not timed by itself.
+
 ## Limits
 - One background thread wrote about 5 million results/s to this disk. A higher sustained rate ends in `isBacklogged`.
 - With fresh IDs, files are not merged: 80 million results make about 1,000. A lookup reads the files whose range covers its ID,
