@@ -69,3 +69,21 @@ The machine then ran out of memory for other reasons, so they were not audited.
 | To the nodes' disk | 11.1; 33.0 |
 
 So about half of the cost was the shared disk, and half the nodes' work. The rate is now 16 MiB/s, and a sync covers 512 KiB.
+
+With those, one audited run of 60 s alternated between no backup (15 s in all) and complete backups to the nodes' disk. The
+median second had a paid p99 of 8.5 ms without and 8.4 ms with one. The three worst seconds, of 22, 43 and 107 ms, all had a
+backup. The 43 ms came with the processes' first backup request, whose codecs were generated on an event loop; decoding has
+since moved off the loop, which was not measured. The 107 ms coincided with a checkpoint, on a machine short of memory. Its cause
+was not isolated. The times on an idle cluster predate the new rate and sync size.
+
+With one replica and 12 GB (`REPLICAS=1 bench/tasks/backup.sh 12GB`), backup, export and restore took about 22, 34 and 25 s on a
+loaded machine, after subtracting about 70 s for which each command was suspended. 40 GB needs about 60 GB of memory and 85 GB
+of disk, which were not free.
+
+On real processes, a backup under load survived the kill of a node that it was copying, and its revenue equalled the wallets'
+payments. Its restore from 8 shards into 3 was killed halfway and repeated. The wallets and orders then equalled the backup's.
+
+## Limits
+- One process receives all shards, so its machine's network or disk bounds a backup. There are no incremental backups.
+- A scan is paced by the cluster's write rate of the last second. A crowd that only reads does not slow it.
+- An export keeps in memory the table's rows that changed during the backup.
