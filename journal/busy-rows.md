@@ -60,7 +60,8 @@ audit passed too:
 | Wallets | Transfers' p99 in ms | Other fans' p99 |
 |---|---|---|
 | 4 | 7.1; 7.6; 7.1 | 3.9; 4.1; 4.0 |
-| 32 | 4.9; 5.0 | 4.4; 4.1 |
+| 32 (the third run on new nodes) | 4.9; 5.0; 6.2 | 4.4; 4.1; 4.2 |
+| All 200,000, so without contention | 4.3 | 4.2 |
 
 ## A wrong turn
 The first results were only ten times better than the key order, and tuning changed nothing. Raising the hold timeout to 1 s
