@@ -61,6 +61,21 @@ compile time. The traces showed what the low limits cost instead. A leaf such as
 with its rare branch inlined, and is then too large to be inlined anywhere. So the rare branches are excluded, and the leaves
 forced. `JvmOptionsTest` fails if a command names a method that no longer exists.
 
+## Result
+
+1825e50 against the same build with only this entry's changes. The four mixes ran at the same time on separate cores, once.
+
+| Leader, per call | `churn` | `sales` | `remote` | `shop-sales` |
+|---|---|---|---|---|
+| ns before | 3,515 | 1,961 | 2,743 | 1,407 |
+| ns after | 3,267 | 1,690 | 2,652 | 1,241 |
+| Bytes before | 1,326 | 983 | 1,317 | 867 |
+| Bytes after | 1,137 | 869 | 1,123 | 799 |
+
+That is 7% in `churn`, where the first table had 13% for a part of these changes. So single runs overstated some of the gains
+above, and that of `remote` is within the noise. A sale's function fell from 5,596 instructions to 4,116 before the last JIT
+options; the second count also has the new row store's read of the wallet.
+
 ## What failed
 
 | Attempt | Result |

@@ -172,6 +172,25 @@ that only the benchmark's thread class took. The inserted guards were not among 
 untuned application was the missing `alsoAccesses` hint: 31% of the time went to the cache misses of the account lookup.
 Inferring the hint from an argument's name was built and dropped, because the engine now learns it from executions.
 
+## Early grants and relay sessions
+
+The guess about peer connections was wrong: up to 32 nodes are always connected. The deoptimization logs showed two other gaps.
+
+| Gap | Remedy in b4e9512 |
+|---|---|
+| A shard asks for early grants from 20,000 borrowed rows/s. The shop's scratch cluster never reached that, so every owner discarded its loan path in the sale's first 50 ms. | Scratch nodes set `hotBorrowerRowsPerSecond` to 1,000. |
+| Relay sessions were opened only before the JIT began to profile, so every relay discarded its path at the first frame. | The relayed stage restarts two nodes. |
+
+That commit also made half of the generated bursts vary a single component, as a crowd does. The generator then needed a
+median of 58,000 calls instead of 25,000 to reach ticketing's checkout and refund (six runs each), so 727ed4c removed it.
+
+After a restart of 8 nodes, the shop's paid p99 in the first second was **6.2, 10.0 and 7.7 ms** at 727ed4c, after warm-ups of 18
+to 25 s. One run before b4e9512, on a shared machine, already had 17 ms, so much of the gain is from other changes.
+
+The goal of no deoptimization was **missed**. All nodes together had 33, 39 and 32 traps in that second, mostly in the row
+store's trie, and none in the classes of loans or relays. One run had two in the shard links. Ticketing's `churn` had
+none in the store, loans, links or relays, and a few in the event loop (one run).
+
 ## Open
 
 - A node that is never idle after a deploy compiles the new version only through real calls.
