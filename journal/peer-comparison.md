@@ -16,13 +16,14 @@ The choices below were reasoned about, not measured.
 
 Each peer had three of the two-core servers, without TLS, and one generator machine. Hotshard had all eight, with TLS and
 87% of the wallets on other shards. All were offered 80,000 purchases/s in an open loop for 15 s, once each and minutes
-apart, and passed their checks. Hotshard's leader was Redis's primary; PostgreSQL's was a slower machine (small-cluster.md).
+apart, and passed their checks. All were led by machine A of [small-cluster.md](small-cluster.md), except PostgreSQL with
+320 connections, which had the slower C.
 
 | Results/s; p50 / p99 in ms | `sales`, 320 connections | `sales`, 8 (Redis) or 12 connections | `sellout`, 320 connections |
 |---|---|---|---|
 | Hotshard | 79,919; 24 / 45 | | 79,771; 19 / 35 for rejections, 26 / 47 paid |
 | Redis 8.8 | 79,109; 235 / 407 | 79,742; 48 / 167 | 79,753; 62 / 123 |
-| PostgreSQL 18.6, batched | 14,589; 10,831 / 17,441 | PG1 | PG2 |
+| PostgreSQL 18.6, batched | 14,589; 10,831 / 17,441 | 29,884; 4,597 / 10,016 | 49,653; 3,955 / 19,435 |
 
 The peers' connections share one queue of due requests, which favors them: independent clients could not pool their batches.
 Two of PostgreSQL's runs were lost to the harness. The standbys' base backups ran at once, and one's checkpoint removed the
