@@ -13,7 +13,10 @@ import io.hotshard.client.net.ClientTls;
 import io.hotshard.client.net.Transports;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.NodeHttpClient;
+import io.hotshard.server.config.ConfigurationException;
+import io.hotshard.server.config.NodeDirectory;
 import io.hotshard.server.config.Transport;
+import io.hotshard.server.node.NodeTls;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -26,6 +29,7 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -119,24 +123,53 @@ final class TlsTest {
 
     @Test
     void refusesPlaintext() {
-        assertNoAccess(null, text -> text.replace("https:", "http:"));
+        assertNoAccess("if it uses TLS, set caCertificate", cluster, null, text -> text.replace("https:", "http:"));
+    }
+
+    @Test
+    void reportsNodeWithoutTls(@TempDir Path otherDirectory) throws IOException {
+        try (TestCluster plaintext = new TestCluster(otherDirectory, 1, Transport.LOOPBACK, Map.of()).startAllNodes()) {
+            assertNoAccess(
+                    "the node does not use TLS",
+                    plaintext,
+                    cluster.file.caCertificate(),
+                    text -> text.replace("http:", "https:"));
+        }
     }
 
     @Test
     void distrustsAnotherAuthority(@TempDir Path otherDirectory) throws IOException {
-        assertNoAccess(new TestCluster(otherDirectory, 1, Transport.TLS, Map.of()).file.caCertificate(), text -> text);
+        String caCertificate = new TestCluster(otherDirectory, 1, Transport.TLS, Map.of()).file.caCertificate();
+        assertNoAccess("caCertificate did not issue", cluster, caCertificate, text -> text);
+    }
+
+    @Test
+    void refusesKeyOfAnotherCertificate(@TempDir Path otherDirectory) throws IOException {
+        NodeDirectory node = new TestCluster(otherDirectory, 1, Transport.TLS, Map.of()).getNodeDirectory(0);
+        Files.write(
+                node.getPrivateKeyFile(),
+                Files.readAllBytes(cluster.getNodeDirectory(0).getPrivateKeyFile()));
+
+        String message = assertThrows(ConfigurationException.class, () -> NodeTls.loadCertificates(node))
+                .getMessage();
+        assertTrue(message.contains("node.key is not the key of node.crt"), message);
     }
 
     @Test
     void distrustsCertificateOfAnotherHost() {
-        assertNoAccess(cluster.file.caCertificate(), text -> text.replace("localhost", "127.0.0.1"));
+        assertNoAccess(
+                "subject alternative names",
+                cluster,
+                cluster.file.caCertificate(),
+                text -> text.replace("localhost", "127.0.0.1"));
     }
 
-    private static void assertNoAccess(String caCertificate, UnaryOperator<String> addressEditor) {
-        ClusterFile.Node node = cluster.file.getNode(0);
+    private static void assertNoAccess(
+            String expectedCause, TestCluster target, String caCertificate, UnaryOperator<String> addressEditor) {
+        ClusterFile.Node node = target.file.getNode(0);
         ClusterFile file = new ClusterFile(
-                cluster.file.token(),
-                cluster.file.adminToken(),
+                target.file.token(),
+                target.file.adminToken(),
                 caCertificate,
                 List.of(new ClusterFile.Node(
                         0, addressEditor.apply(node.address()), addressEditor.apply(node.httpUrl()), null, null)));
@@ -144,6 +177,8 @@ final class TlsTest {
         assertThrows(
                 HotshardException.class,
                 () -> HotshardClient.connect(file, options).close());
-        assertFalse(new AdminClient(file).getClusterStatus().nodes().getFirst().reachable());
+        var status = new AdminClient(file).getClusterStatus().nodes().getFirst();
+        assertFalse(status.reachable());
+        assertTrue(status.error().contains(expectedCause), status.error());
     }
 }

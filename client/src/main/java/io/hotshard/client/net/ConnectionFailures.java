@@ -7,6 +7,7 @@ import java.security.cert.CertPathValidatorException;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateExpiredException;
 import java.security.cert.CertificateNotYetValidException;
+import javax.net.ssl.SSLException;
 
 /** Explains why a connection failed. */
 public final class ConnectionFailures {
@@ -17,7 +18,7 @@ public final class ConnectionFailures {
         if (failure.getCause() != null) {
             return describeFailure(failure.getCause());
         }
-        if (failure instanceof NotSslRecordException) {
+        if (isPlaintextResponse(failure)) {
             return "TLS failed: the node does not use TLS";
         }
         String detail = failure.getClass().getSimpleName() + ": " + failure.getMessage();
@@ -30,5 +31,12 @@ public final class ConnectionFailures {
             return "TLS failed: caCertificate did not issue the node's certificate (" + detail + ")";
         }
         return failure instanceof CertificateException ? "TLS failed: " + failure.getMessage() : detail;
+    }
+
+    /** Unlike Netty, the JDK has no exception type for it. */
+    private static boolean isPlaintextResponse(Throwable failure) {
+        return failure instanceof NotSslRecordException
+                || (failure instanceof SSLException
+                        && String.valueOf(failure.getMessage()).contains("unrecognized SSL message"));
     }
 }

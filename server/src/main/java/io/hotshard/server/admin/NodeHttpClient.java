@@ -8,6 +8,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
+import java.net.SocketException;
 import java.net.URI;
 import java.net.URL;
 import java.nio.charset.StandardCharsets;
@@ -121,12 +122,24 @@ public final class NodeHttpClient {
     }
 
     private static Response readResponse(HttpURLConnection connection) throws IOException {
-        int statusCode = connection.getResponseCode();
+        int statusCode = readStatusCode(connection);
         boolean failed = statusCode >= HttpURLConnection.HTTP_BAD_REQUEST;
         try (InputStream input = failed ? connection.getErrorStream() : connection.getInputStream()) {
             Response response = new Response(statusCode, input == null ? new byte[0] : input.readAllBytes());
             // The intended node was not reached, so this is a failure to connect.
             return statusCode == HTTP_MISDIRECTED_REQUEST ? response.requireOk() : response;
+        }
+    }
+
+    private static int readStatusCode(HttpURLConnection connection) throws IOException {
+        try {
+            return connection.getResponseCode();
+        } catch (SocketException e) {
+            // A TLS port closes a plaintext connection without a response. The subclasses are failures to connect.
+            if (connection instanceof HttpsURLConnection || e.getClass() != SocketException.class) {
+                throw e;
+            }
+            throw new SocketException(e.getMessage() + "; if it uses TLS, set caCertificate and an https httpUrl");
         }
     }
 

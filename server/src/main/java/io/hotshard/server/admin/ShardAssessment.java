@@ -154,7 +154,18 @@ final class ShardAssessment {
             return "unavailable: the replicas on nodes " + rejoiningNodeIds + " are empty, damaged or outdated, and the"
                     + " others are no verified majority; bring back their latest directories, or see 'hotshard recover'";
         }
-        return "electing a leader; if this lasts, check that its nodes can reach each other";
+        return selectNodeIds(replica -> replica.state() == ReplicaState.UNREACHABLE).stream()
+                .filter(this::isReportedAsLeader)
+                .map(nodeId -> "its leader, node " + nodeId + ", gave no status; if this lasts, the shard may be"
+                        + " serving, so check the route to that node's httpUrl")
+                .findFirst()
+                .orElse("electing a leader; if this lasts, check that its nodes can reach each other");
+    }
+
+    private boolean isReportedAsLeader(int nodeId) {
+        return replicas.stream()
+                .flatMap(replica -> findReplicaReport(replica.nodeId()).stream())
+                .anyMatch(status -> status.replica().leaderNodeId() == nodeId);
     }
 
     private String describeDegradedReplica(ReplicaSummary replica) {

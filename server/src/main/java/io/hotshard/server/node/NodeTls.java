@@ -9,7 +9,16 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
+import java.security.GeneralSecurityException;
+import java.security.KeyFactory;
+import java.security.PublicKey;
+import java.security.Signature;
+import java.security.cert.CertificateFactory;
+import java.security.interfaces.ECPublicKey;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Base64;
 
 /** A node's certificate, and the authority by which it verifies its peers. */
 public final class NodeTls {
@@ -17,7 +26,7 @@ public final class NodeTls {
     private final SslContext serverContext;
     private final SslContext clientContext;
 
-    private NodeTls(NodeDirectory directory) throws IOException {
+    private NodeTls(NodeDirectory directory) throws IOException, GeneralSecurityException {
         caCertificate = Files.readString(directory.getCaCertificateFile());
         clientContext = ClientTls.createContext(caCertificate);
         serverContext = SslContextBuilder.forServer(
@@ -26,12 +35,37 @@ public final class NodeTls {
                 .sslProvider(SslProvider.OPENSSL)
                 .protocols("TLSv1.3")
                 .build();
+        checkKeyPair(directory);
+    }
+
+    /** Checks an EC key, as 'init' issues. BoringSSL reports a mismatch only as an internal error of each handshake. */
+    private static void checkKeyPair(NodeDirectory directory) throws IOException, GeneralSecurityException {
+        PublicKey publicKey;
+        try (InputStream pem = Files.newInputStream(directory.getCertificateFile())) {
+            publicKey = CertificateFactory.getInstance("X.509")
+                    .generateCertificate(pem)
+                    .getPublicKey();
+        }
+        String[] pemParts =
+                Files.readString(directory.getPrivateKeyFile()).split("-----(BEGIN|END) PRIVATE KEY-----", -1);
+        if (!(publicKey instanceof ECPublicKey) || pemParts.length != 3) {
+            return;
+        }
+        PKCS8EncodedKeySpec privateKey =
+                new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(pemParts[1]));
+        Signature signer = Signature.getInstance("SHA256withECDSA");
+        signer.initSign(KeyFactory.getInstance("EC").generatePrivate(privateKey));
+        byte[] signature = signer.sign();
+        signer.initVerify(publicKey);
+        if (!signer.verify(signature)) {
+            throw new GeneralSecurityException("node.key is not the key of node.crt");
+        }
     }
 
     public static NodeTls loadCertificates(NodeDirectory directory) {
         try {
             return new NodeTls(directory);
-        } catch (IOException | IllegalArgumentException e) {
+        } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
             throw directory.createKeyError(
                     "cluster.transport",
                     "TLS needs the PEM files ca.crt, node.crt and node.key beside this file; restore them (" + e + ")");

@@ -61,6 +61,19 @@ class ConsoleSnapshotTest {
     }
 
     @Test
+    void distinguishesUnreachableLeaderFromElection() throws IOException {
+        startCluster(3);
+        cluster.hasDirectoryLeader = false;
+        cluster.unreachableNodeIds.add(2);
+        String problem = admin.getClusterStatus().directory().problem();
+        assertTrue(problem.startsWith("electing a leader"), problem);
+
+        cluster.reportedLeaderNodeId = 2;
+        problem = admin.getClusterStatus().directory().problem();
+        assertTrue(problem.startsWith("its leader, node 2, gave no status"), problem);
+    }
+
+    @Test
     void countsNoSpikeWhenNodeReturnsOrReplicaReopens() throws IOException {
         startCluster(3);
         takeSnapshot(0);

@@ -37,6 +37,7 @@ final class MockCluster implements AutoCloseable {
     final Set<Integer> conflictingNodeIds = ConcurrentHashMap.newKeySet();
 
     volatile boolean hasDirectoryLeader = true;
+    volatile int reportedLeaderNodeId = -1;
 
     private final int nodeCount;
     private final HttpServer server;
@@ -114,7 +115,7 @@ final class MockCluster implements AutoCloseable {
         return """
                 {"shardId": %d, "nodeId": %d, "serving": %b, "rowCount": 1000000, "engine": %s,
                  "history": {"conflictingShardIds": [], "uncheckedShardIds": []},
-                 "replica": {"role": "%s", "term": 1, "verified": true, "followers": [%s],
+                 "replica": {"role": "%s", "leaderNodeId": %d, "term": 1, "verified": true, "followers": [%s],
                   "outdatedNodeIds": [], "conflictingNodeIds": %s,
                   "membership": {"voterNodeIds": %s, "outgoingVoterNodeIds": []}}}""".formatted(
                         shardId,
@@ -122,6 +123,7 @@ final class MockCluster implements AutoCloseable {
                         leading,
                         formatEngine(shardId, shardId == nodeId ? uptimeSeconds.get() : 0),
                         leading ? "LEADER" : "FOLLOWER",
+                        reportedLeaderNodeId,
                         followers,
                         nodeId == 0 ? conflictingNodeIds : Set.of(),
                         getReplicaNodeIds(shardId));

@@ -31,7 +31,8 @@ public final class VerifyingReader {
         }
         try (FileSystem.OpenFile file = files.openFile(name)) {
             if (file.getSize() != expectedDigest.sizeBytes()) {
-                throw new DamagedFileException(name, "sizeBytes=" + file.getSize() + ", expected " + expectedDigest);
+                throw new DamagedFileException(
+                        name, "sizeBytes=" + file.getSize() + ", expected " + expectedDigest.sizeBytes());
             }
             file.read(position, ByteBuffer.wrap(destination, 0, length));
         }
@@ -39,7 +40,7 @@ public final class VerifyingReader {
         position += length;
         if (getRemainingBytes() == 0 && (int) checksum.getValue() != expectedDigest.checksum()) {
             throw new DamagedFileException(
-                    name, "checksum=" + (int) checksum.getValue() + ", expected " + expectedDigest);
+                    name, "checksum=" + (int) checksum.getValue() + ", expected " + expectedDigest.checksum());
         }
     }
 }
