@@ -19,7 +19,7 @@ final class DirectoryRecoveryTest {
     private static final List<Integer> ADDED_NODE_IDS = List.of(5, 6, 7);
 
     @AutoClose
-    private final RestorableCluster test = new RestorableCluster(1, NODE_COUNT, ADDED_NODE_IDS.size(), 1);
+    private final RestorableCluster test = new RestorableCluster(1, NODE_COUNT, ADDED_NODE_IDS.size(), 1, false);
 
     @Test
     void restoresShardAndNodesThatReturnAfterLaterVersions() {

@@ -19,7 +19,7 @@ final class ForkedDirectoryTest {
     private static final int ADDED_NODE_ID = 3;
 
     @AutoClose
-    private final RestorableCluster test = new RestorableCluster(1, ADDED_NODE_ID, 1, 1);
+    private final RestorableCluster test = new RestorableCluster(1, ADDED_NODE_ID, 1, 1, false);
 
     /** With ADDED_NODE_ID the merged records would be invalid. With 0 they would be valid, and of neither directory. */
     @ParameterizedTest(name = "voterNodeId={0}")

@@ -16,13 +16,18 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Isolates partitions and returns them, and copies the disks at random moments and as the messages of a move are sent.
  * Then each node keeps its disk, loses it or gets a copy, and the operator recovers.
  */
+@ParameterizedClass(name = "grantsEarly={0}")
+@ValueSource(booleans = {false, true})
 final class RangeRecoverySimulationTest {
     private static final int PARTITION_COUNT = 3;
     private static final int LOSS_COUNT = 2;
@@ -32,6 +37,9 @@ final class RangeRecoverySimulationTest {
     private static final int FIRST_CONTACT_MS = 2000;
 
     private record MoveKey(int sourceShardId, long moveId) {}
+
+    @Parameter
+    boolean grantsEarly;
 
     private final List<List<DiskImage>> backups = new ArrayList<>();
     private final Map<MoveKey, ShardRange> rangesByMove = new HashMap<>();
@@ -48,7 +56,7 @@ final class RangeRecoverySimulationTest {
     @MethodSource("generateSeeds")
     void leavesEveryRangeWithOneOwner(long seed) {
         random = new SplittableRandom(seed);
-        test = new RestorableCluster(seed, random.nextInt(3, 8), 0, random.nextInt(1, 4));
+        test = new RestorableCluster(seed, random.nextInt(3, 8), 0, random.nextInt(1, 4), grantsEarly);
         test.cluster.getNetwork().setFrameFilter((_, _, frame) -> observeFrame(frame));
         for (int lossIndex = 0; lossIndex < LOSS_COUNT; lossIndex++) {
             backups.clear();

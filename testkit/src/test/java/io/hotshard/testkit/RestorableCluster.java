@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
 import io.hotshard.cluster.ControlOptions;
+import io.hotshard.cluster.ShardOptions;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.controller.Command;
@@ -37,15 +38,10 @@ final class RestorableCluster implements AutoCloseable {
     final SimulatedCluster cluster;
     private final Map<Long, byte[]> statesByVersion = new HashMap<>();
 
-    RestorableCluster(long seed, int nodeCount, int spareNodeCount, int shardCount) {
+    RestorableCluster(long seed, int nodeCount, int spareNodeCount, int shardCount, boolean grantsEarly) {
+        ShardOptions defaults = ClusterOptions.createUnreplicated(1).shardOptions();
         ClusterOptions options = new ClusterOptions(
-                        nodeCount,
-                        shardCount,
-                        3,
-                        2,
-                        2,
-                        2,
-                        ClusterOptions.createUnreplicated(1).shardOptions().withHotBorrowerRate(0))
+                        nodeCount, shardCount, 3, 2, 2, 2, grantsEarly ? defaults.withHotBorrowerRate(0) : defaults)
                 .withControlPlane(
                         new ControlOptions(100, 10 * TIMEOUT_MS, 10 * TIMEOUT_MS, 10_000, TIMEOUT_MS, 1L << 32),
                         spareNodeCount,

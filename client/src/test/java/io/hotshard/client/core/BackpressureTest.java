@@ -105,6 +105,7 @@ final class BackpressureTest {
         createClients(16);
         IntConsumer overload = ms -> hot.submitCalls(ms, offeredPerMs);
         runFor(1_000, overload);
+        assertAtMost(600, maxQueueDelayMs);
         maxQueueDelayMs = 0;
         runFor(detectionMs - 1_000, overload);
         assertAtMost(600, hot.maxLatencyMs);

@@ -2,6 +2,7 @@ package io.hotshard.engine.batch;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -9,7 +10,7 @@ final class BatchPacerTest {
     private static final long MIN_INTERVAL_NS = 500_000;
 
     @ParameterizedTest(name = "commitUs={0} executionUs={1}")
-    @CsvSource({"200, 0, 500", "200, 700, 1200", "200, 50000, 2500", "2000, 700, 3000"})
+    @CsvSource({"200, 0, 500", "200, 700, 1200", "200, 50000, 2500", "2000, 700, 3000", "50000, 0, 12000"})
     void followsTheSlowerOfCommitsAndExecution(long commitUs, long executionUs, long expectedIntervalUs) {
         BatchPacer pacer = new BatchPacer(() -> commitUs * 1000, MIN_INTERVAL_NS);
         for (int count = 0; count < 200; count++) {
@@ -17,5 +18,22 @@ final class BatchPacerTest {
             pacer.startInterval(0);
         }
         assertEquals(expectedIntervalUs, Math.round(pacer.getCloseTimeNs() / 1000.0));
+    }
+
+    @Test
+    void usesMinimumIntervalForSequentialCaller() {
+        BatchPacer pacer = new BatchPacer(() -> 2_000_000, MIN_INTERVAL_NS);
+        pacer.startInterval(0);
+        pacer.markIdle();
+        assertEquals(MIN_INTERVAL_NS, pacer.getCloseTimeNs());
+        assertEquals(MIN_INTERVAL_NS, pacer.getBaseIntervalNs());
+    }
+
+    @Test
+    void closesEarlyAfterBurst() {
+        BatchPacer pacer = new BatchPacer(() -> 2_000_000, MIN_INTERVAL_NS);
+        pacer.startInterval(0);
+        pacer.shortenInterval();
+        assertEquals(1_500_000, pacer.getCloseTimeNs());
     }
 }
