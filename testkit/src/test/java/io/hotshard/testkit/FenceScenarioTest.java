@@ -11,15 +11,11 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.hotshard.api.codec.ByteWriter;
-import io.hotshard.engine.LinkFrame;
 import io.hotshard.engine.loan.LoanMessage.Decline;
 import io.hotshard.engine.loan.LoanMessage.Fence;
 import io.hotshard.engine.loan.LoanMessage.FenceReply;
 import io.hotshard.engine.loan.LoanMessage.Grant;
 import io.hotshard.engine.loan.LoanMessage.ReturnAck;
-import io.hotshard.protocol.FrameType;
-import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.testkit.CounterApplication.Counter;
 import io.hotshard.testkit.CounterApplication.CounterId;
@@ -134,15 +130,9 @@ final class FenceScenarioTest extends EarlyGrantScenario {
         HeldFrames replies = network.holdMessages(FenceReply.class);
         replies.waitForFrames(1);
         scenario.runForRoundTrip();
-        // The link would drop the earlier frame, so its messages get the header of the current one.
         PeerFrame reply = replies.getFrames().getFirst();
-        ByteWriter frame = new ByteWriter();
-        Frames.writeHeader(frame, FrameType.LOANS, OWNER);
-        LinkFrame.decodeFrame(reply.bytes()).header().encode(frame);
-        earlierReply.messages().forEach(message -> message.encode(frame));
-        reply.messages().forEach(message -> message.encode(frame));
-        scenario.getLeader(OWNER)
-                .deliverInput(replica -> replica.receivePeerFrame(reply.senderNodeId(), frame.toByteArray()));
+        byte[] frame = reply.prependMessages(earlierReply);
+        scenario.getLeader(OWNER).deliverInput(replica -> replica.receivePeerFrame(reply.senderNodeId(), frame));
         replies.dropFrames();
 
         assertEquals(2, readAtOwner());

@@ -200,10 +200,12 @@ final class LoanScenarioTest {
         scenario.crashLeader(HOME);
         assertEquals(1, scenario.sendCall(INCREMENT, OWNER, counter).awaitCount());
         DirectCall increment = scenario.sendCall(INCREMENT, HOME, counter);
-        grants.waitForFrames(2);
-        network.deliverFrame(
-                grants.getFrames().getFirst(),
-                scenario.getLeader(HOME).getNode().getNodeId());
+        scenario.runForRoundTrip();
+        PeerFrame earlierGrant = grants.getFrames().getFirst();
+        PeerFrame grant = network.findSentSegments(Grant.class).getLast();
+        network.deliverFrame(earlierGrant, grant.receiverNodeId());
+        byte[] frame = grant.prependMessages(earlierGrant);
+        scenario.getLeader(HOME).deliverInput(replica -> replica.receivePeerFrame(grant.senderNodeId(), frame));
         grants.releaseFrames();
 
         assertEquals(2, increment.awaitCount());

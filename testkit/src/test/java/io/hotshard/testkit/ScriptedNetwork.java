@@ -38,6 +38,16 @@ final class ScriptedNetwork implements SimulatedNetwork.FrameFilter {
             return new PeerFrame(senderNodeId, receiverNodeId, senderShardId, messages, writer.toByteArray());
         }
 
+        /** Returns this frame with the messages of earlierFrame before its own. The link would drop earlierFrame. */
+        byte[] prependMessages(PeerFrame earlierFrame) {
+            ByteWriter writer = new ByteWriter();
+            Frames.writeHeader(writer, FrameType.LOANS, Frames.getShardId(bytes));
+            LinkFrame.decodeFrame(bytes).header().encode(writer);
+            earlierFrame.messages().forEach(message -> message.encode(writer));
+            messages.forEach(message -> message.encode(writer));
+            return writer.toByteArray();
+        }
+
         boolean hasMessage(Class<? extends LinkMessage> type) {
             return messages.stream().anyMatch(type::isInstance);
         }
