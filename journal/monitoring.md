@@ -10,7 +10,7 @@ and `/health` knew only whether the node's files were open. `Verdict` is now com
 | Question | Choice | Rejected |
 |---|---|---|
 | What a load balancer probes | Whether the node hears a leader of one of its own shards | The verdict. One dead shard of 300 would remove every node, and turn a partial outage into a full one. |
-| Who surveys for `/health` | The first directory node that answers; the others fetch its verdict | Each node. Probing all of 300 nodes would send each of them 200 status requests a second. |
+| Who surveys for `/health` | A directory node, until it stops answering; the others fetch its verdict | Each node. Probing all of 300 nodes would send each of them 200 status requests a second. |
 | | | The controller, through the control tree. It is gone exactly when the directory is down, and would be a second judge. |
 | A shard that refuses writes | `WARNING`, with `healthy` still true | `healthy` false. `local start` and rolling restarts wait for that field, and would then wait for a full disk or a fixed jar. |
 

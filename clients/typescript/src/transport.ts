@@ -93,7 +93,13 @@ export class Transport {
         finishAttempt({ code, outcome, detail, retryDelayMs: 0 });
       };
       const handleTimeout = () => failAttempt("TIMEOUT", "no response");
-      const handleError = (error: unknown) => failAttempt("UNAVAILABLE", getErrorMessage(error));
+      const handleError = (error: unknown) => {
+        const mayNeedTls = !usesTls && !outgoing.reusedSocket && isObject(error) && error.code === "ECONNRESET";
+        failAttempt(
+          "UNAVAILABLE",
+          getErrorMessage(error) + (mayNeedTls ? "; if the node uses TLS, use https and set caCertificate" : ""),
+        );
+      };
       const timer = setTimeout(handleTimeout, this.#attemptTimeoutMs);
       signal?.addEventListener("abort", handleTimeout);
       outgoing.on("socket", (socket) => {

@@ -6,7 +6,7 @@ import { connect } from "node:net";
 import { join } from "node:path";
 import { text } from "node:stream/consumers";
 import { after, before, beforeEach, describe, test } from "node:test";
-import { createRequestId } from "../../../../clients/typescript/src/index.js";
+import { createRequestId, HotshardClient } from "../../../../clients/typescript/src/index.js";
 import { runProgram, waitUntil } from "../../../../clients/typescript/test/local-cluster.js";
 import { DESCRIPTOR_LIMIT, findProgram, ReleaseCluster } from "./release-cluster.js";
 
@@ -95,6 +95,17 @@ describe("an installed cluster", () => {
     const line = `Failed call: .*requestId=${requestId} function=depositFunds partition=fan:7 queueMs=\\d+ executionMs=\\d+`;
     await cluster.sendRequest(0, DEPOSIT_PATH, { fanId: 7, amountCents: 2 }, { requestId });
     await waitForLog(`${line} error=REQUEST_ID_CONFLICT`);
+  });
+
+  test("tells a TypeScript client without TLS what it lacks", async () => {
+    const nodes = [{ httpUrl: cluster.getUrl(0).replace("https:", "http:") }];
+    const client = new HotshardClient({ token: "unused", nodes }, { timeoutMs: 2000 });
+    await waitUntil("a call ends between two attempts", () =>
+      client.call("getWallet", { fanId: 1 }).then(
+        () => false,
+        (error: unknown) => String(error).includes("use https and set caCertificate"),
+      ),
+    );
   });
 
   test("has metrics that follow the conventions", { skip: !findProgram("promtool") }, async () => {

@@ -50,6 +50,8 @@ final class HealthRoutes {
     private final AdminClient admin;
     private final Supplier<CompletableFuture<Verdict>> ownVerdict;
     private final SharedResult<Verdict> verdict;
+    /** The directory's voter that last gave a verdict, so that only one probe waits for those before it. */
+    private volatile int surveyorIndex;
 
     /** ownVerdict surveys the cluster from this node. */
     HealthRoutes(Node node, AdminClient admin, Supplier<CompletableFuture<Verdict>> ownVerdict) {
@@ -105,8 +107,11 @@ final class HealthRoutes {
 
     /** All nodes ask the same one, so that probing each of N nodes does not cause N surveys of N nodes. */
     private Verdict fetchVerdict() {
-        for (int nodeId :
-                node.getClusterState().getShard(DirectoryShard.SHARD_ID).getVoterNodeIds()) {
+        List<Integer> nodeIds =
+                node.getClusterState().getShard(DirectoryShard.SHARD_ID).getVoterNodeIds();
+        for (int attempt = 0; attempt < nodeIds.size(); attempt++) {
+            int index = surveyorIndex % nodeIds.size();
+            int nodeId = nodeIds.get(index);
             if (nodeId == node.getNodeId()) {
                 break;
             }
@@ -114,6 +119,7 @@ final class HealthRoutes {
                 return admin.getVerdict(node.getClusterState().getNode(nodeId));
             } catch (IOException e) {
                 LOGGER.debug("nodeId={} gave no verdict", nodeId, e);
+                surveyorIndex = index + 1;
             }
         }
         return ownVerdict.get().join();
