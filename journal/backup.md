@@ -87,3 +87,9 @@ payments. Its restore from 8 shards into 3 was killed halfway and repeated. The 
 - One process receives all shards, so its machine's network or disk bounds a backup. There are no incremental backups.
 - A scan is paced by the cluster's write rate of the last second. A crowd that only reads does not slow it.
 - An export keeps in memory the table's rows that changed during the backup.
+
+## A restore that waited for ever
+
+One of 100,000 seeds (`ticketing` 529495 at 8cfc67b) began a restore during a range move. The source dropped its copy silently,
+as a deposed leader does. That was enough while destinations asked on a timer, but on sequenced links they ask only a new
+leader. So the destination kept its move, and never became ready. The source now sends the abort.

@@ -21,6 +21,7 @@ import io.hotshard.cluster.backup.BackupMessage.BeginRestore;
 import io.hotshard.cluster.backup.BackupMessage.GetBarrier;
 import io.hotshard.cluster.backup.BackupMessage.LoadChunk;
 import io.hotshard.cluster.backup.Progress;
+import io.hotshard.engine.move.MoveMessage;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.testkit.CounterApplication.Counter;
 import io.hotshard.testkit.CounterApplication.CounterId;
@@ -111,6 +112,21 @@ final class RestoreScenarioTest {
         SimulatedBackup otherBackup = new ScriptedCommand(source.cluster, Interceptor.NONE).takeBackup();
         assertRefused("unfinished restore of another backup", () -> command.restoreBackup(otherBackup));
         restoreInto(target);
+        assertRestored(target);
+    }
+
+    @Test
+    void abortsMoveInProgressAtItsDestinationToo() throws IOException {
+        var progress = target.network.holdMessages(MoveMessage.Progress.class);
+        ShardRange range = target.getLeader(HOME).findStatus().ranges().owned().getFirst();
+        target.getLeader(HOME).deliverInput(replica -> assertTrue(replica.startMove(range.withShardId(THIRD))));
+        progress.waitForFrames(1);
+        new ScriptedCommand(target.cluster, (_, _, _) -> {
+                    if (target.getLeader(HOME).findStatus().ranges().restoring()) {
+                        progress.releaseFrames();
+                    }
+                })
+                .restoreBackup(backup);
         assertRestored(target);
     }
 

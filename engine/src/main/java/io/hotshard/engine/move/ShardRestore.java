@@ -43,7 +43,7 @@ public final class ShardRestore {
         if (getStatus().phase() != Phase.EMPTY) {
             return;
         }
-        source.stopCopy();
+        source.abortCopy();
         if (source.getRange() == null
                 && destination.getRange() == null
                 && cleaner.isIdle()
