@@ -113,9 +113,22 @@ On one machine, with 200,000 background calls/s, five short runs shared one clus
 | `overload`, with 10 s at 10x | 238,913 decisions/s, 91% of the 263,127 above; lowest second 181,794; `HIGH` p99 44; normal after 1 s |
 | `churn --rate 640000` for 4 s with 8, 320 and 2,000 unbatched clients, not audited | 327,000; 252,000; 212,000 decisions/s after the first second: **0.77 and 0.65**, against a target of 0.9. The cause was not examined. |
 
+## The last round, at 8cfc67b
+
+[performance-at-scale.md](../docs/performance-at-scale.md#eight-two-core-servers) has its tables. The paid p99 of `churn` was
+80, 54 and 80 on A, B and C, or 1.02 to 1.13 times the reference's. That of `onsale` was 94, 67 and 164.
+
+- **B became the fastest machine**, at 0.78 cores in place of 1.39. The reference's leader fell likewise, from 1.3 to 0.8, so the
+  cause is the machine and not the code.
+- **Shedding outlasted an overload.** `long-overload` on A (6ef5fef) kept 204,287 decisions/s, with a `HIGH` p99 of 146. In the
+  six seconds after its latency fell, clients still refused 889, 655, 698, 141, 80 and 4 calls. Each refusal renews a
+  client's second of shedding, and near capacity some call always waits 100 ms. That is the likely cause, and it is not fixed.
+- **`churn` over HTTP paid 19,474 orders/s** on A and shed a million calls in 20 s. Nodes reached `maxClientConnections`. It
+  was not profiled.
+
 ## What remains
 
-- A machine like B holds the rate, but not the latency.
+- A machine as slow as B was holds the rate, but not the latency.
 - Relays use 1.2 to 1.5 cores, most of it for their clients' packets, and set the background's p99.
 - On one machine, many clients lower the peak goodput, and the overload did not last 60 s.
 - `churn` did not run for ten minutes here.
