@@ -3,8 +3,11 @@ import type { Attempt, Request, Transport } from "./transport.js";
 
 /** With fewer requests in progress, a call is sent at once. So a slower cluster gets fewer, larger requests. */
 const MIN_BATCHING_REQUESTS = 4;
-/** Requests that wait for an unavailable shard delay other calls by at most this. */
-const MAX_BATCH_DELAY_MS = 10;
+/**
+ * Requests can wait for an unavailable shard, so a batch leaves without an answer after this delay for each of them.
+ * With a constant delay, a slow node would get ever more connections.
+ */
+const BATCH_DELAY_MS_PER_REQUEST = 5;
 const MAX_BATCH_CALLS = 64;
 /** A node handles only a few larger bodies at a time. */
 const MAX_BATCH_BYTES = 8 * 1024;
@@ -73,7 +76,10 @@ export class Batcher {
     this.#openBatch ??= {
       nodeUrl: this.#nodes.selectNode(performance.now()),
       calls: new Set(),
-      timer: setTimeout(() => this.#sendOpenBatch(), MAX_BATCH_DELAY_MS),
+      timer: setTimeout(
+        () => this.#sendOpenBatch(),
+        BATCH_DELAY_MS_PER_REQUEST * this.#transport.countActiveRequests(),
+      ),
       byteCount: 1,
     };
     this.#openBatch.byteCount += byteCount;

@@ -40,7 +40,7 @@ final class HttpSubmitter implements CallSubmitter {
     // These three are as in the TypeScript client.
     private static final int MAX_CONNECTION_COUNT = 256;
     private static final int MIN_BATCHING_REQUESTS = 4;
-    private static final int MAX_BATCH_DELAY_MS = 10;
+    private static final int BATCH_DELAY_MS_PER_REQUEST = 5;
 
     private static final int INITIAL_CONNECTION_COUNT = 8;
 
@@ -100,7 +100,8 @@ final class HttpSubmitter implements CallSubmitter {
                 || activeRequestCount < MIN_BATCHING_REQUESTS) {
             sendBatch();
         } else if (batchTimer == null) {
-            batchTimer = eventLoop.schedule(this::sendBatch, MAX_BATCH_DELAY_MS, TimeUnit.MILLISECONDS);
+            batchTimer = eventLoop.schedule(
+                    this::sendBatch, (long) BATCH_DELAY_MS_PER_REQUEST * activeRequestCount, TimeUnit.MILLISECONDS);
         }
     }
 
