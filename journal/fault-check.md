@@ -393,6 +393,72 @@ request got a result and `status` was healthy without an operator. 16 deploys an
   disk and the `first-start` marker.
 - Both audits passed, but both runs are invalid as benchmarks, with a p99 send lag of 2.0 and 3.2 s.
 
+## Early grants, backups and HTTP batches: 46e9cf6
+
+Since d2aa89a, the row store, the batch format, the result index and the links between shards were replaced. Early grants,
+predicted loans, detours, backups, HTTP batches, the SIGTERM drain, the probes and `recover` of all shards were added.
+
+A Node.js client ran beside `check run` and `bench churn`. It was written for this round, and is not in the repository. Its
+100 workers buy, refund and transfer orders, and transfer funds among 2,000 wallets. Each attempt uses either the
+TypeScript client or a raw HTTP batch, and one in 20 is sent twice.
+
+| Promise | Check |
+|---|---|
+| Durability, strict serializability, exactly-once results, scheduled calls, recovery, online changes | `check run` with both workloads; the audit of `bench churn` |
+| A batch has one line per call, and `NOT_APPLIED` has no effect | The Node.js client abandons such requests, retries all others at the end, and requires exact balances |
+| A backup has each transaction whole | In its export, each wallet's `refundableCents`, each event's revenue and sold seats, and `fanOrders` equal the unrefunded orders. The 2,000 wallets' total is constant |
+| A backup has everything acknowledged before it began | Each such purchase, refund and order transfer of the Node.js client is in the export |
+| A restored cluster repeats results | Retries of those requests return the recorded results and change no balance. After retries of the later transfers too, each has taken effect once |
+| SIGTERM answers accepted calls, and exits within 12 s | Each call deposits into a new wallet and is not retried, so a wallet must exist exactly if its call returned `OK` |
+| `/health/live` never returns 503, and a draining node is unready | Each node's probes are polled twice a second |
+
+Two clusters of 8 nodes, 8 shards and 3 replicas shared eight 4-core VMs, with three 8-core clients, TLS, no warm-up and a
+round trip of at least 2 ms. A had small segments, checkpoints and result budget, `hotBorrowerRowsPerSecond=20`,
+`relayFramesPerSecond=200` and 3,000 + 3,000 calls/s. B had the other settings' defaults and 32,000 + 3,000 calls/s. On both,
+`status` showed owners waiting for their hot borrowers after a failover, so early grants were in use.
+
+| Run | Faults and commands |
+|---|---|
+| Faults, 175 s | Kills and pauses of the hot leader and an owner's leader, 0 to 0.8 s apart; a pause of all hot replicas with a kill of an owner's leader; a paused relay; power loss of both preferred leaders' machines, twice; one cut link; an owner's leader cut from only its followers; one-way loss in each direction; a 3 to 5 partition; full power loss; 5 backups |
+| Grants, 122 s | Kills of the two leaders 0, 30 and 100 ms apart; of an active relay, alone and with the hot leader; an owner cut from its followers, then power loss of both machines; packet loss, duplication and reordering; 3 backups |
+| Operations, 142 s | `isolate` and its undo throughout; SIGTERM to one node every 9 s; full power loss after which one node never returned, and one `recover`; 2 backups |
+
+| Run | Calls of `check run` on A; B | Audited answers | Writes of the Node.js client | Violations |
+|---|---|---|---|---|
+| Faults | 224,591; 205,439 | 1,341,630; 7,766,482 | 118,700; 108,553 | 0 |
+| Grants | 213,911; 206,233 | 967,843; 6,494,024 | 123,470; 113,400 | 0 |
+| Operations | 171,581; 78,116 | 1,003,107; 3,651,092 | 98,955; 34,368 | 0 |
+| Rolling restart with `status --check` and 2 backups, on one machine | 49,327 | | 66,952 | 0 |
+| Upgrade from b3c411d under load, then a backup, on one machine, twice | | | 43,227; 103,483 | 0 |
+| Six SIGTERMs under HTTP batches, on one machine | | | 497,624 | 0. None of 12,456 refused or reset calls took effect |
+| Control: a backup checked against the writes after it too | | | 66,952 | 19,600 lost writes; 19,586 changed results |
+
+After each run on the VMs, every retried request got a result and `status` was healthy. All 24 backups completed and reconciled. Five
+were restored: from 8 nodes to 3, and to 5 with 11 shards; from 4 to 3 with 5 shards; and twice from 3 to 1. In the first
+two, the wallets, orders and `fanOrders` were compared with the backup's export, and were equal. Events differed only in
+`heldCount`, now 0, and `firstFreeBlockIndex`, as expected once holds expire. 18 `isolate` commands completed, 6 failed after
+the power loss, and one was ended after 40 s, during the outage of finding 2. The upgrade was repeated with a longer load,
+because the first ended as the new release started. All six benchmarks are invalid as measurements, by their send lag.
+
+No promise was violated. The findings concern time:
+
+1. **`recover` took 30 s for 4 shards and 34 s for 5**, the directory included, while the lost machine dropped all packets.
+   The shards were recovered in turn, and none served before the last. The cause was not examined.
+2. **A rolling restart on a timer stops shards.** The operations run did not wait for `status --check`, contrary to the
+   procedure. On B the restarts overlapped, and the hot shard had no leader for 37 s, of which 14 s followed its last
+   replica's start. Exits then took up to 11.07 s, against at most 0.78 s on A.
+3. **Backups under repeated faults are slow.** B's took up to 156 s for 875 MB, with up to three running at once. Its last five
+   ended after the load, as did A's last, so 14 of these 20 test a cut among concurrent transactions.
+
+Not checked in this round:
+
+- Later commits, which change the TypeScript client's batching, the health routes and a line of `ShardRestore`.
+- A control for fsync or for the fence of early grants. Clients cannot see whether a fault lost an uncommitted loan, or whether
+  a loan was predicted or took a detour.
+- An interrupted restore, a damaged backup, a `deploy` during a backup, and new IDs after a restore.
+- Overload, `check progress`, wrong clocks, full, emptied and restored disks, and the full rate of 80,000 + 200,000 calls/s.
+- `WARMING_UP` as a probe's reason. The upgrade used only the bundled application, over HTTP.
+
 ## Not checked on real machines
 
 - The restored grace under repeated bursts. No run measured when refusals begin.
@@ -402,5 +468,5 @@ request got a result and `status` was healthy without an operator. 16 deploys an
 - Schema changes other than an appended row field.
 - A cancellation large enough for 16 MiB of waiting scheduled calls; a fault during an automatic isolation.
 - `NOT_APPLIED` from `hotshard call` under faults other than full disks.
-- Since b3c411d: five replicas, reserved nodes, `add-node`, `remove-node`, rolling restarts, slow and corrupted disks, a
-  majority of wrong clocks, memory limits, certificate renewal, `cancelEvent` and the TypeScript client.
+- Since b3c411d: five replicas, reserved nodes, `add-node`, `remove-node`, slow and corrupted disks, a
+  majority of wrong clocks, memory limits, certificate renewal and `cancelEvent`.
