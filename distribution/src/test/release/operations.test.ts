@@ -76,7 +76,7 @@ describe("an installed cluster", () => {
       );
       responses.push(...(await Promise.all(calls)));
     }
-    assert.match(responses.find((response) => response.statusCode === 429)?.body ?? "", /maxClientConnections=64/);
+    assert.match(responses.find((response) => response.statusCode === 429)?.body ?? "", /maxClientConnections=96/);
 
     const httpPort = Number(new URL(cluster.getUrl(0)).port);
     for (let index = 0; index < DESCRIPTOR_LIMIT; index++) {
@@ -95,6 +95,14 @@ describe("an installed cluster", () => {
     const line = `Failed call: .*requestId=${requestId} function=depositFunds partition=fan:7 queueMs=\\d+ executionMs=\\d+`;
     await cluster.sendRequest(0, DEPOSIT_PATH, { fanId: 7, amountCents: 2 }, { requestId });
     await waitForLog(`${line} error=REQUEST_ID_CONFLICT`);
+  });
+
+  test("logs a call that fails inside the Java client", async () => {
+    await Promise.all([0, 1].map((nodeId) => cluster.stopNode(nodeId, "SIGKILL")));
+    await cluster.startJavaClient(
+      "client.call(Functions.DEPOSIT_FUNDS, new DepositRequest(9, 1), null, Duration.ofMillis(300));",
+    );
+    await waitForLog("Failed call: .*requestId=\\S{36} function=depositFunds partition=fan:9 beforeLastAttemptMs=\\d+");
   });
 
   test("tells a TypeScript client without TLS what it lacks", async () => {

@@ -42,7 +42,7 @@ export function findProgram(name: string): string | undefined {
  * temporary directory and few file descriptors.
  */
 export class ReleaseCluster {
-  /** The output of all nodes. */
+  /** The output of all nodes and Java clients. */
   log = "";
   readonly #processes = new Map<number, ChildProcess>();
 
@@ -95,7 +95,7 @@ export class ReleaseCluster {
     await writeFile(join(this.directory, "Client.java"), source);
     const command = `exec "$(scripts/find-jdk)/bin/java" -cp "lib/*" ${jvmOptions} Client.java`;
     const client = spawn("bash", ["-c", command], { cwd: this.directory });
-    client.stderr.resume();
+    client.stderr.on("data", (chunk: Buffer) => (this.log += chunk.toString()));
     return client;
   }
 

@@ -2,6 +2,7 @@ package io.hotshard.server;
 
 import com.sun.management.ThreadMXBean;
 import io.hotshard.api.Call;
+import io.hotshard.protocol.RateLimitedLog;
 import io.hotshard.server.ScratchCluster.Layout;
 import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.application.ScratchThreadGroup;
@@ -108,6 +109,7 @@ final class WarmUp {
                 LockSupport.parkNanos(IDLE_CHECK_INTERVAL_NS);
             }
             ThreadScheduling.lowerPriority();
+            RateLimitedLog.muteThreadTree();
             runOnScratchCluster(directory);
         });
     }

@@ -107,6 +107,7 @@ public final class ClientCore {
             functionCall.ensureRequestId(clock, random);
         }
         long nowNs = clock.getMonotonicNs();
+        call.submittedNs = nowNs;
         call.deadlineNs = nowNs + Math.min(timeoutNs, MAX_TIMEOUT_NS);
         if (pool.getDirectory() == null) {
             callsAwaitingDirectory.add(call);
@@ -136,7 +137,7 @@ public final class ClientCore {
         }
         long wakeTimeNs = Math.min(routes.poll(nowNs), pool.getNextCheckTimeNs());
         for (PendingCall<?> call; (call = routes.takeRefusedCall()) != null; ) {
-            releaseCall(call).reportError(SHARD_OVERLOADED);
+            releaseFailedCall(call).reportError(SHARD_OVERLOADED);
             wakeTimeNs = nowNs; // The callback may have submitted a call.
         }
         return Math.min(wakeTimeNs, Math.min(getNextRetryTimeNs(), getNextScanTimeNs()));
@@ -246,10 +247,16 @@ public final class ClientCore {
         }
         routes.getRoute(call).recordReply(call, node, nowNs);
         if (error == null) {
+            CallLog.recordResult(call, nowNs);
             releaseCall(call).reportResult(reply.getBody());
         } else {
             handleCallError(node, call, error, nowNs);
         }
+    }
+
+    private PendingCall<?> releaseFailedCall(PendingCall<?> call) {
+        CallLog.recordFailure(call, clock.getMonotonicNs());
+        return releaseCall(call);
     }
 
     private void handleProbeReply(NodeConnection node, int shardId, @Nullable CallError error, long nowNs) {
@@ -279,7 +286,7 @@ public final class ClientCore {
             call.leaderRefusal = error;
             scheduleRetry(call, error, call.refusalCount, nowNs);
         } else {
-            releaseCall(call).reportError(error);
+            releaseFailedCall(call).reportError(error);
         }
     }
 
@@ -301,7 +308,7 @@ public final class ClientCore {
         long backoffNs = failureCount > 0 ? RETRY_BACKOFF.drawDelayNs(failureCount, random) : 0;
         call.retryTimeNs = nowNs + MILLISECONDS.toNanos(error.retryDelayMs()) + backoffNs;
         if (call.retryTimeNs >= call.deadlineNs) {
-            releaseCall(call).reportError(Objects.requireNonNullElse(call.leaderRefusal, error));
+            releaseFailedCall(call).reportError(Objects.requireNonNullElse(call.leaderRefusal, error));
         } else if (call.retryTimeNs == nowNs) {
             routeCall(call, nowNs);
         } else {
@@ -343,7 +350,7 @@ public final class ClientCore {
                 if (call.deadlineNs > nowNs) {
                     routeCall(call, nowNs);
                 } else {
-                    releaseCall(call)
+                    releaseFailedCall(call)
                             .reportError(ErrorCode.TIMEOUT, "shard " + call.shardId + " did not answer in time");
                 }
             }
@@ -371,14 +378,14 @@ public final class ClientCore {
             message = "no leader of shard " + call.shardId + " accepted the call in time"
                     + pool.describeFailures(routes.getRoute(call).getTracker().getNodes());
         }
-        releaseCall(call).reportError(ErrorCode.UNAVAILABLE, message);
+        releaseFailedCall(call).reportError(ErrorCode.UNAVAILABLE, message);
     }
 
     private void failUnsentCalls(ErrorCode code, String message) {
         List<PendingCall<?>> calls = removeWaitingCalls(call -> true);
         calls.addAll(callsInBackoff);
         callsInBackoff.clear();
-        calls.forEach(call -> releaseCall(call).reportError(code, message));
+        calls.forEach(call -> releaseFailedCall(call).reportError(code, message));
     }
 
     /** Removes the matching calls that wait for the directory or for a leader. */

@@ -31,8 +31,10 @@ public final class FunctionCall<T> extends PendingCall<T> {
             A arguments,
             @Nullable RequestId requestId,
             CallCallback<Result<V>> callback) {
-        return new FunctionCall<>(
+        FunctionCall<Result<V>> call = new FunctionCall<>(
                 EncodedCall.encodeCall(function, arguments), function.getResultCodec(), requestId, callback);
+        call.function = function;
+        return call;
     }
 
     /** Gives a write that has no request ID a new one. */

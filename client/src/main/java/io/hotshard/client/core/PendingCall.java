@@ -4,6 +4,7 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.Priority;
 import io.hotshard.api.RequestId;
+import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Directory;
@@ -15,6 +16,12 @@ import org.jspecify.annotations.Nullable;
  */
 public abstract sealed class PendingCall<T> permits FunctionCall, ExportCall {
     final CallCallback<T> callback;
+    /** For the log. Null for an export, and for a call that a node forwards. */
+    @Nullable
+    TransactionFunction<?, ?> function;
+
+    long submittedNs;
+    long lastSentNs = Long.MAX_VALUE;
     long deadlineNs;
     /** When the call last entered a {@link CallQueue}. */
     long queuedNs;

@@ -305,6 +305,7 @@ final class ShardRoute {
         getQueue(call.getPriority()).removeNextCall(call);
         inFlightCount++;
         call.retryTimeNs = nowNs + ATTEMPT_TIMEOUT_NS;
+        call.lastSentNs = nowNs;
         leader.getCalls().addCall(call);
     }
 }

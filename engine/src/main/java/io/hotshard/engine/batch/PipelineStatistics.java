@@ -4,14 +4,14 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.hotshard.engine.statistics.CallTrace;
 import io.hotshard.engine.statistics.PendingLatencies;
-import io.hotshard.engine.statistics.RateLimitedLog;
+import io.hotshard.protocol.RateLimitedLog;
 import org.slf4j.LoggerFactory;
 
 /** Counts logged batches and released replies, and logs slow calls. */
 public final class PipelineStatistics {
 
     private final RateLimitedLog slowCallLog =
-            new RateLimitedLog(LoggerFactory.getLogger(PipelineStatistics.class), "Slow call");
+            new RateLimitedLog(LoggerFactory.getLogger(PipelineStatistics.class)::warn, "Slow call");
     private long batchCount;
     private long batchBytes;
     private long replyCount;
@@ -24,7 +24,7 @@ public final class PipelineStatistics {
     void recordRelease(int releasedReplyCount, PendingLatencies latencies, long nowNs) {
         replyCount += releasedReplyCount;
         CallTrace call = latencies.recordRelease(nowNs);
-        if (call != null && nowNs - call.arrivalNs() >= CallTrace.SLOW_CALL_NS) {
+        if (call != null && nowNs - call.arrivalNs() >= RateLimitedLog.SLOW_CALL_NS) {
             slowCallLog.logWarning(nowNs, () -> call + " commitMs=" + NANOSECONDS.toMillis(nowNs - call.endNs()));
         }
     }

@@ -3,9 +3,8 @@ package io.hotshard.engine.execution;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.loan.Loans;
 import io.hotshard.engine.request.Requests;
-import io.hotshard.engine.statistics.CallTrace;
-import io.hotshard.engine.statistics.RateLimitedLog;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.RateLimitedLog;
 import java.util.Comparator;
 import org.slf4j.LoggerFactory;
 
@@ -13,7 +12,8 @@ import org.slf4j.LoggerFactory;
 final class SlowCallDetector {
     private static final long CHECK_INTERVAL_NS = 1_000_000_000;
 
-    private final RateLimitedLog log = new RateLimitedLog(LoggerFactory.getLogger(SlowCallDetector.class), "Slow call");
+    private final RateLimitedLog log =
+            new RateLimitedLog(LoggerFactory.getLogger(SlowCallDetector.class)::warn, "Slow call");
     private final Requests requests;
     private final Loans loans;
     private long nextCheckNs = Long.MIN_VALUE;
@@ -27,7 +27,7 @@ final class SlowCallDetector {
         if (nowNs >= nextCheckNs) {
             nextCheckNs = nowNs + CHECK_INTERVAL_NS;
             requests.listWaitingCalls().stream()
-                    .filter(call -> call.isParked() && nowNs - call.startNs >= CallTrace.SLOW_CALL_NS)
+                    .filter(call -> call.isParked() && nowNs - call.startNs >= RateLimitedLog.SLOW_CALL_NS)
                     .min(Comparator.comparingLong(call -> call.startNs))
                     .ifPresent(call -> log.logWarning(nowNs, () -> call.createTrace(nowNs) + describeWait(call)));
         }

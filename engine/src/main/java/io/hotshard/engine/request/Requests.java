@@ -12,9 +12,9 @@ import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.context.EngineContext;
 import io.hotshard.engine.statistics.CallStatistics;
 import io.hotshard.engine.statistics.PendingLatencies;
-import io.hotshard.engine.statistics.RateLimitedLog;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.RateLimitedLog;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.storage.results.ResultStore;
 import java.util.ArrayDeque;
@@ -49,7 +49,7 @@ public final class Requests {
     private final ArrayDeque<DiskLookup> completedLookups = new ArrayDeque<>();
     private final ByteWriter storedResult = new ByteWriter();
     private final RateLimitedLog failedCallLog =
-            new RateLimitedLog(LoggerFactory.getLogger(Requests.class), "Failed call");
+            new RateLimitedLog(LoggerFactory.getLogger(Requests.class)::warn, "Failed call");
     private int diskLookupCount;
     private long readCallCount;
 

@@ -2,8 +2,7 @@ package io.hotshard.server.http;
 
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
-import io.hotshard.engine.statistics.CallTrace;
-import io.hotshard.engine.statistics.RateLimitedLog;
+import io.hotshard.protocol.RateLimitedLog;
 import java.util.EnumMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -16,9 +15,9 @@ import org.slf4j.LoggerFactory;
 public final class HttpCallMonitor {
     private final AtomicLongArray countsByCode = new AtomicLongArray(ErrorCode.values().length);
     private final RateLimitedLog slowCallLog =
-            new RateLimitedLog(LoggerFactory.getLogger(HttpCallMonitor.class), "Slow HTTP call");
+            new RateLimitedLog(LoggerFactory.getLogger(HttpCallMonitor.class)::warn, "Slow HTTP call");
     private final RateLimitedLog failedCallLog =
-            new RateLimitedLog(LoggerFactory.getLogger(HttpCallMonitor.class), "Failed HTTP call");
+            new RateLimitedLog(LoggerFactory.getLogger(HttpCallMonitor.class)::warn, "Failed HTTP call");
 
     public Map<ErrorCode, Long> getCounts() {
         Map<ErrorCode, Long> counts = new EnumMap<>(ErrorCode.class);
@@ -35,7 +34,7 @@ public final class HttpCallMonitor {
             countsByCode.incrementAndGet(error.getErrorCode().ordinal());
             failedCallLog.logWarning(
                     nowNs, () -> details.get() + " error=" + error.getErrorCode() + ": " + error.getMessage());
-        } else if (nowNs - startNs >= CallTrace.SLOW_CALL_NS) {
+        } else if (nowNs - startNs >= RateLimitedLog.SLOW_CALL_NS) {
             slowCallLog.logWarning(nowNs, details);
         }
     }

@@ -15,8 +15,8 @@ public final class ConnectionLimit {
     private static final int MIN_PENDING_LIMIT = 1024;
     /** For the replicas' files, and the connections with 1,000 other nodes. */
     private static final long MAX_RESERVED_DESCRIPTORS = 16_384;
-    /** The pending and the admitted connections of two ports. */
-    private static final int POOL_COUNT = 4;
+
+    private static final long MIN_RESERVED_DESCRIPTORS = 256;
 
     private final int maxClientCount;
     private final int maxPendingCount;
@@ -29,9 +29,11 @@ public final class ConnectionLimit {
     public ConnectionLimit(int configuredLimit) {
         long descriptorLimit = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
                 .getMaxFileDescriptorCount();
-        long maxPoolSize = (descriptorLimit - Math.min(descriptorLimit / 2, MAX_RESERVED_DESCRIPTORS)) / POOL_COUNT;
-        maxClientCount = (int) Math.min(configuredLimit, maxPoolSize);
-        maxPendingCount = (int) Math.min(Math.max(configuredLimit, MIN_PENDING_LIMIT), maxPoolSize);
+        long reservedCount = Math.clamp(
+                descriptorLimit / 4, Math.min(descriptorLimit / 2, MIN_RESERVED_DESCRIPTORS), MAX_RESERVED_DESCRIPTORS);
+        long descriptorsPerPort = (descriptorLimit - reservedCount) / 2;
+        maxClientCount = (int) Math.min(configuredLimit, descriptorsPerPort * 3 / 4);
+        maxPendingCount = (int) Math.min(Math.max(configuredLimit, MIN_PENDING_LIMIT), descriptorsPerPort / 4);
     }
 
     public synchronized void addPendingChannel(Channel channel) {

@@ -1,0 +1,40 @@
+package io.hotshard.client.core;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.protocol.RateLimitedLog;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Logs the slow and failed calls of all clients in the process. No node sees the time that a call waits for credit. */
+final class CallLog {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CallLog.class);
+    private static final RateLimitedLog SLOW_CALLS = new RateLimitedLog(LOGGER::warn, "Slow call");
+    private static final RateLimitedLog FAILED_CALLS = new RateLimitedLog(LOGGER::warn, "Failed call");
+
+    private CallLog() {}
+
+    static void recordResult(PendingCall<?> call, long nowNs) {
+        if (nowNs - call.submittedNs >= RateLimitedLog.SLOW_CALL_NS) {
+            logCall(SLOW_CALLS, call, nowNs);
+        }
+    }
+
+    static void recordFailure(PendingCall<?> call, long nowNs) {
+        logCall(FAILED_CALLS, call, nowNs);
+    }
+
+    private static void logCall(RateLimitedLog log, PendingCall<?> call, long nowNs) {
+        TransactionFunction<?, ?> function = call.function;
+        if (function != null) {
+            long sentNs = Math.min(call.lastSentNs, nowNs);
+            log.logWarning(
+                    nowNs,
+                    () -> "requestId=" + call.getRequestId() + " function=" + function + " partition="
+                            + function.getHomeKind().formatPartition(call.getPartitionHash()) + " beforeLastAttemptMs="
+                            + NANOSECONDS.toMillis(sentNs - call.submittedNs) + " lastAttemptMs="
+                            + NANOSECONDS.toMillis(nowNs - sentNs));
+        }
+    }
+}
