@@ -32,6 +32,16 @@ Both designs were built, and alternated three times on an idle 32-core machine: 
 packets, so it saved almost none. Each stall then opened up to 256 connections per client. A sender that is clocked by its
 responses does the opposite: the slower the cluster, the larger its batches.
 
+## On eight two-core servers
+
+With 320 clients, the fixed limit of 10 ms became the timer again: answers took longer than that, so each client sent 100
+requests a second, and the nodes ran out of connections. `churn` paid 19,474 orders/s at a p99 of 8,782 ms. The limit is now
+5 ms per request in progress (cfb189b), so connections grow only with the square root of the latency. One run then paid 49,741
+at 1,778 ms, but on other machines and with three threads per generator. It still shed 198,000 calls. A node that leads the hot
+shard also serves an eighth of the HTTP clients, which is the first thing to try next.
+
+The price: while requests wait for a dead wallet shard, the same client's other calls can wait 100 ms or more (reasoned).
+
 ## What remains
 
 The first second has a p99 of 87 to 124 ms, and the fifth 22 to 49. The cause of that difference was not traced; the generator
