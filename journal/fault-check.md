@@ -459,6 +459,12 @@ Not checked in this round:
 - Overload, `check progress`, wrong clocks, full, emptied and restored disks, and the full rate of 80,000 + 200,000 calls/s.
 - `WARMING_UP` as a probe's reason. The upgrade used only the bundled application, over HTTP.
 
+**Repeated once at 970a57a, on one machine: no violations.** Four nodes had 4 kills, 3 pauses of 3 s and 3 SIGTERMs in 75 s,
+under 92,948 calls of `check run` and 122,803 acknowledged writes of the Node.js client. Both backups reconciled. One was
+restored to 3 nodes, where 71,989 retries returned their recorded results. A second cluster had 6 SIGTERMs under HTTP batches:
+all 462,032 acknowledged deposits took effect, and none of 12,280 refused or reset ones. Not checked: a restore during a move,
+the node that `/health` asks, the descriptor limits and the content of the slow-call log.
+
 ## Not checked on real machines
 
 - The restored grace under repeated bursts. No run measured when refusals begin.
