@@ -1,5 +1,6 @@
 package io.hotshard.cluster;
 
+import io.hotshard.engine.heap.HeapBudget;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.PeerNetwork;
 import io.hotshard.storage.disk.Disk;
@@ -13,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param random must differ between starts of a replica
  * @param checkpointPermit shared by the replicas on one disk; a replica holds it while it writes a checkpoint
+ * @param heapBudget shared by the replicas in one process
  * @param decoderThread runs tasks on another core, at any later time or never; null if no core is free for that
  */
 public record ShardEnvironment(
@@ -21,9 +23,10 @@ public record ShardEnvironment(
         Clock clock,
         RandomGenerator random,
         Semaphore checkpointPermit,
+        HeapBudget heapBudget,
         @Nullable Consumer<Runnable> decoderThread) {
-    /** Creates the environment of a replica that has disk to itself, and no decoder thread. */
+    /** Creates the environment of a replica that has disk and a default heap to itself, and no decoder thread. */
     public ShardEnvironment(PeerNetwork network, Disk disk, Clock clock, RandomGenerator random) {
-        this(network, disk, clock, random, new Semaphore(1), null);
+        this(network, disk, clock, random, new Semaphore(1), new HeapBudget(HeapBudget.DEFAULT_HEAP_BYTES), null);
     }
 }

@@ -8,6 +8,7 @@ import io.hotshard.engine.ShardEngine;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.context.EngineContext;
+import io.hotshard.engine.heap.HeapAccounts;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Directory;
@@ -79,6 +80,7 @@ public final class ShardReplica implements AutoCloseable {
                 options.batchIntervalUs() * 1_000L,
                 options.hotBorrowerRowsPerSecond(),
                 resources,
+                new HeapAccounts(environment.heapBudget()),
                 store,
                 environment.network(),
                 clock,
@@ -336,6 +338,7 @@ public final class ShardReplica implements AutoCloseable {
     /** Frees the memory. No disk task may be running. */
     @Override
     public void close() {
+        context.heap().closeAccounts();
         checkpoints.releasePermit();
         resources.chargeNodeBudget(0);
         load.clearRate();

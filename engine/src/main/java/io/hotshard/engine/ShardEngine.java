@@ -262,6 +262,7 @@ public final class ShardEngine implements StateMachine {
             }
             leader.stepDown(commitIndex, createNotLeaderError());
             leader = null;
+            context.heap().closeAccounts();
             stepDownListener.accept(commitIndex);
         }
     }

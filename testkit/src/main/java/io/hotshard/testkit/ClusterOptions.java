@@ -2,6 +2,7 @@ package io.hotshard.testkit;
 
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardOptions;
+import io.hotshard.engine.heap.HeapBudget;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -10,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param controlPlane null for a fixed placement without agents
  * @param relayFramesPerSecond the threshold of the relay routers, or 0 if the nodes run none
+ * @param heapBytes the heap size from which each node derives its {@link HeapBudget}
  * @param maxLatencyMs the longest one-way delay of a frame without faults
  * @param maxDiskDelayMs the longest delay before a disk task, and before its callback, without faults
  */
@@ -22,7 +24,8 @@ public record ClusterOptions(
         double maxDiskDelayMs,
         ShardOptions shardOptions,
         @Nullable ControlPlane controlPlane,
-        int relayFramesPerSecond) {
+        int relayFramesPerSecond,
+        long heapBytes) {
     /**
      * The first initialNodeCount nodes form the cluster. The others run, and wait to be added. The former are in
      * zoneCount zones, and the last reservedNodeCount of them are reserved.
@@ -30,6 +33,9 @@ public record ClusterOptions(
     public record ControlPlane(int initialNodeCount, int reservedNodeCount, int zoneCount, ControlOptions options) {}
 
     private static final int KIB = 1024;
+    /** About the ratio of the server's defaults. */
+    private static final int HEAP_BYTES_PER_QUEUED_BYTE = 20;
+
     private static final long DAY_MS = 24 * 3_600_000L;
 
     /** Describes a cluster with a fixed placement. */
@@ -41,7 +47,17 @@ public record ClusterOptions(
             double maxLatencyMs,
             double maxDiskDelayMs,
             ShardOptions shardOptions) {
-        this(nodeCount, shardCount, replicaCount, clientCount, maxLatencyMs, maxDiskDelayMs, shardOptions, null, 0);
+        this(
+                nodeCount,
+                shardCount,
+                replicaCount,
+                clientCount,
+                maxLatencyMs,
+                maxDiskDelayMs,
+                shardOptions,
+                null,
+                0,
+                HeapBudget.DEFAULT_HEAP_BYTES);
     }
 
     /** Returns one node with shardCount shards, whose limits a functional test does not reach. */
@@ -71,16 +87,17 @@ public record ClusterOptions(
                 100 << random.nextInt(2),
                 1_000);
         return new ClusterOptions(
-                replicaCount + random.nextInt(3),
-                random.nextInt(1, 5),
-                replicaCount,
-                random.nextInt(2, 5),
-                0.1 * (1 << random.nextInt(7)),
-                0.25 * (1 << random.nextInt(7)),
-                // At 0 every borrower is hot, and at the higher rates only during bursts.
-                random.nextInt(4) == 0
-                        ? shardOptions
-                        : shardOptions.withHotBorrowerRate(Math.max(0, random.nextInt(-60, 60))));
+                        replicaCount + random.nextInt(3),
+                        random.nextInt(1, 5),
+                        replicaCount,
+                        random.nextInt(2, 5),
+                        0.1 * (1 << random.nextInt(7)),
+                        0.25 * (1 << random.nextInt(7)),
+                        // At 0 every borrower is hot, and at the higher rates only during bursts.
+                        random.nextInt(4) == 0
+                                ? shardOptions
+                                : shardOptions.withHotBorrowerRate(Math.max(0, random.nextInt(-60, 60))))
+                .withHeapBytes(HEAP_BYTES_PER_QUEUED_BYTE * shardOptions.maxQueuedBytes());
     }
 
     public ClusterOptions withControlPlane(ControlOptions options, int spareNodeCount, int zoneCount) {
@@ -93,7 +110,8 @@ public record ClusterOptions(
                 maxDiskDelayMs,
                 shardOptions,
                 new ControlPlane(nodeCount, 0, zoneCount, options),
-                relayFramesPerSecond);
+                relayFramesPerSecond,
+                heapBytes);
     }
 
     ClusterOptions withRelayThreshold(int framesPerSecond) {
@@ -106,7 +124,22 @@ public record ClusterOptions(
                 maxDiskDelayMs,
                 shardOptions,
                 controlPlane,
-                framesPerSecond);
+                framesPerSecond,
+                heapBytes);
+    }
+
+    public ClusterOptions withHeapBytes(long byteCount) {
+        return new ClusterOptions(
+                nodeCount,
+                shardCount,
+                replicaCount,
+                clientCount,
+                maxLatencyMs,
+                maxDiskDelayMs,
+                shardOptions,
+                controlPlane,
+                relayFramesPerSecond,
+                byteCount);
     }
 
     /** Adds nodes that can serve as relays, and doubles the shards and the clients. */
@@ -120,6 +153,7 @@ public record ClusterOptions(
                 maxDiskDelayMs,
                 shardOptions,
                 controlPlane,
-                framesPerSecond);
+                framesPerSecond,
+                heapBytes);
     }
 }

@@ -121,7 +121,13 @@ final class ReplicaHost {
         disk = new SimulatedDisk(events, this);
         // Every other node decodes large frames on arrival, as one with a decoder thread can.
         ShardEnvironment environment = new ShardEnvironment(
-                node, disk, node, random.split(), new Semaphore(1), node.getNodeId() % 2 == 0 ? Runnable::run : null);
+                node,
+                disk,
+                node,
+                random.split(),
+                new Semaphore(1),
+                node.getHeapBudget(),
+                node.getNodeId() % 2 == 0 ? Runnable::run : null);
         try {
             replica = new ReplicaFactory(
                             node.getNodeId(),

@@ -5,6 +5,7 @@ import io.hotshard.api.Outcome;
 import io.hotshard.cluster.LeaderThread;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.engine.context.ClientConnection;
+import io.hotshard.engine.heap.HeapBudget;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.FrameType;
@@ -39,6 +40,7 @@ final class SimulatedNode implements Clock, PeerNetwork {
     private final TrafficMeter traffic = new TrafficMeter();
     private final SimulatedCpu cpu;
     private final LeaderThread leaderThread = new LeaderThread();
+    private final HeapBudget heapBudget;
     private @Nullable RelayRouter relay;
     private boolean restartsDisabled;
     private boolean running;
@@ -56,6 +58,7 @@ final class SimulatedNode implements Clock, PeerNetwork {
         this.nodeId = nodeId;
         this.endpoint = endpoint;
         this.random = random;
+        heapBudget = new HeapBudget(cluster.getOptions().heapBytes());
         cpu = new SimulatedCpu(events, this::runTask);
         ClusterOptions.ControlPlane controlPlane = cluster.getOptions().controlPlane();
         agent = controlPlane == null ? null : new SimulatedAgent(cluster, this, controlPlane.options(), random.split());
@@ -84,6 +87,10 @@ final class SimulatedNode implements Clock, PeerNetwork {
 
     SimulatedCpu getCpu() {
         return cpu;
+    }
+
+    HeapBudget getHeapBudget() {
+        return heapBudget;
     }
 
     LeaderThread getLeaderThread() {

@@ -13,6 +13,7 @@ import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.engine.heap.HeapBudget;
 import io.hotshard.protocol.RelayCandidates;
 import io.hotshard.testkit.CrowdApplication.Count;
 import io.hotshard.testkit.CrowdApplication.Request;
@@ -86,7 +87,8 @@ final class ScaleScenario implements AutoCloseable {
                         CrowdScenario.createShardOptions(LOG_SEGMENT_BYTES),
                         new ClusterOptions.ControlPlane(
                                 nodeCount, reservedNodeCount, nodeCount, ControlOptions.createDefault(1L << 32)),
-                        RelayRouter.DEFAULT_FRAMES_PER_SECOND));
+                        RelayRouter.DEFAULT_FRAMES_PER_SECOND,
+                        HeapBudget.DEFAULT_HEAP_BYTES));
         control = new ControlledCluster(cluster);
         events = cluster.getEvents();
         cluster.waitUntilHealthy(ControlledCluster.TIMEOUT_MS);

@@ -1,6 +1,7 @@
 package io.hotshard.engine.context;
 
 import io.hotshard.api.Catalog;
+import io.hotshard.engine.heap.HeapAccounts;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.PeerNetwork;
@@ -21,6 +22,7 @@ public record EngineContext(
         long batchIntervalNs,
         int hotBorrowerRowsPerSecond,
         WriteLimits writeLimits,
+        HeapAccounts heap,
         ShardStore store,
         PeerNetwork network,
         Clock clock,

@@ -16,6 +16,7 @@ import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.tree.ControlMessage.HotPartitions;
+import io.hotshard.engine.heap.HeapBudget;
 import io.hotshard.server.config.NodeAddress;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.Setting;
@@ -52,6 +53,7 @@ final class AgentHost implements NodeHost {
     private final Supplier<ReplicaFactory> replicaFactory;
     private final Semaphore checkpointPermit = new Semaphore(1);
     private final RowMemoryBudget memoryBudget;
+    private final HeapBudget heapBudget = new HeapBudget(Runtime.getRuntime().maxMemory());
     private final @Nullable Consumer<Runnable> decoderPool;
     private final InjectedFaults faults = new InjectedFaults();
     private final CpuMeter cpuMeter;
@@ -285,6 +287,7 @@ final class AgentHost implements NodeHost {
                 SystemClock.INSTANCE,
                 new SplittableRandom(SEEDS.nextLong()),
                 checkpointPermit,
+                heapBudget,
                 decoderPool);
     }
 }

@@ -1,0 +1,30 @@
+package io.hotshard.engine.heap;
+
+/**
+ * One use of a node's heap. Pools are independent, so work that releases the bytes of one never waits for another.
+ * Together they leave most of the heap to the queues, the log caches and the one call that each leader executes.
+ */
+public enum HeapPool {
+    /** The effects, replies and undo logs of uncommitted batches. */
+    BATCHES(6),
+    /** Calls that have left the queue, and wait for rows or for the disk. */
+    WAITING_CALLS(6),
+    /** Pages of exports, from their execution until their connection has sent them. */
+    EXPORTS(3),
+    /** Messages for other shards that are not acknowledged yet. */
+    LINK_SENDS(4),
+    /** Messages of other shards that are not delivered yet. */
+    LINK_RECEIVES(4),
+    /** The values of rows that other shards have lent. */
+    BORROWED_ROWS(6);
+
+    private final int heapPercent;
+
+    HeapPool(int heapPercent) {
+        this.heapPercent = heapPercent;
+    }
+
+    long computeLimitBytes(long heapBytes) {
+        return heapBytes / 100 * heapPercent;
+    }
+}
