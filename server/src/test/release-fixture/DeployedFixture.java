@@ -49,7 +49,9 @@ final class DeployedFixture extends Fixture {
 
     @Override
     void recordApplicationCalls() throws IOException {
-        inventory.requireCount("failedCalls", 1);
+        if (ReleaseCluster.IS_FIRST_RELEASE) {
+            inventory.requireCount("failedCalls", 1);
+        }
         for (int fanId = 0; fanId < BONUS_COUNT; fanId++) {
             recordCall("scheduledReads", "getWallet", "{'fanId': %d}", fanId);
         }

@@ -14,7 +14,7 @@ import java.util.spi.ToolProvider;
 
 /**
  * Fills a cluster, kills it while loans are open, and archives its directory. The release then continues from those
- * files, and its answers become the archive's expected.json. ReleasedCluster describes that file.
+ * files and takes a backup, and its answers become the archive's expected.json. ReleasedCluster describes that file.
  */
 abstract class Fixture {
     static final int FAN_COUNT = 40;
@@ -54,6 +54,10 @@ abstract class Fixture {
         runTool("jar", "--extract", "--file", draft, "--dir", copy);
 
         cluster.startNodes();
+        if (!ReleaseCluster.IS_FIRST_RELEASE) {
+            cluster.writeBackup(copy.resolve("backup"));
+            runTool("jar", "--update", "--no-manifest", "--file", draft, "-C", copy, "backup");
+        }
         Thread.sleep(SCHEDULED_DELAY_MS);
         checkInventory(copy);
         recordBalances();

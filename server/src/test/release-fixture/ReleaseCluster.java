@@ -29,6 +29,9 @@ final class ReleaseCluster implements AutoCloseable {
             "resultMemoryBytes=1048576",
             "resultRetentionMs=" + (1L << 40));
 
+    /** The first release has no backups, and keeps scheduled calls that failed in a table of their own. */
+    static final boolean IS_FIRST_RELEASE = System.getProperty("release").equals("b3c411d");
+
     final Path directory;
     final ClusterFile file;
     final AdminClient admin;
@@ -45,9 +48,7 @@ final class ReleaseCluster implements AutoCloseable {
         command.add("--hosts=127.0.0.1:%d,127.0.0.1:%d,127.0.0.1:%d".formatted(basePort, basePort + 2, basePort + 4));
         Stream.concat(SETTINGS.stream().map("--set="::concat), Stream.of(initOptions))
                 .forEach(command::add);
-        if (new ProcessBuilder(command).inheritIO().start().waitFor() != 0) {
-            throw new IOException(command + " failed");
-        }
+        runCommand(command);
         file = ClusterFile.readFile(directory.resolve("cluster.json"));
         admin = new AdminClient(file);
         http = new NodeHttpClient(file, file.token(), TIMEOUT);
@@ -60,6 +61,14 @@ final class ReleaseCluster implements AutoCloseable {
                     .start());
         }
         admin.waitUntilHealthy(TIMEOUT);
+    }
+
+    void writeBackup(Path backupDirectory) throws Exception {
+        runCommand(List.of(
+                launcher,
+                "backup",
+                "--cluster=" + directory.resolve("cluster.json"),
+                "--directory=" + backupDirectory));
     }
 
     void killNodes() {
@@ -86,5 +95,11 @@ final class ReleaseCluster implements AutoCloseable {
     @Override
     public void close() {
         killNodes();
+    }
+
+    private static void runCommand(List<String> command) throws Exception {
+        if (new ProcessBuilder(command).inheritIO().start().waitFor() != 0) {
+            throw new IOException(command + " failed");
+        }
     }
 }

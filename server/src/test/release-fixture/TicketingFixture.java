@@ -28,6 +28,11 @@ final class TicketingFixture extends Fixture {
             recordCall("retries", "createEvent", event, eventId, SCHEDULED_DELAY_MS);
             purchaseSeats(eventId, FAN_COUNT);
         }
+        for (int fanId = 0; fanId < FAN_COUNT; fanId++) {
+            String transfer = "{'fromFanId': %d, 'toFanId': %d, 'amountCents': 7, 'home': '%s'}";
+            recordCall("retries", "transferFunds", transfer, fanId, (fanId + 7) % FAN_COUNT, "RECIPIENT");
+            recordCall("retries", "transferFunds", transfer, fanId, (fanId + 11) % FAN_COUNT, "SENDER");
+        }
         isolatePartition("event:42");
         purchaseSeats(42, 9 * FAN_COUNT);
         for (int index = 0; index < orders.size(); index += 14) {

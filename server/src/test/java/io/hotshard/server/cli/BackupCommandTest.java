@@ -19,8 +19,6 @@ import io.hotshard.ticketing.OrderRequest;
 import io.hotshard.ticketing.SeatRequest;
 import io.hotshard.ticketing.SectionSpec;
 import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -179,11 +177,6 @@ final class BackupCommandTest {
     /** Returns the command's standard output and error output. */
     private String runCommand(int expectedExitCode, String clusterName, String command) {
         String[] arguments = (command + " --cluster " + directory.resolve(clusterName, "cluster.json")).split(" ", -1);
-        StringWriter output = new StringWriter();
-        PrintWriter writer = new PrintWriter(output);
-        int exitCode =
-                Main.createCommandLine(arguments).setOut(writer).setErr(writer).execute(arguments);
-        assertEquals(expectedExitCode, exitCode, output.toString());
-        return output.toString();
+        return CommandRunner.runCommand(expectedExitCode, arguments);
     }
 }

@@ -15,7 +15,7 @@ import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
 
 /**
- * What the release b3c411d answers for an archived cluster that it wrote. scripts/write-release-fixtures creates the
+ * What a release answers for an archived cluster that it wrote. scripts/write-release-fixtures creates the
  * archives.
  *
  * @param retries every call that was answered before the nodes were killed
@@ -38,10 +38,13 @@ record ReleasedCluster(
     /** One HTTP call. requestId is null unless the call has been made before. */
     record Call(String function, String requestId, JsonNode arguments, JsonNode response) {}
 
-    /** Unpacks the nodes' configuration and data into directory. Only the ports are changed, to free ones. */
+    /**
+     * Unpacks the nodes' configuration and data, and any backup, into directory. Only the ports are changed, to free
+     * ones. name starts with the release, as in "b3c411d/ticketing".
+     */
     static ReleasedCluster unpackArchive(String name, Path directory) throws IOException {
         try (ZipInputStream archive =
-                new ZipInputStream(ReleasedCluster.class.getResourceAsStream("/releases/b3c411d/" + name + ".zip"))) {
+                new ZipInputStream(ReleasedCluster.class.getResourceAsStream("/releases/" + name + ".zip"))) {
             for (ZipEntry entry = archive.getNextEntry(); entry != null; entry = archive.getNextEntry()) {
                 if (entry.isDirectory()) {
                     Files.createDirectories(directory.resolve(entry.getName()));

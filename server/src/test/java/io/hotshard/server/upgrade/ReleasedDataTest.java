@@ -9,6 +9,8 @@ import io.hotshard.client.ClusterFile;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.admin.ClusterStatus.IsolationSummary;
 import io.hotshard.server.admin.NodeHttpClient;
+import io.hotshard.server.cli.CommandRunner;
+import io.hotshard.server.config.Transport;
 import io.hotshard.server.upgrade.ReleasedCluster.Call;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -25,7 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Starts this build on clusters that the release b3c411d wrote. Each has checkpoints, log tails, spilled results, lent
+ * Starts this build on clusters that the releases wrote. Each has checkpoints, log tails, spilled results, lent
  * rows, an outbox row, pending scheduled calls and an isolated partition. One serves the bundled application; the other
  * has a deployed jar and a failed scheduled call.
  */
@@ -37,7 +39,7 @@ class ReleasedDataTest {
     private NodeHttpClient http;
 
     @ParameterizedTest
-    @ValueSource(strings = {"ticketing", "deployed"})
+    @ValueSource(strings = {"b3c411d/ticketing", "b3c411d/deployed", "a1e7bf5d/ticketing", "a1e7bf5d/deployed"})
     void continuesFromReleasedData(String archiveName, @TempDir Path directory) throws Exception {
         ReleasedCluster released = ReleasedCluster.unpackArchive(archiveName, directory);
         cluster = new TestCluster(directory);
@@ -61,6 +63,32 @@ class ReleasedDataTest {
             assertResponses(writes);
             assertResponses(released.readsAfterWrites());
             waitUntilEqual(List.of(), this::readOpenLoanMetrics);
+        } finally {
+            cluster.close();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a1e7bf5d/ticketing", "a1e7bf5d/deployed"})
+    void restoresReleasedBackup(String archiveName, @TempDir Path directory) throws Exception {
+        ReleasedCluster released = ReleasedCluster.unpackArchive(archiveName, directory);
+        Path target = directory.resolve("target");
+        cluster = new TestCluster(target, 2, Transport.LOOPBACK, Map.of("resultRetentionMs", 1L << 40));
+        http = new NodeHttpClient(cluster.file, cluster.file.token(), TestCluster.TIMEOUT);
+        try {
+            cluster.startAllNodes();
+            CommandRunner.runCommand(
+                    0,
+                    "restore",
+                    "--cluster=" + target.resolve("cluster.json"),
+                    "--directory=" + directory.resolve("backup"));
+            for (Call read : released.scheduledReads()) {
+                waitUntilEqual(read.response(), () -> sendCall(read));
+            }
+            assertResponses(released.retries());
+            assertResponses(released.reads());
+            executeWrites(released.writes());
+            assertResponses(released.readsAfterWrites());
         } finally {
             cluster.close();
         }
