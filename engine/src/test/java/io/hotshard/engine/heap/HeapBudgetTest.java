@@ -32,8 +32,9 @@ final class HeapBudgetTest {
         HeapAccount other = budget.openAccount(BATCHES);
         stalled.addBytes(10 * limitBytes);
         assertFalse(stalled.hasCapacity());
-        assertEquals(limitBytes / 4, fillAccount(other), UNIT_BYTES);
-        assertEquals(budget.getLimitBytes(EXPORTS) / 2, fillAccount(budget.openAccount(EXPORTS)), UNIT_BYTES);
+        assertEquals(limitBytes / 4.0, (double) fillAccount(other), UNIT_BYTES);
+        assertEquals(
+                budget.getLimitBytes(EXPORTS) / 2.0, (double) fillAccount(budget.openAccount(EXPORTS)), UNIT_BYTES);
     }
 
     @Test
