@@ -3,6 +3,7 @@ package io.hotshard.server.deploy;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.client.ClusterFile;
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.config.NodeConfig;
@@ -24,6 +25,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +36,7 @@ public final class ApplicationHost implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ApplicationHost.class);
     private static final Duration PEER_TIMEOUT = Duration.ofSeconds(1);
     private static final long RETRY_DELAY_MS = 1000;
+    private static final int MAX_ATTEMPTS_FOR_ABSENT_NODES = 10;
 
     @FunctionalInterface
     private interface Task {
@@ -53,7 +56,8 @@ public final class ApplicationHost implements AutoCloseable {
     private final VersionRegistry versions;
     private final ScheduledExecutorService loader = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("application-loader").daemon().factory());
-    private volatile List<ClusterFile.Node> peerNodes;
+    private final int nodeId;
+    private volatile Supplier<List<ClusterFile.Node>> clusterNodes;
     private volatile State state;
     private volatile byte[] latestSetting = {};
 
@@ -61,6 +65,9 @@ public final class ApplicationHost implements AutoCloseable {
     private volatile boolean activated;
 
     private volatile boolean hasPeerHistory;
+
+    /** The consecutive attempts in which a majority of the nodes had no history. Only the loader uses it. */
+    private int majorityAttemptCount;
 
     /**
      * Loads the newest deployment that this node or its peers know. The directory would tell the node too, but only
@@ -74,13 +81,10 @@ public final class ApplicationHost implements AutoCloseable {
                 isFirstStart || Files.exists(directory) || cluster.nodes().size() == 1;
         this.initialApplication = configured.application;
         this.files = ApplicationFiles.openDirectory(directory);
-        this.peerNodes = cluster.nodes();
-        this.peers = new ApplicationPeers(
-                cluster,
-                () -> peerNodes.stream()
-                        .filter(node -> node.id() != config.nodeId())
-                        .toList(),
-                PEER_TIMEOUT);
+        this.nodeId = config.nodeId();
+        // These can all be gone. The cluster state replaces them as soon as the node runs.
+        this.clusterNodes = cluster::nodes;
+        this.peers = new ApplicationPeers(cluster, this::listPeers, PEER_TIMEOUT);
         this.versions =
                 new VersionRegistry(configured, files, peers, config.getSetting(Setting.RESULT_RETENTION_MS), ownsData);
         this.state = new State(Deployment.INITIAL, Map.of(0L, initialApplication));
@@ -123,14 +127,11 @@ public final class ApplicationHost implements AutoCloseable {
      * onFollowed then receives the application that the shards run, whether or not that has changed.
      */
     public void followDeployments(Node node, Consumer<LoadedApplication> onFollowed) {
+        clusterNodes = () -> PeerNodes.listNodes(node.getClusterState());
         scheduleTask(() -> exchangeHistory(node, onFollowed), 0);
         node.addSettingListener(SETTING_NAME, (setting, onApplied) -> {
             byte[] json = setting.value();
             latestSetting = json;
-            peerNodes = node.getClusterState().getNodes().stream()
-                    .filter(peer -> !peer.isRemoved())
-                    .map(peer -> new ClusterFile.Node(peer.nodeId(), peer.address(), peer.httpUrl(), null, null))
-                    .toList();
             scheduleTask(
                     () -> {
                         if (json == latestSetting) {
@@ -153,13 +154,39 @@ public final class ApplicationHost implements AutoCloseable {
     /** Completes the start of a node that found no peer up, or whose application was replaced. */
     private boolean exchangeHistory(Node node, Consumer<LoadedApplication> onFollowed)
             throws IOException, IncompatibleApplicationException {
+        if (activated && listPeers().isEmpty()) {
+            return false;
+        }
+        if (versions.lacksHistory() && isHistoryLost(node.getClusterState())) {
+            LOGGER.warn(
+                    "No node has the application's version history, so it restarts with the configured application");
+            versions.permitHistoryStart();
+        }
         if (!activated || !hasPeerHistory) {
             loadDeployment(findNewestDeployment());
             node.updateCatalog(getEngineCatalog(), () -> {});
             onFollowed.accept(getEngineApplication());
         }
         versions.announceReplacement();
-        return hasPeerHistory || peerNodes.size() == 1;
+        return hasPeerHistory;
+    }
+
+    /**
+     * Returns whether the last node with a history is gone, and the others agree on the configured application. Until
+     * the directory has reached this node, the others can just as well be emptied nodes whose peers are down.
+     */
+    private boolean isHistoryLost(ClusterState clusterState) throws IOException {
+        if (clusterState.getVersion() == ClusterState.INITIAL_VERSION) {
+            return false;
+        }
+        int nodeCount = listPeers().size() + 1;
+        long agreeingCount = nodeCount == 1 ? 1 : 1 + versions.countEqualPeersWithoutHistory(peers.fetchAllHistories());
+        majorityAttemptCount = agreeingCount > nodeCount / 2 ? majorityAttemptCount + 1 : 0;
+        return agreeingCount == nodeCount || majorityAttemptCount > MAX_ATTEMPTS_FOR_ABSENT_NODES;
+    }
+
+    private List<ClusterFile.Node> listPeers() {
+        return clusterNodes.get().stream().filter(node -> node.id() != nodeId).toList();
     }
 
     private void scheduleTask(Task task, long delayMs) {

@@ -1,6 +1,7 @@
 package io.hotshard.server.deploy;
 
 import io.hotshard.client.ClusterFile;
+import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.NodeHttpClient;
 import java.io.IOException;
 import java.time.Duration;
@@ -14,7 +15,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The client of {@link ApplicationRoutes}, for the deploy command and for a node that lacks a file. */
@@ -24,7 +24,7 @@ final class ApplicationPeers {
 
     private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(5);
 
-    private final Supplier<List<ClusterFile.Node>> nodes;
+    private final PeerNodes nodes;
     private final NodeHttpClient http;
 
     @FunctionalInterface
@@ -32,15 +32,15 @@ final class ApplicationPeers {
         T sendTo(ClusterFile.Node node) throws IOException;
     }
 
-    ApplicationPeers(ClusterFile cluster, Supplier<List<ClusterFile.Node>> nodes, Duration timeout) {
+    ApplicationPeers(ClusterFile cluster, PeerNodes nodes, Duration timeout) {
         this.nodes = nodes;
         this.http =
                 new NodeHttpClient(cluster, Objects.requireNonNullElse(cluster.adminToken(), cluster.token()), timeout);
     }
 
-    /** Creates the client of a command, which asks the nodes of the cluster file. */
+    /** Creates the client of a command, which asks the cluster's current nodes. */
     ApplicationPeers(ClusterFile cluster) {
-        this(cluster, cluster::nodes, COMMAND_TIMEOUT);
+        this(cluster, new PeerNodes.Surveyed(new AdminClient(cluster)), COMMAND_TIMEOUT);
     }
 
     /** Returns the newest deployment that a sample of the nodes has applied. */
@@ -60,10 +60,15 @@ final class ApplicationPeers {
     /** Returns the merged histories of a sample of the nodes, which is never empty. */
     VersionHistory fetchVersionHistory() throws IOException {
         VersionHistory merged = VersionHistory.EMPTY;
-        for (byte[] json : askSample(node -> fetchBody(node, ApplicationRoutes.VERSIONS_PATH))) {
-            merged = merged.mergeEntries(VersionHistory.decodeJson(json).entries());
+        for (VersionHistory history : askSample(this::fetchStartedHistory)) {
+            merged = merged.mergeEntries(history.entries());
         }
         return merged;
+    }
+
+    /** Returns the history of every node that answers, which is empty if that node has yet to get one. */
+    List<VersionHistory> fetchAllHistories() throws IOException {
+        return askSample(Integer.MAX_VALUE, this::fetchHistory);
     }
 
     void announceVersions(VersionHistory history) throws IOException {
@@ -75,11 +80,30 @@ final class ApplicationPeers {
     }
 
     byte[] fetchPart(String digest) throws IOException {
-        return askUntilAnswered(node -> fetchBody(node, ApplicationRoutes.PARTS_PATH + digest));
+        return askUntilAnswered(node -> {
+            byte[] part = fetchBody(node, ApplicationRoutes.PARTS_PATH + digest);
+            if (!Blob.computeDigest(part).equals(digest)) {
+                throw new IOException(
+                        "nodeId=" + node.id() + " sent " + part.length + " bytes that are not part " + digest);
+            }
+            return part;
+        });
     }
 
     void uploadPart(byte[] part) throws IOException {
         postToSample(SAMPLE_SIZE, ApplicationRoutes.UPLOAD_PATH, part);
+    }
+
+    private VersionHistory fetchHistory(ClusterFile.Node node) throws IOException {
+        return VersionHistory.decodeJson(fetchBody(node, ApplicationRoutes.VERSIONS_PATH));
+    }
+
+    private VersionHistory fetchStartedHistory(ClusterFile.Node node) throws IOException {
+        VersionHistory history = fetchHistory(node);
+        if (history.entries().isEmpty()) {
+            throw new IOException("nodeId=" + node.id() + " has yet to get the application from another node");
+        }
+        return history;
     }
 
     private void postToSample(int sampleSize, String path, byte[] body) throws IOException {
@@ -126,14 +150,18 @@ final class ApplicationPeers {
         throw createFailure(lastFailure);
     }
 
-    private List<ClusterFile.Node> shuffleNodes() {
-        List<ClusterFile.Node> shuffled = new ArrayList<>(nodes.get());
+    private List<ClusterFile.Node> shuffleNodes() throws IOException {
+        List<ClusterFile.Node> shuffled = new ArrayList<>(nodes.listNodes());
         Collections.shuffle(shuffled);
         return shuffled;
     }
 
     private byte[] fetchBody(ClusterFile.Node node, String path) throws IOException {
-        return http.sendGet(node, path).requireOk().body();
+        byte[] body = http.sendGet(node, path).requireOk().body();
+        if (body.length == 0) {
+            throw new IOException("nodeId=" + node.id() + " closed the connection before the body of " + path);
+        }
+        return body;
     }
 
     private static IOException createFailure(@Nullable IOException example) {

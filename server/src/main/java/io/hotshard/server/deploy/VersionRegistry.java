@@ -38,14 +38,14 @@ final class VersionRegistry {
     private final ApplicationPeers peers;
     private final long retentionMs;
 
-    /** Whether the configured application may start the history, if no peer has one. */
-    private final boolean mayStartHistory;
-
     private final Map<Version, Catalog> retainedCatalogs = new HashMap<>();
     private volatile VersionHistory history;
     private volatile @Nullable Usage usage;
     private volatile @Nullable FrontEndCatalogs catalogs;
     private volatile boolean announcementDue;
+
+    /** Whether the configured application may start the history, if no peer has one. */
+    private volatile boolean mayStartHistory;
 
     /** ownsData is false for a node that must get the cluster's data, and so its history, from other nodes. */
     VersionRegistry(
@@ -74,9 +74,29 @@ final class VersionRegistry {
         return requireActivated(catalogs);
     }
 
-    /** Returns the history, with the running versions used now. Throws UNAVAILABLE until {@link #activateDeployment}. */
+    /** Returns the history, with the running versions used now. It has no entries until {@link #activateDeployment}. */
     VersionHistory getHistory() {
-        return recordUse(history, requireActivated(usage).running().keySet());
+        Usage current = usage;
+        return current == null
+                ? VersionHistory.EMPTY.withConfigured(configuredVersion)
+                : recordUse(history, current.running().keySet());
+    }
+
+    boolean lacksHistory() {
+        return !mayStartHistory && history.entries().isEmpty();
+    }
+
+    /** Returns how many of the other nodes have no history and this node's configured application; 0 if any has one. */
+    long countEqualPeersWithoutHistory(List<VersionHistory> peerHistories) {
+        return peerHistories.stream().allMatch(peer -> peer.entries().isEmpty())
+                ? peerHistories.stream()
+                        .filter(peer -> configuredVersion.equals(peer.configured()))
+                        .count()
+                : 0;
+    }
+
+    void permitHistoryStart() {
+        mayStartHistory = true;
     }
 
     /** Merges peerHistory, and adds the configured application if deployment uses it. A refusal stores no history. */
@@ -96,8 +116,11 @@ final class VersionRegistry {
             merged = recordUse(
                             merged, List.of(configuredVersion, Objects.requireNonNullElse(previous, configuredVersion)))
                     .withConfigured(configuredVersion);
-            writeVersion(configured, files::writePart);
             announcementDue |= !peerHistory.entries().isEmpty() && (isReplaced || isNewToPeers);
+        }
+        if (merged.containsVersion(configuredVersion)) {
+            // Also after a deploy: backups and retries need the jar, and every other copy can go with its disk.
+            writeVersion(configured, files::writePart);
         }
         history = merged;
     }
