@@ -11,6 +11,7 @@ import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.context.EngineContext;
 import io.hotshard.engine.context.WriteLimits;
 import io.hotshard.engine.execution.Executor;
+import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.engine.history.Histories;
 import io.hotshard.engine.link.LinkUser;
 import io.hotshard.engine.link.ShardLinks;
@@ -87,7 +88,14 @@ final class Leader {
                 context.resultRetentionMs(),
                 clock.getMonotonicNs());
         this.pipeline = new CommitPipeline(
-                shardId, replica, context.store(), metadata, pipelineStatistics, queue, context.batchIntervalNs());
+                shardId,
+                replica,
+                context.store(),
+                metadata,
+                pipelineStatistics,
+                queue,
+                context.heap().openAccount(HeapPool.BATCHES),
+                context.batchIntervalNs());
         EffectWriter effects = pipeline.getEffects();
         MoveTable moveTable = new MoveTable(effects);
         WriteLimits limits = context.writeLimits();

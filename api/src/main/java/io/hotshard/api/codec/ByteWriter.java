@@ -43,6 +43,14 @@ public final class ByteWriter {
         length = 0;
     }
 
+    /** Does {@link #clear}, and drops a backing array of more than maxCapacity bytes. */
+    public void clearAndTrim(int maxCapacity) {
+        length = 0;
+        if (array.length > maxCapacity) {
+            array = new byte[Math.min(maxCapacity, 1024)];
+        }
+    }
+
     public byte[] toByteArray() {
         return Arrays.copyOf(array, length);
     }

@@ -36,6 +36,8 @@ public final class BatchFormat implements EffectSink {
     static final int LONG_LENGTH = 255;
     static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
+    private static final int MAX_SPARE_BYTES = 1024 * 1024;
+
     /** The writer always has room for a partition and for an effect without its value. */
     private static final int MIN_FREE_BYTES = 1 + EFFECT_HEADER_BYTES + 3 * Long.BYTES;
 
@@ -96,7 +98,8 @@ public final class BatchFormat implements EffectSink {
     /** Returns the batch and starts an empty one. */
     public byte[] takeBatch() {
         byte[] batch = writer.toByteArray();
-        writer.truncate(1);
+        writer.clearAndTrim(MAX_SPARE_BYTES);
+        writer.writeByte(VERSION);
         currentPartitionHash = 0;
         previousPartitionHash = 0;
         lastRequestIdHigh = 0;

@@ -1,11 +1,13 @@
 package io.hotshard.engine.batch;
 
 import io.hotshard.engine.context.ClientConnection;
+import io.hotshard.engine.heap.HeapAccount;
 import io.hotshard.engine.statistics.PendingLatencies;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Frames;
 import io.hotshard.replication.Replica;
 import io.hotshard.storage.checkpoint.ShardStore;
+import io.hotshard.storage.rows.RowStore;
 import io.hotshard.transport.StreamReceiver;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -22,7 +24,11 @@ public final class CommitPipeline {
     /** A batch of this size closes regardless of the interval. */
     private static final int FULL_BATCH_BYTES = 256 * 1024;
 
+    /** So does one that replaces this many bytes, which bounds the work of its commit and of its undo. */
+    private static final int FULL_UNDO_BYTES = 4 * 1024 * 1024;
+
     private static final int MAX_PACED_BATCHES_IN_FLIGHT = 4;
+    private static final int MAX_SPARE_BATCHES = 2 * MAX_PACED_BATCHES_IN_FLIGHT;
     private static final int MAX_BATCHES_IN_FLIGHT = 32;
 
     /** Leaves space in a frame for the effects of one more link frame and one more call. */
@@ -32,14 +38,16 @@ public final class CommitPipeline {
         final ReplyBuffer replies;
         final PendingLatencies latencies = new PendingLatencies();
         final List<Runnable> actions = new ArrayList<>();
-        UndoLog undoLog = new UndoLog();
+        UndoLog undoLog;
+        long heapBytes;
         boolean logged;
         long requiredIndex;
         long requiredRound;
         long expiryFloorMs;
         long lastId;
 
-        Batch(int shardId) {
+        Batch(int shardId, RowStore rows) {
+            undoLog = new UndoLog(rows);
             replies = new ReplyBuffer(shardId);
         }
     }
@@ -50,6 +58,9 @@ public final class CommitPipeline {
     private final ShardMetadata metadata;
     private final PipelineStatistics statistics;
     private final StreamReceiver<ClientConnection> streams;
+    /** Holds the batches in flight. */
+    private final HeapAccount heap;
+
     private final BatchPacer pacer;
     private final EffectWriter effects;
     private final ArrayDeque<Batch> batchesInFlight = new ArrayDeque<>();
@@ -70,6 +81,7 @@ public final class CommitPipeline {
             ShardMetadata metadata,
             PipelineStatistics statistics,
             StreamReceiver<ClientConnection> streams,
+            HeapAccount heap,
             long minIntervalNs) {
         this.shardId = shardId;
         this.replica = replica;
@@ -77,9 +89,10 @@ public final class CommitPipeline {
         this.metadata = metadata;
         this.statistics = statistics;
         this.streams = streams;
+        this.heap = heap;
         this.pacer = new BatchPacer(replica::getCommitLatencyNs, minIntervalNs);
         this.effects = new EffectWriter(store.getRows(), store.getResults());
-        this.openBatch = new Batch(shardId);
+        this.openBatch = new Batch(shardId, store.getRows());
     }
 
     public EffectWriter getEffects() {
@@ -145,12 +158,15 @@ public final class CommitPipeline {
     }
 
     public boolean isOpenBatchFull() {
-        return effects.getLength() + openBatch.replies.getReplyBytes() >= FULL_BATCH_BYTES;
+        UndoLog undoLog = effects.getUndoLog();
+        return effects.getLength() + openBatch.replies.getReplyBytes() >= FULL_BATCH_BYTES
+                || undoLog.getLength() + undoLog.getRetainedBytes() >= FULL_UNDO_BYTES;
     }
 
-    /** Returns whether more effects could make the open batch too large for a frame. */
+    /** Returns whether more effects could make the open batch too large for a frame or for the heap. A commit ends that. */
     public boolean isOpenBatchOversized() {
-        return effects.getLength() >= OVERSIZED_BATCH_BYTES;
+        return effects.getLength() + effects.getUndoLog().getLength() >= OVERSIZED_BATCH_BYTES
+                || (isOpenBatchFull() && !heap.hasCapacity());
     }
 
     /** Returns whether memory reflects only closed batches, as a checkpoint requires. */
@@ -164,7 +180,7 @@ public final class CommitPipeline {
             return Long.MAX_VALUE;
         }
         if (isOpenBatchFull()) {
-            return batchesInFlight.size() < MAX_BATCHES_IN_FLIGHT ? 0 : Long.MAX_VALUE;
+            return batchesInFlight.size() < MAX_BATCHES_IN_FLIGHT && heap.hasCapacity() ? 0 : Long.MAX_VALUE;
         }
         if (batchesInFlight.size() >= MAX_PACED_BATCHES_IN_FLIGHT) {
             return Long.MAX_VALUE;
@@ -193,11 +209,13 @@ public final class CommitPipeline {
             batch.requiredRound = replica.requestConfirmation();
         }
         batch.requiredIndex = lastLoggedIndex;
+        batch.heapBytes = batch.undoLog.getHeapBytes() + batch.replies.getHeapBytes();
+        heap.addBytes(batch.heapBytes);
         batchesInFlight.add(batch);
         openBatchNumber++;
         postponedUntilNs = 0;
         isOpenBatchAwaited = false;
-        openBatch = spareBatches.isEmpty() ? new Batch(shardId) : spareBatches.pop();
+        openBatch = spareBatches.isEmpty() ? new Batch(shardId, store.getRows()) : spareBatches.pop();
         pacer.startInterval(nowNs);
         streams.setIntervalNs(pacer.getBaseIntervalNs());
     }
@@ -216,8 +234,11 @@ public final class CommitPipeline {
             batch.replies.releaseReplies(streams);
             batch.actions.forEach(Runnable::run);
             batch.actions.clear();
-            batch.undoLog.clear();
-            spareBatches.push(batch);
+            batch.undoLog.releaseValues();
+            heap.addBytes(-batch.heapBytes);
+            if (spareBatches.size() < MAX_SPARE_BATCHES) {
+                spareBatches.push(batch);
+            }
             if (batchesInFlight.isEmpty() && isOpenBatchEmpty()) {
                 pacer.markIdle();
             }
@@ -249,7 +270,7 @@ public final class CommitPipeline {
         openBatch.undoLog = effects.exchangeUndoLog(openBatch.undoLog);
         batchesInFlight.add(openBatch);
         for (Batch batch : batchesInFlight.reversed()) {
-            batch.undoLog.undoRows(store.getRows());
+            batch.undoLog.undoRows();
             batch.replies.failReplies(error);
         }
         batchesInFlight.clear();

@@ -18,12 +18,13 @@ public final class EffectWriter implements EffectSink {
     private final BatchFormat batch = new BatchFormat();
     private final HotPuts hotPuts = new HotPuts();
     private final Effect scratchPut = new Effect();
-    private UndoLog undoLog = new UndoLog();
+    private UndoLog undoLog;
     private @Nullable RangeCopy rangeCopy;
 
     EffectWriter(RowStore rows, ResultStore results) {
         this.rows = rows;
         this.results = results;
+        this.undoLog = new UndoLog(rows);
     }
 
     /** Returns the rows for reading. They include uncommitted changes. */
@@ -96,18 +97,24 @@ public final class EffectWriter implements EffectSink {
 
     @Override
     public void deleteRow(long partitionHash, int tableId, long firstKey, long secondKey) {
-        ByteWriter previousValues = undoLog.getValueOutput();
-        int previousOffset = previousValues.getLength();
-        int previousLength = rows.delete(partitionHash, tableId, firstKey, secondKey, previousValues);
+        if (rangeCopy != null) {
+            copyDeletion(rangeCopy, partitionHash, tableId, firstKey, secondKey);
+        }
+        int previousLength = rows.delete(partitionHash, tableId, firstKey, secondKey, undoLog.getValueOutput());
         if (previousLength == RowStore.ABSENT) {
             return;
         }
         undoLog.addRow(previousLength);
         hotPuts.removeRow(partitionHash, tableId, firstKey, secondKey);
         batch.deleteRow(partitionHash, tableId, firstKey, secondKey);
-        if (rangeCopy != null
-                && isInRange(rangeCopy.range(), partitionHash, tableId, previousValues.getArray(), previousOffset)) {
-            rangeCopy.sink().deleteRow(partitionHash, tableId, firstKey, secondKey);
+    }
+
+    private void copyDeletion(RangeCopy copy, long partitionHash, int tableId, long firstKey, long secondKey) {
+        ByteWriter value = new ByteWriter(0);
+        boolean needsValue = tableId == SystemTables.SCHEDULED_CALLS;
+        if (rows.get(partitionHash, tableId, firstKey, secondKey, needsValue ? value : null) != RowStore.ABSENT
+                && isInRange(copy.range(), partitionHash, tableId, value.getArray(), 0)) {
+            copy.sink().deleteRow(partitionHash, tableId, firstKey, secondKey);
         }
     }
 
@@ -144,6 +151,10 @@ public final class EffectWriter implements EffectSink {
 
     int getLength() {
         return batch.getLength();
+    }
+
+    UndoLog getUndoLog() {
+        return undoLog;
     }
 
     /** Returns the open batch's effects and starts the next batch. */

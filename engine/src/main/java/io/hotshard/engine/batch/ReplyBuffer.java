@@ -23,7 +23,7 @@ public final class ReplyBuffer {
     private int[] startOffsetsByRun = new int[connectionsByRun.length];
     private int runCount;
     private @Nullable ClientConnection lastConnection;
-    private ByteWriter replies = new ByteWriter();
+    private final ByteWriter replies = new ByteWriter();
     private int replyCount;
 
     public ReplyBuffer(int shardId) {
@@ -36,6 +36,10 @@ public final class ReplyBuffer {
 
     int getReplyBytes() {
         return replies.getLength();
+    }
+
+    int getHeapBytes() {
+        return replies.getArray().length;
     }
 
     public void addReply(ClientConnection connection, int callId, byte[] reply, int offset, int length) {
@@ -114,9 +118,6 @@ public final class ReplyBuffer {
         runCount = 0;
         lastConnection = null;
         replyCount = 0;
-        replies.clear();
-        if (replies.getArray().length > MAX_RETAINED_BYTES) {
-            replies = new ByteWriter();
-        }
+        replies.clearAndTrim(MAX_RETAINED_BYTES);
     }
 }

@@ -4,6 +4,7 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.call.DueCall;
 import io.hotshard.engine.move.Ownership;
+import io.hotshard.engine.request.Requests;
 import io.hotshard.engine.scheduling.Scheduler;
 import io.hotshard.engine.statistics.CallStatistics;
 import io.hotshard.engine.transaction.FunctionRunner;
@@ -42,7 +43,7 @@ final class DueCallExecutor {
 
     void executeCall(DueCall call) {
         if (ownership.isServed(call.partitionHash) && scheduler.isPending(call.key)) {
-            result.clear();
+            Requests.clearResult(result);
             Status status = runner.runFunction(call, transaction, result);
             if (transaction.getLendableAccesses().hasMissingRows()) {
                 parkedCalls.parkCall(call, transaction.getLendableAccesses().getKeys());

@@ -1,6 +1,7 @@
 package io.hotshard.engine.request;
 
 import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Limits;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.codec.ByteReader;
@@ -139,9 +140,14 @@ public final class Requests {
         return waitingCalls.listCalls();
     }
 
+    /** Also drops the array of a result that exceeded its limit. */
+    public static void clearResult(ByteWriter result) {
+        result.clearAndTrim(2 * Limits.MAX_RESULT_BYTES);
+    }
+
     /** Replaces the content of result with the header of a stored result, to which the reply is then appended. */
     public static void startResult(ByteWriter result, byte epoch, int fingerprint) {
-        result.clear();
+        clearResult(result);
         result.writeLong((long) fingerprint << Byte.SIZE | Byte.toUnsignedLong(epoch));
         result.truncate(HEADER_BYTES);
     }

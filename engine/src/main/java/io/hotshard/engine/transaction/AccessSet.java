@@ -23,6 +23,10 @@ final class AccessSet {
     /** Up to this many accesses, a linear search beats a hash map. */
     private static final int MAX_UNINDEXED_ACCESSES = 16;
 
+    // A call at the limits must not leave its buffers to each leader for good.
+    private static final int MAX_SPARE_ACCESSES = 4096;
+    private static final int MAX_SPARE_VALUE_BYTES = 1024 * 1024;
+
     private record IndexKey(@Nullable Table<?> table, long partitionId, long firstKey, long secondKey) {
         /** The default hash of a record collides for small keys. */
         @Override
@@ -43,7 +47,10 @@ final class AccessSet {
     private @Nullable Map<IndexKey, RowAccess> accessesByKey;
 
     void clear() {
-        values.clear();
+        values.clearAndTrim(MAX_SPARE_VALUE_BYTES);
+        if (accesses.length > MAX_SPARE_ACCESSES) {
+            accesses = Arrays.copyOf(accesses, MAX_SPARE_ACCESSES);
+        }
         accessCount = 0;
         writeCount = 0;
         tableBits = 0;

@@ -1,6 +1,5 @@
 package io.hotshard.engine.transaction;
 
-import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.storage.rows.RowStore;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +10,6 @@ public final class WriteApplier {
     private final LendableAccesses accesses;
     private final EffectWriter effects;
     private final RowCache rowCache;
-    private final ByteWriter storedValue = new ByteWriter();
 
     public WriteApplier(AccessSet accessSet, LendableAccesses accesses, EffectWriter effects, RowCache rowCache) {
         this.accessSet = accessSet;
@@ -71,9 +69,8 @@ public final class WriteApplier {
         for (int index = 0; index < accessSet.getAccessCount(); index++) {
             RowAccess write = accessSet.getAccess(index);
             if (write.isWritten() && write.borrowedRow == null) {
-                storedValue.clear();
                 int storedLength = effects.getRows()
-                        .get(write.partitionHash, write.tableId, write.firstKey, write.secondKey, storedValue);
+                        .get(write.partitionHash, write.tableId, write.firstKey, write.secondKey, null);
                 growthBytes += getRowBytes(getValueLength(write)) - getRowBytes(storedLength);
             }
         }

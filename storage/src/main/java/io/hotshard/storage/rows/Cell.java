@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Cell {
     /** Four rows of this size fit in a leaf, and 64 in the largest page. */
-    private static final int MAX_INLINE_LENGTH = 108;
+    static final int MAX_INLINE_LENGTH = 108;
 
     /** A shorter value is read as if it had this length, which takes no branch. */
     private static final int SHORT_COPY_BYTES = BlockAllocator.MAX_OVERREAD_BYTES;
@@ -93,6 +93,12 @@ final class Cell {
         setLong(cell + PAYLOAD_OFFSET, address);
         setInt(cell + EXTERNAL_LENGTH_OFFSET, length);
         return address;
+    }
+
+    /** Frees the block of an external value, and gives the cell another block with a value of the same length. */
+    static void replaceBlock(BlockAllocator allocator, long cell, long block) {
+        freeValue(allocator, cell, getValueLength(cell));
+        setLong(cell + PAYLOAD_OFFSET, block);
     }
 
     /** Frees the block of an external value. */

@@ -31,6 +31,7 @@ public final class OffHeapRowStore implements RowStore {
     private final TrieEditor editor = new TrieEditor(allocator, densities, cursor);
     private final RowPrefetcher prefetcher = new RowPrefetcher(partitions, pages);
     private long rowCount;
+    private long retainedBytes;
     /** The length of the value that the running put replaces, or ABSENT. */
     private int replacedLength;
 
@@ -52,7 +53,7 @@ public final class OffHeapRowStore implements RowStore {
     }
 
     @Override
-    public int get(long partitionHash, int tableId, long firstKey, long secondKey, ByteWriter output) {
+    public int get(long partitionHash, int tableId, long firstKey, long secondKey, @Nullable ByteWriter output) {
         checkAccess(tableId);
         TrieKey key = cursor.key.setKey(tableId, firstKey, secondKey);
         long page = pages.findPage(partitionHash, key);
@@ -100,6 +101,23 @@ public final class OffHeapRowStore implements RowStore {
     }
 
     @Override
+    public void releaseValue(long handle, int length) {
+        checkAccess(0);
+        allocator.free(handle, length);
+        retainedBytes -= BlockAllocator.roundUpSize(length);
+    }
+
+    @Override
+    public void restoreValue(long partitionHash, int tableId, long firstKey, long secondKey, long handle, int length) {
+        checkAccess(tableId);
+        TrieKey key = cursor.key.setKey(tableId, firstKey, secondKey);
+        long entry = partitions.findOrInsertEntry(partitionHash);
+        reserveValue(entry, key, length, null);
+        Cell.replaceBlock(allocator, findCell(entry, key), handle);
+        retainedBytes -= BlockAllocator.roundUpSize(length);
+    }
+
+    @Override
     public void queuePrefetch(long partitionHash, int tableId, long firstKey, long secondKey) {
         checkAccess(tableId);
         if (!densities.continuesSequence(partitionHash, tableId, firstKey)) {
@@ -143,13 +161,19 @@ public final class OffHeapRowStore implements RowStore {
 
     @Override
     public long getUsedBytes() {
-        return allocator.getUsedBytes();
+        return allocator.getUsedBytes() - retainedBytes;
+    }
+
+    /** Returns the bytes of the blocks that hold retained values. */
+    public long getRetainedBytes() {
+        return retainedBytes;
     }
 
     @Override
     public void close() {
         isClosed = true;
         rowCount = 0;
+        retainedBytes = 0;
         allocator.close();
     }
 
@@ -197,8 +221,7 @@ public final class OffHeapRowStore implements RowStore {
         if (Cell.getValueLength(cell) == length) {
             return reuseCell(cell, previousValue);
         }
-        replacedLength = Cell.readValue(cell, previousValue);
-        Cell.freeValue(allocator, cell, replacedLength);
+        replacedLength = detachValue(cell, previousValue);
         return Cell.initialize(allocator, resizeCell(entry, cell, length), length);
     }
 
@@ -209,6 +232,10 @@ public final class OffHeapRowStore implements RowStore {
     }
 
     private long reuseCell(long cell, @Nullable ByteWriter previousValue) {
+        if (previousValue != null && Cell.isExternal(cell)) {
+            replacedLength = retainValue(cell, previousValue);
+            return Cell.initialize(allocator, cell, replacedLength);
+        }
         replacedLength = Cell.readValue(cell, previousValue);
         return Cell.getValueAddress(cell, replacedLength);
     }
@@ -231,10 +258,26 @@ public final class OffHeapRowStore implements RowStore {
     }
 
     private int removeValue(long cell, @Nullable ByteWriter previousValue) {
-        int previousLength = Cell.readValue(cell, previousValue);
-        Cell.freeValue(allocator, cell, previousLength);
         rowCount--;
-        return previousLength;
+        return detachValue(cell, previousValue);
+    }
+
+    /** Saves the cell's value in previousValue, or else frees it, and returns its length. */
+    private int detachValue(long cell, @Nullable ByteWriter previousValue) {
+        if (previousValue != null && Cell.isExternal(cell)) {
+            return retainValue(cell, previousValue);
+        }
+        int length = Cell.readValue(cell, previousValue);
+        Cell.freeValue(allocator, cell, length);
+        return length;
+    }
+
+    /** Appends the handle of an external value, which is its block's address, and returns its length. */
+    private int retainValue(long cell, ByteWriter previousValue) {
+        int length = Cell.getValueLength(cell);
+        retainedBytes += BlockAllocator.roundUpSize(length);
+        previousValue.writeLong(Cell.getValueAddress(cell, length));
+        return length;
     }
 
     /** Returns the cell of the cursor's key or NULL. Unless entry is NULL or holds the row, this moves the cursor. */

@@ -6,10 +6,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * One shard's rows, off-heap, in signed order of (partitionHash, tableId, firstKey, secondKey). tableId is from 0 to
  * 255. A value has from 0 to {@link #MAX_VALUE_BYTES} bytes. One thread at a time.
+ *
+ * <p>A put or a delete can save the previous value for an undo. It copies one of up to {@link #MAX_COPIED_VALUE_BYTES}. A
+ * longer one is retained: it stays in its block, and the caller gets an 8-byte handle, which it must pass once to
+ * {@link #releaseValue} or {@link #restoreValue} unless the store closes first.
  */
 public interface RowStore extends AutoCloseable {
     int ABSENT = -1;
     int MAX_VALUE_BYTES = 8 * 1024 * 1024;
+    int MAX_COPIED_VALUE_BYTES = Cell.MAX_INLINE_LENGTH;
 
     /** Receives rows in key order. It must not modify the store, and value is valid only during the call. */
     @FunctionalInterface
@@ -24,10 +29,10 @@ public interface RowStore extends AutoCloseable {
         boolean visitRun(long partitionHash, int tableId, long firstKey, long secondKey, byte[] run, int length);
     }
 
-    /** Appends the row's value to output and returns its length, or returns ABSENT. */
-    int get(long partitionHash, int tableId, long firstKey, long secondKey, ByteWriter output);
+    /** Appends the row's value to output, unless that is null, and returns its length, or returns ABSENT. */
+    int get(long partitionHash, int tableId, long firstKey, long secondKey, @Nullable ByteWriter output);
 
-    /** Stores a row. Appends the previous value to previousValue and returns its length, or returns ABSENT. */
+    /** Stores a row. Appends the previous value or its handle to previousValue and returns its length, or returns ABSENT. */
     int put(
             long partitionHash,
             int tableId,
@@ -38,8 +43,14 @@ public interface RowStore extends AutoCloseable {
             int length,
             @Nullable ByteWriter previousValue);
 
-    /** Removes a row. Appends its value to previousValue and returns its length, or returns ABSENT. */
+    /** Removes a row. Appends its value or its handle to previousValue and returns its length, or returns ABSENT. */
     int delete(long partitionHash, int tableId, long firstKey, long secondKey, @Nullable ByteWriter previousValue);
+
+    /** Frees a retained value of length bytes. */
+    void releaseValue(long handle, int length);
+
+    /** Stores a row whose value is a retained one of length bytes, without copying it. */
+    void restoreValue(long partitionHash, int tableId, long firstKey, long secondKey, long handle, int length);
 
     /** Announces an access to a row, which need not exist. A prefetch affects only speed. */
     void queuePrefetch(long partitionHash, int tableId, long firstKey, long secondKey);
@@ -63,7 +74,7 @@ public interface RowStore extends AutoCloseable {
 
     long getRowCount();
 
-    /** Returns the off-heap bytes that hold rows and their index, not counting free blocks. */
+    /** Returns the off-heap bytes that hold rows and their index, not counting free blocks and retained values. */
     long getUsedBytes();
 
     /** Frees the memory. */

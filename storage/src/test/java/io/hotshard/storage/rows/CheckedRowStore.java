@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -102,14 +103,14 @@ final class CheckedRowStore implements AutoCloseable {
         ByteWriter output = random.nextBoolean() ? createOutput() : null;
         int length = store.put(
                 key.partitionHash, key.tableId, key.firstKey, key.secondKey, source, offset, valueLength, output);
-        checkResult(key, model.put(key, Arrays.copyOfRange(source, offset, source.length)), length, output);
+        checkChange(key, model.put(key, Arrays.copyOfRange(source, offset, source.length)), length, output);
     }
 
     void checkDelete(RowKey key) {
         prefetchRow(key);
         ByteWriter output = random.nextBoolean() ? createOutput() : null;
         int length = store.delete(key.partitionHash, key.tableId, key.firstKey, key.secondKey, output);
-        checkResult(key, model.remove(key), length, output);
+        checkChange(key, model.remove(key), length, output);
     }
 
     void checkScanPartition(RowKey from, int rowLimit) {
@@ -200,6 +201,31 @@ final class CheckedRowStore implements AutoCloseable {
             return ++visitCount[0] < rowLimit;
         });
         assertFalse(iterator.hasNext() && visitCount[0] < rowLimit, "the scan ends early");
+    }
+
+    /** Releases a retained value, or restores it to compare it, and then repeats the change. */
+    private void checkChange(RowKey key, byte[] previousValue, int length, ByteWriter output) {
+        if (output == null || length <= RowStore.MAX_COPIED_VALUE_BYTES) {
+            checkResult(key, previousValue, length, output);
+            return;
+        }
+        checkResult(key, previousValue, length, null);
+        assertEquals(1 + Long.BYTES, output.getLength());
+        long handle = new ByteReader(output.getArray(), 1, Long.BYTES).readLong();
+        if (random.nextInt(4) == 0) {
+            store.releaseValue(handle, length);
+            return;
+        }
+        store.restoreValue(key.partitionHash, key.tableId, key.firstKey, key.secondKey, handle, length);
+        byte[] newValue = model.put(key, previousValue);
+        checkGet(key);
+        if (newValue == null) {
+            model.remove(key);
+            store.delete(key.partitionHash, key.tableId, key.firstKey, key.secondKey, null);
+        } else {
+            model.put(key, newValue);
+            store.put(key.partitionHash, key.tableId, key.firstKey, key.secondKey, newValue, 0, newValue.length, null);
+        }
     }
 
     private void checkResult(RowKey key, byte[] expectedValue, int length, ByteWriter output) {
