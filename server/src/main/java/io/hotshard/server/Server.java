@@ -1,14 +1,12 @@
 package io.hotshard.server;
 
 import io.hotshard.client.ClusterFile;
-import io.hotshard.protocol.NodeIdentity;
 import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.NodeStatus;
 import io.hotshard.server.application.QuarantineExchange;
 import io.hotshard.server.backup.BackupRoute;
 import io.hotshard.server.config.ConfigurationException;
-import io.hotshard.server.config.Credentials;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.NodeDirectory;
 import io.hotshard.server.config.Setting;
@@ -57,6 +55,7 @@ public final class Server implements AutoCloseable {
     private final ConsoleRoutes console;
     private final HealthRoutes health;
     private final ForwardingClients forwardingClients;
+    private final HttpRouter router;
 
     private Server(
             NodeConfig config,
@@ -66,6 +65,10 @@ public final class Server implements AutoCloseable {
             @Nullable NodeTls tls)
             throws IOException {
         this.data = data;
+        this.router = new HttpRouter(
+                config.getIdentity(),
+                config.credentials().applicationToken(),
+                config.credentials().adminToken());
         this.console = new ConsoleRoutes(cluster, config.nodeId());
         this.applications = applications;
         this.quarantines = new QuarantineExchange(data.getPath().resolve("quarantines.json"), cluster, config.nodeId());
@@ -91,8 +94,7 @@ public final class Server implements AutoCloseable {
             ApplicationHost applications = new ApplicationHost(
                     initialApplication, data.getPath().resolve("application"), cluster, config, isFirstStart);
             server = new Server(config, cluster, applications, data, tls);
-            server.serveHttp(
-                    config.getIdentity(), config.credentials(), tls == null ? null : directory.readCertificateExpiry());
+            server.serveHttp(tls == null ? null : directory.readCertificateExpiry());
             server.quarantines.startReporting(server.node::getClusterState, applications::getEngineCatalog);
             server.warmUps.startFirst(server::isLoadingReplicas);
             applications.followDeployments(server.node, server.warmUps::followApplication);
@@ -142,6 +144,10 @@ public final class Server implements AutoCloseable {
         data.close();
     }
 
+    HttpRouter getHttpRouter() {
+        return router;
+    }
+
     private boolean isLoadingReplicas() {
         NodeStatus status = node.collectStatus().join();
         return !status.closedShards().isEmpty()
@@ -153,8 +159,7 @@ public final class Server implements AutoCloseable {
                 || replica.lastIndex() - replica.appliedIndex() > MAX_LIVE_UNAPPLIED_ENTRY_COUNT;
     }
 
-    private void serveHttp(NodeIdentity identity, Credentials credentials, @Nullable Instant certificateExpiry) {
-        HttpRouter router = new HttpRouter(identity, credentials.applicationToken(), credentials.adminToken());
+    private void serveHttp(@Nullable Instant certificateExpiry) {
         new FunctionRoutes(
                         applications::getFrontEndCatalogs,
                         forwardingClients::getCurrentLoopClient,

@@ -18,6 +18,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
@@ -62,6 +63,11 @@ public final class HttpRouter {
         if (method.equals(HttpMethod.GET)) {
             routes.add(new Route(HttpMethod.HEAD, path, access, handler));
         }
+    }
+
+    /** Returns the token that each route requires, by its method and path, as in "GET /metrics". */
+    public Map<String, Access> getAccessByRoute() {
+        return routes.stream().collect(Collectors.toMap(route -> route.method() + " " + route.path(), Route::access));
     }
 
     /** Returns the response to request, which the caller may release at once. The stage never fails. */

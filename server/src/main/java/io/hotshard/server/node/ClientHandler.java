@@ -1,18 +1,11 @@
 package io.hotshard.server.node;
 
-import io.hotshard.api.ErrorCode;
-import io.hotshard.api.Outcome;
-import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.FrameType;
-import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.transport.relay.RelayRouter;
 import io.netty.channel.ChannelHandlerContext;
 
 /** Serves an authenticated client. */
 final class ClientHandler extends FrameHandler {
-    private static final CallError EXPORT_REFUSAL =
-            new CallError(ErrorCode.PERMISSION_DENIED, Outcome.NOT_APPLIED, "an export requires the admin token");
-
     private final FrameRouter router;
     private final RelayRouter relay;
 
@@ -34,13 +27,7 @@ final class ClientHandler extends FrameHandler {
             }
             case RELAY -> relay.receiveClientFrame(connection, frame, connection::closeForException);
             case DIRECTORY_REQUEST -> connection.sendFrame(router.getDirectoryFrame());
-            case EXPORT -> {
-                if (connection.isAdministrator()) {
-                    router.routeClientFrame(connection, frame);
-                } else {
-                    connection.sendFrame(ReplyFrame.refuseFrame(frame, EXPORT_REFUSAL));
-                }
-            }
+            case EXPORT -> router.routeClientFrame(connection, frame);
             default -> throw createTypeError(type, "a frame that a client sends after HELLO");
         }
     }

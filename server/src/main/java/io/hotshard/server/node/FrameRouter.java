@@ -4,6 +4,7 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.cluster.ShardReplica;
+import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
@@ -90,7 +91,14 @@ final class FrameRouter {
         return route == null ? null : route.replica();
     }
 
+    /** Takes every frame of a client or a relay. The controller does not call the directory's replica through this. */
     void routeClientFrame(ClientConnection connection, byte[] frame) {
+        String denial = findDenial(connection, frame);
+        if (denial != null) {
+            CallError error = new CallError(ErrorCode.PERMISSION_DENIED, Outcome.NOT_APPLIED, denial);
+            connection.sendFrame(ReplyFrame.refuseFrame(frame, error));
+            return;
+        }
         Route route = findRoute(Frames.getShardId(frame));
         if (route == null) {
             refuseAsUnavailable(connection, frame);
@@ -107,6 +115,16 @@ final class FrameRouter {
         } catch (MalformedDataException e) {
             handleMalformedFrame(route.replica(), connection, e);
         }
+    }
+
+    /** Returns null unless frame is for the directory, or is an export without the admin token. */
+    private static @Nullable String findDenial(ClientConnection connection, byte[] frame) {
+        if (Frames.getShardId(frame) == DirectoryShard.SHARD_ID) {
+            return "shardId=" + Frames.getShardId(frame) + " is not a data shard, and no token gives access to it";
+        }
+        return Frames.getType(frame) == FrameType.CALLS || connection.isAdministrator()
+                ? null
+                : "an export requires the admin token";
     }
 
     private void routeClientInput(
