@@ -6,6 +6,7 @@ import io.hotshard.api.Outcome;
 import io.hotshard.api.Priority;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.engine.admission.HeldProbes;
 import io.hotshard.engine.batch.PipelineStatistics;
 import io.hotshard.engine.batch.ShardMetadata;
@@ -146,7 +147,8 @@ public final class ShardEngine implements StateMachine {
             heldLinkProbes.holdProbe(senderNodeId, decoded, context.clock().getMonotonicNs());
         }
         if (leader != null) {
-            leader.receiveLinkFrame(senderNodeId, decoded);
+            Leader receiver = leader;
+            changeState(() -> receiver.receiveLinkFrame(senderNodeId, decoded));
         }
     }
 
@@ -250,8 +252,10 @@ public final class ShardEngine implements StateMachine {
         if (!RateLimitedLog.isThreadMuted()) {
             LOGGER.info("shardId={} is led by this node in term={}", context.shardId(), term);
         }
-        leader = new Leader(context, () -> directory, term, replica, queue, callStatistics, pipelineStatistics);
-        leader.updateCatalog(catalog);
+        changeState(() -> {
+            leader = new Leader(context, () -> directory, term, replica, queue, callStatistics, pipelineStatistics);
+            leader.updateCatalog(catalog);
+        });
     }
 
     @Override
@@ -260,7 +264,8 @@ public final class ShardEngine implements StateMachine {
             if (!RateLimitedLog.isThreadMuted()) {
                 LOGGER.info("shardId={} is no longer led by this node; commitIndex={}", context.shardId(), commitIndex);
             }
-            leader.stepDown(commitIndex, createNotLeaderError());
+            Leader deposed = leader;
+            changeState(() -> deposed.stepDown(commitIndex, createNotLeaderError()));
             leader = null;
             context.heap().closeAccounts();
             stepDownListener.accept(commitIndex);
@@ -290,6 +295,18 @@ public final class ShardEngine implements StateMachine {
                 callStatistics.getReplyCounts(),
                 callStatistics.getLatencies(),
                 callStatistics.getHotPartitions());
+    }
+
+    /**
+     * Runs a change that a decoded frame has started. A MalformedDataException tells the host that nothing has changed,
+     * so one from the shard's own data must fail the replica instead.
+     */
+    private static void changeState(Runnable change) {
+        try {
+            change.run();
+        } catch (MalformedDataException e) {
+            throw new IllegalStateException("a change of the shard's state failed on malformed data", e);
+        }
     }
 
     /** An elected replica queues calls while it commits its term's first entry. */

@@ -4,7 +4,10 @@ import io.hotshard.cluster.ShardEnvironment;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.agent.ReplicaFactory;
+import io.hotshard.protocol.Clock;
+import io.hotshard.protocol.PeerNetwork;
 import io.hotshard.replication.ReplicaSupersededException;
+import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.MemoryFileSystem;
 import io.hotshard.testkit.DiskImage.ReplicaImage;
 import java.io.IOException;
@@ -33,6 +36,8 @@ final class ReplicaHost {
     private int openCount;
     /** Whether the node's agent wants the replica open. Without an agent, always true. */
     private boolean enabled;
+
+    private boolean running;
 
     ReplicaHost(SimulatedCluster cluster, SimulatedNode node, int shardId, SplittableRandom random) {
         this.cluster = cluster;
@@ -121,9 +126,9 @@ final class ReplicaHost {
         disk = new SimulatedDisk(events, this);
         // Every other node decodes large frames on arrival, as one with a decoder thread can.
         ShardEnvironment environment = new ShardEnvironment(
-                node,
-                disk,
-                node,
+                wrapDevice(PeerNetwork.class, node),
+                wrapDevice(Disk.class, disk),
+                wrapDevice(Clock.class, node),
                 random.split(),
                 new Semaphore(1),
                 node.getHeapBudget(),
@@ -157,10 +162,15 @@ final class ReplicaHost {
     void deliverInput(Consumer<ShardReplica> input) {
         if (replica != null) {
             try {
+                running = true;
                 input.accept(replica);
                 pollTimer.requestPoll();
             } catch (ReplicaSupersededException e) {
                 stopSupersededProcess(e);
+            } catch (ErrorInjector.InjectedError _) {
+                reopenReplica();
+            } finally {
+                running = false;
             }
         }
     }
@@ -174,8 +184,7 @@ final class ReplicaHost {
         if (error instanceof MemoryFileSystem.CrashException) {
             node.completeArmedCrash();
         } else if (error instanceof MemoryFileSystem.DeviceException || everCorrupted) {
-            closeReplica();
-            node.schedule(events.drawDurationNs(20, 500), this::openReplica);
+            reopenReplica();
         } else {
             throw new AssertionError(this + " failed without an injected fault", error);
         }
@@ -188,11 +197,28 @@ final class ReplicaHost {
 
     private long pollReplica() {
         try {
+            running = true;
             return replica == null ? Long.MAX_VALUE : node.toSimulatedTimeNs(replica.poll());
         } catch (ReplicaSupersededException e) {
             stopSupersededProcess(e);
             return Long.MAX_VALUE;
+        } catch (ErrorInjector.InjectedError _) {
+            reopenReplica();
+            return Long.MAX_VALUE;
+        } finally {
+            running = false;
         }
+    }
+
+    private void reopenReplica() {
+        running = false;
+        closeReplica();
+        node.schedule(events.drawDurationNs(20, 500), this::openReplica);
+    }
+
+    private <T> T wrapDevice(Class<T> type, T device) {
+        ErrorInjector errors = cluster.findErrorInjector();
+        return errors == null ? device : errors.wrapDevice(type, device, () -> running);
     }
 
     private void stopSupersededProcess(ReplicaSupersededException cause) {

@@ -38,6 +38,7 @@ public final class SimulatedCluster implements AutoCloseable {
     private ClusterState latestState = ClusterState.EMPTY;
     private List<SimulatedShard> shards = List.of();
     private @Nullable SimulatedCpu executingCpu;
+    private @Nullable ErrorInjector errorInjector;
 
     /** Creates a cluster and starts its nodes. */
     public SimulatedCluster(long seed, Application application, ClusterOptions options) {
@@ -65,6 +66,16 @@ public final class SimulatedCluster implements AutoCloseable {
 
     public Requests getRequests() {
         return requests;
+    }
+
+    /** Affects the replicas that open later. */
+    void setErrorInjector(ErrorInjector injector) {
+        errorInjector = injector;
+    }
+
+    @Nullable
+    ErrorInjector findErrorInjector() {
+        return errorInjector;
     }
 
     /** Advances simulated time. */

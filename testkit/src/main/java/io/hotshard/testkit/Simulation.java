@@ -78,11 +78,15 @@ public final class Simulation {
         if (mode == SimulationMode.RELAYS) {
             options = FanInGenerator.addRelays(options, random);
         }
-        if (mode == SimulationMode.CONTROL_PLANE || (mode == SimulationMode.RELAYS && random.nextInt(3) == 0)) {
+        if (mode == SimulationMode.CONTROL_PLANE
+                || (mode != SimulationMode.FIXED_PLACEMENT && random.nextInt(3) == 0)) {
             options = SimulatedOperator.addControlPlane(options, random);
         }
         Catalog catalog = new Catalog(workload.getApplication(), 0, workload.getMonitor());
         try (SimulatedCluster cluster = new SimulatedCluster(random.nextLong(), catalog, options)) {
+            if (mode == SimulationMode.INJECTED_ERRORS) {
+                cluster.setErrorInjector(new ErrorInjector(random.split()));
+            }
             Simulation simulation = new Simulation(random, workload, cluster);
             SplittableRandom backupRandom = new SplittableRandom(~seed);
             if (workload.checksBackups() && backupRandom.nextInt(4) == 0) {
@@ -181,7 +185,12 @@ public final class Simulation {
         events.trace("{} with faults={}", cluster.getOptions(), faults);
         FaultInjector injector = new FaultInjector(cluster, random.split(), faults);
         injector.scheduleNextFault();
-        safetyPhase.run();
+        ErrorInjector errors = cluster.findErrorInjector();
+        if (errors == null) {
+            safetyPhase.run();
+        } else {
+            faultCount += errors.runWithErrors(safetyPhase);
+        }
         events.trace("the faults end");
         injector.stopFaults();
         faultCount += injector.getFaultCount();

@@ -6,5 +6,7 @@ public enum SimulationMode {
     /** The nodes run their agents, and an operator changes the cluster during the faults. */
     CONTROL_PLANE,
     /** A larger cluster whose nodes switch relays on and off. A third of the seeds also have the control plane. */
-    RELAYS
+    RELAYS,
+    /** Errors also interrupt the replicas' code. A third of the seeds have the control plane. */
+    INJECTED_ERRORS
 }

@@ -59,6 +59,16 @@ class SimulationTest {
     }
 
     @Test
+    void keepsListAppendHistoriesWhenErrorsInterruptReplicas() {
+        runSeeds("list-append-errors", ListAppendWorkload::new, SimulationMode.INJECTED_ERRORS);
+    }
+
+    @Test
+    void keepsTicketingInvariantsWhenErrorsInterruptReplicas() {
+        runSeeds("ticketing-errors", TicketingWorkload::new, SimulationMode.INJECTED_ERRORS);
+    }
+
+    @Test
     void relaysCallsAndLoansAndReplaysThemIdentically() {
         List<SeedResult> results =
                 SeedRunner.runSeeds(0, 4, THREAD_COUNT, ListAppendWorkload::new, SimulationMode.RELAYS);
@@ -145,7 +155,7 @@ class SimulationTest {
     private static int getDefaultSeedCount(SimulationMode mode) {
         return switch (mode) {
             case FIXED_PLACEMENT -> 250;
-            case CONTROL_PLANE -> 30;
+            case CONTROL_PLANE, INJECTED_ERRORS -> 30;
             case RELAYS -> 15;
         };
     }

@@ -2,6 +2,8 @@ package io.hotshard.cluster.agent;
 
 import io.hotshard.storage.disk.Disk;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.DirectoryIteratorException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -40,7 +42,7 @@ final class FileTasks {
                     try {
                         work.run();
                         return true;
-                    } catch (IOException e) {
+                    } catch (IOException | UncheckedIOException | DirectoryIteratorException e) {
                         LOGGER.warn("Cannot {}: {}", description, e.toString());
                         return false;
                     }

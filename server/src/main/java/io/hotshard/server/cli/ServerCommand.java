@@ -25,7 +25,10 @@ final class ServerCommand extends BaseCommand {
 
     @Override
     public Integer call() throws IOException {
-        Thread.setDefaultUncaughtExceptionHandler(ServerCommand::haltProcess);
+        Thread.setDefaultUncaughtExceptionHandler(HaltingHandler.startHandler(
+                LoggerFactory.getLogger(ServerCommand.class),
+                failure -> isPermanentFailure(failure) ? PERMANENT_FAILURE : FAILURE,
+                Runtime.getRuntime()::halt));
         // A node that returns on a new IP address is refused until its host name resolves to that address.
         Security.setProperty("networkaddress.cache.ttl", DNS_CACHE_SECONDS);
         Security.setProperty("networkaddress.cache.negative.ttl", DNS_CACHE_SECONDS);
@@ -53,11 +56,5 @@ final class ServerCommand extends BaseCommand {
         return failure instanceof UnsupportedFormatException
                 || failure instanceof IncompatibleApplicationException
                 || (failure.getCause() != null && isPermanentFailure(failure.getCause()));
-    }
-
-    /** A node that has lost a thread would look alive and do nothing. Its supervisor can restart a dead one. */
-    private static void haltProcess(Thread thread, Throwable failure) {
-        LoggerFactory.getLogger(ServerCommand.class).error("Thread {} failed; halting", thread.getName(), failure);
-        Runtime.getRuntime().halt(isPermanentFailure(failure) ? PERMANENT_FAILURE : FAILURE);
     }
 }

@@ -11,6 +11,7 @@ import io.hotshard.server.config.Setting;
 import io.hotshard.server.deploy.Deployment.Release;
 import io.hotshard.server.http.FrontEndCatalogs;
 import io.hotshard.server.http.HttpRouter;
+import io.hotshard.server.node.FatalFailures;
 import io.hotshard.server.node.Node;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -204,8 +205,9 @@ public final class ApplicationHost implements AutoCloseable {
             }
         } catch (IncompatibleApplicationException | UnsupportedFormatException e) {
             // The handler stops the node. The executor would only store the exception in a future.
-            Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), e);
-        } catch (IOException | RuntimeException e) {
+            FatalFailures.reportFailure(e);
+        } catch (IOException | RuntimeException | Error e) {
+            FatalFailures.reportIfOutOfMemory(e);
             LOGGER.warn("Cannot load the cluster's application, and will retry: {}", e.toString());
             scheduleTask(task, RETRY_DELAY_MS);
         }

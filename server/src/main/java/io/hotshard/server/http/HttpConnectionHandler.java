@@ -1,5 +1,6 @@
 package io.hotshard.server.http;
 
+import io.hotshard.server.node.FatalFailures;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -99,6 +100,7 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        FatalFailures.reportIfOutOfMemory(cause);
         LOGGER.debug("closing the HTTP connection from {}", context.channel().remoteAddress(), cause);
         context.close();
     }

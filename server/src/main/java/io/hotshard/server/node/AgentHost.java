@@ -35,12 +35,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Runs the node's agent, and carries out its decisions on real replicas, links and files. Thread-safe. */
 final class AgentHost implements NodeHost {
-    private static final Logger LOGGER = LoggerFactory.getLogger(AgentHost.class);
     private static final SecureRandom SEEDS = new SecureRandom();
 
     private final String name;
@@ -102,10 +99,7 @@ final class AgentHost implements NodeHost {
                 !NodeAddress.isLoopbackHost(config.getAddress().host()));
         thread = new AgentThread(name + "-agent", this::pollAgent);
         disk = new ThreadDisk(
-                data.openAgentFiles(),
-                name + "-agent",
-                thread::executeTask,
-                e -> LOGGER.error("The agent's disk failed", e));
+                data.openAgentFiles(), name + "-agent", thread::executeTask, FatalFailures::reportFailure);
         agent = new NodeAgent(nodeId, initialState, config.createControlOptions(), createEnvironment(disk), this);
         state = agent.getState();
         router.setDirectory(state.getDirectory());

@@ -30,14 +30,15 @@ final class AgentThread {
 
     /** Runs task and then a poll, unless the thread has been stopped. Any thread. */
     void executeTask(Runnable task) {
-        executor.execute(() -> {
+        executor.execute(() -> FatalFailures.runGuarded(() -> {
             try {
                 task.run();
             } catch (RuntimeException e) {
+                FatalFailures.reportIfOutOfMemory(e);
                 LOGGER.error("A task of the node's agent failed", e);
             }
             schedulePoll(0);
-        });
+        }));
     }
 
     /** Returns when the thread has ended. */
@@ -45,12 +46,13 @@ final class AgentThread {
         executor.close();
     }
 
-    /** Replicas serve without the agent, so its failure must not stop the node. */
+    /** Replicas serve without the agent, so an exception must not stop the node. */
     private void runPoll() {
         long delayNs = FAILURE_DELAY_NS;
         try {
             delayNs = poll.getAsLong() - SystemClock.INSTANCE.getMonotonicNs();
         } catch (RuntimeException e) {
+            FatalFailures.reportIfOutOfMemory(e);
             LOGGER.error("The node's agent failed", e);
         }
         schedulePoll(delayNs);
@@ -60,6 +62,6 @@ final class AgentThread {
         if (pollTimer != null) {
             pollTimer.cancel(false);
         }
-        pollTimer = executor.schedule(this::runPoll, delayNs, TimeUnit.NANOSECONDS);
+        pollTimer = executor.schedule(() -> FatalFailures.runGuarded(this::runPoll), delayNs, TimeUnit.NANOSECONDS);
     }
 }

@@ -116,6 +116,7 @@ final class Connection implements ClientConnection {
 
     /** Closes the connection, and tells the other side if its input was the cause. */
     void closeForException(Throwable cause) {
+        FatalFailures.reportIfOutOfMemory(cause);
         switch (cause) {
             case TooLongFrameException e -> closeWithError(ErrorCode.TOO_LARGE, String.valueOf(e.getMessage()));
             case MalformedDataException e ->

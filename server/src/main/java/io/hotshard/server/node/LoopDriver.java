@@ -35,7 +35,7 @@ final class LoopDriver implements RelayHost.Driver {
             pollQueued = true;
             loop.execute(pollTask);
         }
-        input.run();
+        FatalFailures.runGuarded(input);
     }
 
     private void pollComponent() {

@@ -5,6 +5,7 @@ import io.hotshard.client.net.Transports;
 import io.netty.channel.EventLoop;
 import io.netty.channel.ManualIoEventLoop;
 import io.netty.util.concurrent.FastThreadLocalThread;
+import io.netty.util.concurrent.ScheduledFuture;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +38,12 @@ final class NodeLoop implements Executor {
 
     private NodeLoop(String threadName) {
         thread = new FastThreadLocalThread(this::runIterations, threadName);
-        eventLoop = new ManualIoEventLoop(null, Transports.createIoHandlerFactory());
+        eventLoop = new ManualIoEventLoop(null, Transports.createIoHandlerFactory()) {
+            @Override
+            public ScheduledFuture<?> schedule(Runnable task, long delay, TimeUnit unit) {
+                return super.schedule(() -> FatalFailures.runGuarded(task), delay, unit);
+            }
+        };
     }
 
     static NodeLoop startLoop(String threadName) {
@@ -61,10 +67,10 @@ final class NodeLoop implements Executor {
         return eventLoop.inEventLoop();
     }
 
-    /** Queues task, even on the loop's own thread. */
+    /** Queues task, even on the loop's own thread. An Error in it halts the process. */
     @Override
     public void execute(Runnable task) {
-        eventLoop.execute(task);
+        eventLoop.execute(() -> FatalFailures.runGuarded(task));
     }
 
     /** Loop thread only. */

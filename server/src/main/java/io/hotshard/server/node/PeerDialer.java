@@ -79,8 +79,16 @@ final class PeerDialer {
         NodeAddress address = dial.address();
         if (!isStopped()) {
             CompletableFuture.supplyAsync(() -> new InetSocketAddress(address.host(), address.port()), resolver)
-                    .thenAcceptAsync(resolved -> connectSocket(dial, resolved), loop);
+                    .thenAcceptAsync(resolved -> connectSocket(dial, resolved), loop)
+                    .exceptionallyAsync(failure -> failDial(dial, failure), loop);
         }
+    }
+
+    /** Without a callback, the peer would never be dialed again. */
+    private static @Nullable Void failDial(Dial dial, Throwable failure) {
+        FatalFailures.reportIfOutOfMemory(failure);
+        dial.callbacks().onFailure().accept(String.valueOf(failure));
+        return null;
     }
 
     private void connectSocket(Dial dial, InetSocketAddress resolved) {
@@ -92,7 +100,12 @@ final class PeerDialer {
                 bootstrap.clone().handler(new ChannelInboundHandlerAdapter()).connect(resolved);
         connecting.addListener(_ -> {
             if (connecting.isSuccess()) {
-                startHandshake(dial, (SocketChannel) connecting.channel());
+                try {
+                    startHandshake(dial, (SocketChannel) connecting.channel());
+                } catch (RuntimeException | Error e) {
+                    connecting.channel().close();
+                    failDial(dial, e);
+                }
             } else {
                 dial.callbacks()
                         .onFailure()

@@ -44,6 +44,7 @@ final class PeerHandler extends FrameHandler {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        FatalFailures.reportIfOutOfMemory(cause);
         closeReason = ConnectionFailures.describeFailure(cause);
         // A peer's failure must be known at once, so the connection does not linger.
         connection.closeForException(cause);

@@ -22,9 +22,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps one replica running on one loop. After a failure it closes the replica and reopens
- * it from its files, with backoff. Opening and closing block, so each runs on a thread of its own. All fields
- * belong to the loop's thread.
+ * Keeps one replica running on one loop. After a failure it closes the replica and reopens it from its files, with
+ * backoff, unless the heap was exhausted, which halts the process. Opening and closing block, so each runs on a thread
+ * of its own. All fields belong to the loop's thread.
  */
 final class ReplicaHost {
     @FunctionalInterface
@@ -208,27 +208,30 @@ final class ReplicaHost {
         }
     }
 
+    /** The replica may be half updated, so it is stopped before anything that can fail or block, such as logging. */
     private void handleFailure(Throwable cause) {
-        if (cause instanceof OutOfMemoryError error) {
-            // The engine contains a function's own failures, so the heap is exhausted. This ends the process.
-            throw error;
+        OpenReplica failed = open;
+        open = null;
+        if (failed != null) {
+            failed.disk().skipTasks();
         }
-        if (cause instanceof ReplicaSupersededException && open != null) {
+        FatalFailures.reportIfOutOfMemory(cause);
+        if (failed == null) {
+            LOGGER.error("shardId={} failed while it was closed", shardId, cause);
+        } else if (cause instanceof ReplicaSupersededException) {
             stopping = true;
-            beginClose(open, "superseded by another process");
+            beginClose(failed, "superseded by another process");
             fatalError.complete(cause.getMessage());
-            return;
-        }
-        if (cause instanceof UnsupportedFormatException error && open != null) {
-            beginClose(open, stopNode(error));
-            return;
-        }
-        LOGGER.error("shardId={} failed, and will be reopened from {}", shardId, files, cause);
-        if (open != null) {
-            if (SystemClock.INSTANCE.getMonotonicNs() - open.openedNs() > STABLE_PERIOD_NS) {
+        } else if (cause instanceof UnsupportedFormatException error) {
+            beginClose(failed, stopNode(error));
+        } else if (cause.getCause() instanceof UnsupportedFormatException error) {
+            beginClose(failed, stopNode(error));
+        } else {
+            if (SystemClock.INSTANCE.getMonotonicNs() - failed.openedNs() > STABLE_PERIOD_NS) {
                 reopenBackoff.resetDelay();
             }
-            beginClose(open, "failed: " + cause);
+            beginClose(failed, "failed: " + cause);
+            LOGGER.error("shardId={} failed, and will be reopened from {}", shardId, files, cause);
         }
     }
 
@@ -261,10 +264,10 @@ final class ReplicaHost {
 
     private void finishOpen(OpenReplica opened) {
         open = opened;
-        applyLatestCatalog();
-        pollDeadlineNs = POLL_NOW;
         if (stopping) {
             beginClose(opened, "stopping");
+        } else {
+            runInput(this::applyLatestCatalog);
         }
     }
 

@@ -47,9 +47,14 @@ final class ThreadDisk implements Disk {
         }
     }
 
-    /** Skips all tasks that have not started, and all callbacks. */
-    void stopTasks() {
+    /** Skips all tasks that have not started, and all callbacks. It cannot fail. */
+    void skipTasks() {
         stopped = true;
+    }
+
+    /** Does the same as {@link #skipTasks}, and ends the threads. */
+    void stopTasks() {
+        skipTasks();
         queues.forEach(ExecutorService::shutdown);
     }
 
@@ -73,6 +78,7 @@ final class ThreadDisk implements Disk {
             });
         } catch (IOException | RuntimeException | Error e) {
             failed = true;
+            FatalFailures.reportIfOutOfMemory(e);
             shardThread.execute(() -> {
                 if (!stopped) {
                     onFailure.accept(e);
