@@ -42,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HotshardClient implements AutoCloseable {
     private static final int MAX_PARALLEL_EXPORTED_RANGES = 16;
-    private static final int MAX_PARALLEL_EXPORTED_PARTITIONS = 8_192;
+    /** A page has up to 192 KiB, so an export holds at most 48 MiB. */
+    private static final int MAX_PARALLEL_EXPORTED_PARTITIONS = 256;
 
     private final ClusterFile cluster;
     private final ClientOptions options;

@@ -17,6 +17,10 @@ import java.util.stream.Stream;
 final class TableExport<R extends Record> {
     private static final int PARTS_PER_RANGE = 4;
 
+    private static final int MIN_PARALLEL_RANGES = 16;
+    /** Large pages are requested only this far ahead, so that they do not time out in a shard's queue. */
+    private static final int READ_AHEAD_BYTES = 4 * 1024 * 1024;
+
     private record PendingPage(long lastHash, CompletableFuture<ByteReader> page) {}
 
     private final CoreDriver driver;
@@ -44,13 +48,16 @@ final class TableExport<R extends Record> {
     }
 
     void exportRows(Iterator<ShardRange> unstarted, int maxParallelRanges, Consumer<? super R> consumer) {
+        int parallelRangeCount = MIN_PARALLEL_RANGES;
         while (unstarted.hasNext() || !pendingPages.isEmpty()) {
-            while (unstarted.hasNext() && pendingPages.size() < maxParallelRanges) {
+            while (unstarted.hasNext() && pendingPages.size() < Math.min(parallelRangeCount, maxParallelRanges)) {
                 ShardRange range = unstarted.next();
                 requestPage(new Cursor(range.firstHash(), Long.MIN_VALUE, Long.MIN_VALUE), range.lastHash());
             }
             PendingPage pending = pendingPages.remove();
             ByteReader page = Futures.awaitResult(pending.page());
+            int readAheadCount = READ_AHEAD_BYTES / Math.max(1, page.getRemainingBytes());
+            parallelRangeCount = Math.max(MIN_PARALLEL_RANGES, Math.min(parallelRangeCount + 1, readAheadCount));
             Cursor next = ExportCall.readPage(table, page, pending.lastHash(), consumer);
             if (next != null) {
                 requestPage(next, pending.lastHash());

@@ -24,7 +24,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -123,6 +125,22 @@ class HotshardClientTest {
         assertEquals(2 * MockNode.ROWS_PER_SHARD, rows.size());
         assertEquals(rows.size(), Set.copyOf(rows).size());
         assertTrue(rows.contains(new Entry(MockNode.getAccountId(1), MockNode.ROWS_PER_SHARD - 1, "text")));
+    }
+
+    @Test
+    void exportsPartitionsWithBoundedReadAhead() {
+        AtomicInteger startedCount = new AtomicInteger();
+        AtomicInteger rowCount = new AtomicInteger();
+        // The node has rows only for the first and the last of these.
+        LongStream partitionIds = LongStream.rangeClosed(0, 2_000)
+                .map(index -> index % 2_000 == 0 ? MockNode.getAccountId(0) : -index)
+                .peek(partitionId -> startedCount.incrementAndGet());
+        client.exportPartitions(ENTRIES, partitionIds, row -> {
+            if (rowCount.incrementAndGet() == 1) {
+                assertTrue(startedCount.get() <= 256, "startedCount=" + startedCount);
+            }
+        });
+        assertEquals(2 * MockNode.ROWS_PER_SHARD, rowCount.get());
     }
 
     @Test

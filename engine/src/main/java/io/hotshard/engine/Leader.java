@@ -67,6 +67,7 @@ final class Leader {
     private long catalogVersion;
     private long nextTimerNs;
     private boolean hasCurrentTime;
+    private boolean isExportRound;
     /** Whether the target of a transfer may have started its election, which another batch would make it lose. */
     private boolean wasTransferring;
 
@@ -188,7 +189,7 @@ final class Leader {
     }
 
     void startExport(ClientConnection connection, ExportFrame frame) {
-        executor.startExport(connection, frame);
+        executor.queueExport(connection, frame, clock.getMonotonicNs());
     }
 
     /** Releases committed batches, executes calls for one slice, and closes the open batch if it is due. */
@@ -245,6 +246,7 @@ final class Leader {
         if (canExecute) {
             deadlineNs = Math.min(deadlineNs, hasWork(nowNs) ? nowNs : getNextPacedWorkNs());
         }
+        deadlineNs = Math.min(deadlineNs, Math.max(nowNs, executor.getExportPollNs()));
         wasTransferring = replica.isTransferringLeadership();
         return wasTransferring ? deadlineNs : Math.min(deadlineNs, pipeline.getCloseDeadlineNs());
     }
@@ -275,6 +277,7 @@ final class Leader {
                 && (executor.canResumeCall()
                         || executor.countDecodedCalls() > 0
                         || !queue.isEmpty()
+                        || executor.canStartExport()
                         || executor.getDueCallStartNs() <= nowNs);
     }
 
@@ -297,6 +300,11 @@ final class Leader {
             if (!canStartCall()) {
                 return;
             }
+        }
+        // Pages can fill the batch, so calls get every other round to themselves.
+        isExportRound = !isExportRound;
+        if (isExportRound) {
+            executor.runExportQuantum();
         }
         if (executor.countDecodedCalls() == 0) {
             decodeGroup(nowNs);

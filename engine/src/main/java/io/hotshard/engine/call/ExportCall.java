@@ -10,8 +10,10 @@ public final class ExportCall extends Call {
     public final Caller caller;
     public final RowKey startKey;
     public final long lastHash;
+    public final long arrivalNs;
 
-    public ExportCall(Caller caller, ExportFrame frame) {
+    public ExportCall(Caller caller, ExportFrame frame, long arrivalNs) {
+        this.arrivalNs = arrivalNs;
         this.caller = caller;
         this.lastHash = frame.lastHash();
         this.startKey = new RowKey(frame.partitionHash(), frame.tableId(), frame.firstKey(), frame.secondKey());

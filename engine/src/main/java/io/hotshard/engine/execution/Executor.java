@@ -114,8 +114,8 @@ public final class Executor {
                 transaction.getAccessSet(), transaction.getLendableAccesses(), pipeline.getEffects(), rowCache);
         this.dueCalls =
                 new DueCallExecutor(runner, transaction, writeApplier, scheduler, ownership, parkedCalls, statistics);
-        this.exports =
-                new ExportExecutor(rows, rowCache, ownership, loans, parkedCalls, requests, this::createRedirect);
+        this.exports = new ExportExecutor(
+                context, pipeline, rowCache, ownership, loans, parkedCalls, requests, this::createRedirect);
     }
 
     /** Applies to the calls that start from now on. */
@@ -134,6 +134,7 @@ public final class Executor {
         logRefusal = writeLimits.getLogRefusal();
         growthRefusal = writeLimits.getGrowthRefusal();
         homes.forgetPartition();
+        exports.pollConnections(statistics.getTimeNs());
         if (canExecute) {
             slowCalls.logSlowestCall(statistics.getTimeNs());
         }
@@ -194,8 +195,21 @@ public final class Executor {
         }
     }
 
-    public void startExport(ClientConnection connection, ExportFrame frame) {
-        exports.startExport(catalog, connection, frame);
+    public void queueExport(ClientConnection connection, ExportFrame frame, long nowNs) {
+        exports.queueCall(connection, frame, nowNs);
+    }
+
+    public boolean canStartExport() {
+        return exports.canStartCall();
+    }
+
+    public void runExportQuantum() {
+        exports.runQuantum(catalog);
+    }
+
+    /** Returns when {@link #beginSlice} should next look for exports that can continue, or Long.MAX_VALUE. */
+    public long getExportPollNs() {
+        return exports.getNextPollNs();
     }
 
     public boolean canResumeCall() {
@@ -249,7 +263,7 @@ public final class Executor {
                 }
             }
             case DueCall dueCall -> scheduler.executePaced(dueCall, dueCalls::executeCall);
-            case ExportCall exportCall -> exports.executeCall(exportCall);
+            case ExportCall exportCall -> exports.resumeCall(exportCall);
         }
     }
 
@@ -278,6 +292,7 @@ public final class Executor {
         List<Call> calls = new ArrayList<>(parkedCalls.getExportCalls());
         calls.addAll(requests.listWaitingCalls());
         calls.addAll(decodedCalls.listCalls());
+        calls.addAll(exports.listQueuedCalls());
         ReplyBuffer replies = new ReplyBuffer(shardId);
         byte[] reply = error.encodeReply();
         for (Call call : calls) {

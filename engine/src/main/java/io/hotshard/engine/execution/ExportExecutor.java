@@ -4,11 +4,15 @@ import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.batch.CommitPipeline;
+import io.hotshard.engine.batch.ReplyBuffer;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.call.Caller;
 import io.hotshard.engine.call.ExportCall;
 import io.hotshard.engine.context.ClientConnection;
+import io.hotshard.engine.context.EngineContext;
 import io.hotshard.engine.export.ExportPage;
+import io.hotshard.engine.export.ExportQueue;
 import io.hotshard.engine.loan.Loans;
 import io.hotshard.engine.move.Ownership;
 import io.hotshard.engine.request.Requests;
@@ -16,11 +20,22 @@ import io.hotshard.engine.transaction.RowCache;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.ExportFrame;
 import io.hotshard.storage.rows.RowStore;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 
 /** Answers the requests for pages of a table. */
 final class ExportExecutor {
+    /** The fixed cost of a page, in visited rows. */
+    private static final int PAGE_COST_ROWS = 32;
+
+    private static final int MAX_PARKED_CALLS = 4096;
+
     private final RowStore rows;
+    private final CommitPipeline pipeline;
+    private final ExportQueue queue;
+    private final ReplyBuffer refusals;
+    private final Consumer<ExportCall> onTimeout = this::refuseOverdueCall;
     private final RowCache rowCache;
     private final Ownership ownership;
     private final Loans loans;
@@ -28,16 +43,21 @@ final class ExportExecutor {
     private final Requests requests;
     private final LongFunction<CallError> redirectFactory;
     private final ByteWriter result = new ByteWriter();
+    private int quantumRowCount;
 
     ExportExecutor(
-            RowStore rows,
+            EngineContext context,
+            CommitPipeline pipeline,
             RowCache rowCache,
             Ownership ownership,
             Loans loans,
             ParkedCalls parkedCalls,
             Requests requests,
             LongFunction<CallError> redirectFactory) {
-        this.rows = rows;
+        this.rows = context.store().getRows();
+        this.pipeline = pipeline;
+        this.queue = new ExportQueue(pipeline, context.heap());
+        this.refusals = new ReplyBuffer(context.shardId());
         this.rowCache = rowCache;
         this.ownership = ownership;
         this.loans = loans;
@@ -46,17 +66,67 @@ final class ExportExecutor {
         this.redirectFactory = redirectFactory;
     }
 
-    void startExport(Catalog catalog, ClientConnection connection, ExportFrame frame) {
-        Caller caller = new Caller(connection, frame.callId());
-        if (catalog.findTable(frame.tableId()) == null) {
-            String message = "no table has tableId=" + frame.tableId();
-            requests.failCaller(caller, new CallError(ErrorCode.INVALID_ARGUMENT, Outcome.NOT_APPLIED, message));
-        } else {
-            executeCall(new ExportCall(caller, frame));
+    void queueCall(ClientConnection connection, ExportFrame frame, long nowNs) {
+        ExportCall call = new ExportCall(new Caller(connection, frame.callId()), frame, nowNs);
+        if (!queue.offerCall(call)) {
+            refuseCall(call, "too many pages of exports are queued");
         }
     }
 
-    void executeCall(ExportCall call) {
+    void pollConnections(long nowNs) {
+        queue.pollConnections(nowNs, onTimeout);
+    }
+
+    long getNextPollNs() {
+        return queue.getNextPollNs();
+    }
+
+    boolean canStartCall() {
+        return queue.canTakeCall();
+    }
+
+    List<ExportCall> listQueuedCalls() {
+        return queue.listCalls();
+    }
+
+    /** Executes queued calls for about as long as one full page takes. */
+    void runQuantum(Catalog catalog) {
+        quantumRowCount = 0;
+        while (quantumRowCount < ExportPage.MAX_VISITED_ROWS && queue.canTakeCall() && !pipeline.isOpenBatchFull()) {
+            quantumRowCount += PAGE_COST_ROWS;
+            ExportCall call = queue.takeCall();
+            if (catalog.findTable(call.startKey.tableId()) == null) {
+                String message = "no table has tableId=" + call.startKey.tableId();
+                requests.failCaller(
+                        call.caller, new CallError(ErrorCode.INVALID_ARGUMENT, Outcome.NOT_APPLIED, message));
+            } else {
+                executeCall(call);
+            }
+        }
+    }
+
+    /** Continues a call whose lent row has returned. */
+    void resumeCall(ExportCall call) {
+        if (queue.canSendPage(call)) {
+            executeCall(call);
+        } else {
+            parkedCalls.removeCall(call);
+            queue.requeueCall(call);
+        }
+    }
+
+    private void refuseOverdueCall(ExportCall call) {
+        refuseCall(call, "the page timed out in the shard's queue");
+    }
+
+    /** A refusal reveals no state, so it waits in no batch. */
+    private void refuseCall(ExportCall call, String reason) {
+        byte[] reply = Requests.createOverloadError(reason).encodeReply();
+        refusals.addReply(call.caller.connection(), call.caller.callId(), reply, 0, reply.length);
+        refusals.sendReplies();
+    }
+
+    private void executeCall(ExportCall call) {
         long startHash = call.startKey.partitionHash();
         if (!ownership.isServed(startHash)) {
             requests.failCaller(call.caller, redirectFactory.apply(startHash));
@@ -65,6 +135,10 @@ final class ExportExecutor {
         // The stored value of a lent row may be stale, so a page ends before one, or else waits for it.
         RowKey endKey = loans.findFirstLentKey(call.startKey);
         if (call.startKey.equals(endKey)) {
+            if (!call.isParked() && parkedCalls.getExportCalls().size() >= MAX_PARKED_CALLS) {
+                refuseCall(call, MAX_PARKED_CALLS + " pages of exports are waiting for lent rows");
+                return;
+            }
             call.ownershipEpoch = ownership.getEpoch();
             parkedCalls.parkExport(call, call.startKey);
             return;
@@ -75,7 +149,10 @@ final class ExportExecutor {
         }
         rowCache.flush();
         result.clear();
-        new ExportPage(call.startKey).writePage(rows, endKey, result);
+        ExportPage page = new ExportPage(call.startKey);
+        page.writePage(rows, endKey, result);
+        quantumRowCount += page.getVisitedRowCount();
+        queue.recordPage(call, result.getLength());
         requests.sendReply(call.caller, result.getArray(), 0, result.getLength());
         parkedCalls.removeCall(call);
     }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** One page of a table, in the format of {@link ExportFrame}. */
 public final class ExportPage {
     /** Bounds the time for which a page occupies the executor. */
-    private static final int MAX_VISITED_ROWS = 4096;
+    public static final int MAX_VISITED_ROWS = 4096;
 
     /** After this many consecutive rows of other tables, the scan seeks the next row of the exported one. */
     private static final int SEEK_COST_ROWS = 3;
@@ -46,6 +46,10 @@ public final class ExportPage {
         }
         writeKey(reply, null);
         writeKey(reply, nextPageKey);
+    }
+
+    public int getVisitedRowCount() {
+        return visitedRowCount;
     }
 
     private boolean visitRow(RowKey key, byte[] value, int length, @Nullable RowKey endKey, ByteWriter reply) {

@@ -11,6 +11,8 @@ public enum HeapPool {
     WAITING_CALLS(6),
     /** Pages of exports, from their execution until their connection has sent them. */
     EXPORTS(3),
+    /** Requests for pages that wait for their execution. */
+    EXPORT_REQUESTS(1),
     /** Messages for other shards that are not acknowledged yet. */
     LINK_SENDS(4),
     /** Messages of other shards that are not delivered yet. */

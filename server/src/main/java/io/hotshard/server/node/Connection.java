@@ -8,12 +8,14 @@ import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
+import io.netty.channel.ChannelOutboundBuffer;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.TooLongFrameException;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +32,9 @@ final class Connection implements ClientConnection {
     private final NodeLoop loop;
     private boolean flushScheduled;
     private final AtomicBoolean readingPaused = new AtomicBoolean();
+    /** The frames that other threads have passed to the loop, and that it has not written yet. */
+    private final AtomicLong handedOffBytes = new AtomicLong();
+
     private volatile boolean closing;
     private volatile boolean administrator;
 
@@ -47,13 +52,24 @@ final class Connection implements ClientConnection {
         if (loop.isCurrentThread()) {
             writeFrame(frame);
         } else {
-            loop.execute(() -> writeFrame(frame));
+            handedOffBytes.addAndGet(frame.length);
+            loop.execute(() -> {
+                writeFrame(frame);
+                handedOffBytes.addAndGet(-frame.length);
+            });
         }
     }
 
     @Override
     public boolean isWritable() {
         return !closing && channel.isWritable();
+    }
+
+    @Override
+    public long getUnsentBytes() {
+        long byteCount = handedOffBytes.get();
+        ChannelOutboundBuffer buffer = channel.unsafe().outboundBuffer();
+        return buffer == null ? byteCount : byteCount + buffer.totalPendingWriteBytes();
     }
 
     @Override
