@@ -36,4 +36,12 @@ public record NodeStatus(
     public Optional<ShardStatus> findShard(int shardId) {
         return shards.stream().filter(shard -> shard.shardId() == shardId).findFirst();
     }
+
+    /** Returns why the node's replica of shardId is not open, if it has one that is not. */
+    public Optional<String> findClosedReason(int shardId) {
+        return closedShards.stream()
+                .filter(closed -> closed.shardId() == shardId)
+                .map(ClosedShard::reason)
+                .findFirst();
+    }
 }

@@ -146,7 +146,11 @@ final class ShardAssessment {
         if (!neededNodeIds.isEmpty()) {
             return "unavailable until it has " + (neededNodeIds.size() == 1 ? "node " : "nodes ")
                     + neededNodeIds.stream().map(String::valueOf).collect(Collectors.joining(" and "))
-                    + " back: it needs a majority of verified replicas, or else all replicas";
+                    + " back: it needs a majority of verified replicas, or else all replicas"
+                    + replicas.stream()
+                            .filter(replica -> replica.state() == ReplicaState.CLOSED)
+                            .map(replica -> "; " + describeDegradedReplica(replica))
+                            .collect(Collectors.joining());
         }
         List<Integer> rejoiningNodeIds =
                 selectNodeIds(replica -> replica.state() == ReplicaState.REJOINING && isVoter(replica.nodeId()));
@@ -179,11 +183,8 @@ final class ShardAssessment {
     }
 
     private String findClosedReason(int nodeId) {
-        return Optional.ofNullable(reportsByNodeId.get(nodeId)).stream()
-                .flatMap(report -> report.closedShards().stream())
-                .filter(closed -> closed.shardId() == shardId)
-                .map(NodeStatus.ClosedShard::reason)
-                .findFirst()
+        return Optional.ofNullable(reportsByNodeId.get(nodeId))
+                .flatMap(report -> report.findClosedReason(shardId))
                 .orElse("does not host the shard");
     }
 

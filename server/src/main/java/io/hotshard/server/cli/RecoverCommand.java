@@ -79,6 +79,7 @@ final class RecoverCommand extends ClusterCommand {
                         selectedShards.stream())
                 .distinct()
                 .toList();
+        shards.forEach(shard -> requireOpenReplicas(shard, survey));
         for (ShardSummary shard : shards) {
             getErrorOutput().print(describeRisk(shard));
             if (hasOnlyEmptyReplicas(shard, survey) && shard.shardId() != DirectoryShard.SHARD_ID) {
@@ -98,6 +99,23 @@ final class RecoverCommand extends ClusterCommand {
                 current -> dataShards.stream().allMatch(shard -> hasLatestDirectory(shard, current)), ELECTION_TIMEOUT);
         electLeaders(admin, survey, dataShards);
         return true;
+    }
+
+    /** A replica that is loading or being reopened can have the only copy of commits, which a recovery overwrites. */
+    private static void requireOpenReplicas(ShardSummary shard, ClusterSurvey survey) {
+        if (shard.leaderNodeId() != null) {
+            return;
+        }
+        for (int nodeId : shard.selectNodeIds(replica -> replica.state() == ReplicaState.CLOSED)) {
+            Optional.ofNullable(survey.reportsByNodeId().get(nodeId))
+                    .flatMap(report -> report.findClosedReason(shard.shardId()))
+                    .ifPresent(reason -> {
+                        throw new ConfigurationException("nothing was changed, because the replica of shardId="
+                                + shard.shardId() + " on node " + nodeId + " is not open (" + reason
+                                + ") and may have the latest transactions; repeat the command once it is open, or"
+                                + " stop that node if its data is lost");
+                    });
+        }
     }
 
     /** Omits a shard that is only electing a leader. */
@@ -225,7 +243,20 @@ final class RecoverCommand extends ClusterCommand {
             Recovery trusts the replicas on nodes %s as they are. If one of their disks was emptied, damaged or
             restored from a copy, ACKNOWLEDGED TRANSACTIONS CAN BE LOST for good, a retry can take effect twice, and
             rows that were lent between shards can disagree. Bringing a missing node back with its data has no such risk.
-            """.formatted(shard.shardId(), shard.problem(), selectTrustedNodeIds(shard));
+            """.formatted(shard.shardId(), shard.problem(), selectTrustedNodeIds(shard))
+                + describeMissingData(shard);
+    }
+
+    /** A majority that needs a rejoining replica can lack commits that a stopped node has. */
+    private static String describeMissingData(ShardSummary shard) {
+        List<Integer> trustedNodeIds = selectTrustedNodeIds(shard);
+        List<Integer> rejoiningNodeIds = shard.selectNodeIds(
+                replica -> replica.state() == ReplicaState.REJOINING && trustedNodeIds.contains(replica.nodeId()));
+        List<Integer> stoppedNodeIds = shard.selectNodeIds(replica -> replica.state() == ReplicaState.UNREACHABLE);
+        return rejoiningNodeIds.isEmpty() || stoppedNodeIds.isEmpty()
+                ? ""
+                : "The replicas on nodes " + rejoiningNodeIds + " are empty, damaged or outdated, so the unreachable"
+                        + " nodes " + stoppedNodeIds + " MAY HAVE THE ONLY COPY of the latest transactions.\n";
     }
 
     private static ShardSummary getRecoverableShard(ClusterStatus status, int shardId) {

@@ -251,6 +251,39 @@ final class CommandLineTest {
     }
 
     @Test
+    void recoverOverwritesNoReplicaThatIsNotOpenYet() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 3, Transport.LOOPBACK, Map.of()).startAllNodes()) {
+            cluster.stopNode(0);
+            cluster.fundWallets();
+            cluster.close();
+            cluster.deleteData(1);
+            cluster.startNode(0);
+            cluster.startNode(1);
+            cluster.waitForStatus(status -> status.listAllShards().stream()
+                    .allMatch(shard -> shard.neededNodeIds().equals(List.of(2))));
+            assertFailure("recover --cluster FILE", "nodes [2] MAY HAVE THE ONLY COPY");
+
+            // No replica can be opened while a file has the name of its directory.
+            Path replica = cluster.getNodeDirectory(2).path().resolve("data/shard-0");
+            Path movedReplica = Files.move(replica, directory.resolve("moved"));
+            Files.createFile(replica);
+            cluster.startNode(2);
+            cluster.waitForStatus(status -> status.listAllShards().stream()
+                    .allMatch(shard -> shard.neededNodeIds().equals(shard.shardId() == 0 ? List.of(2) : List.of())));
+            assertFailure("recover --cluster FILE --accept-data-loss", "shardId=0 on node 2 is not open");
+
+            cluster.stopNode(2);
+            Files.delete(replica);
+            Files.move(movedReplica, replica);
+            cluster.startNode(2);
+            cluster.waitForStatus(status -> status.listAllShards().stream()
+                    .allMatch(shard -> shard.neededNodeIds().isEmpty()));
+            runToSuccess("recover --cluster FILE --accept-data-loss");
+            assertEquals(TestCluster.getFundedBalances(), cluster.readBalances());
+        }
+    }
+
+    @Test
     void oneRecoverResumesAllShardsAfterPowerLossWithOneMachineGone() throws IOException {
         try (TestCluster cluster =
                 new TestCluster(directory, 4, 3, Transport.LOOPBACK, Map.of(), null).startAllNodes()) {

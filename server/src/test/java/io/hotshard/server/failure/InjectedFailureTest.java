@@ -2,6 +2,7 @@ package io.hotshard.server.failure;
 
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.sun.tools.attach.AgentInitializationException;
 import com.sun.tools.attach.AgentLoadException;
 import com.sun.tools.attach.VirtualMachine;
 import io.hotshard.server.TestCluster;
@@ -27,6 +28,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /** Makes methods of real nodes throw during cross-shard transfers, and then audits every wallet. */
 final class InjectedFailureTest {
@@ -155,10 +157,10 @@ final class InjectedFailureTest {
             machine.loadAgent(
                     agentJar.toString(),
                     ++failureId + " " + PACKAGE_PREFIX + method + " " + kind + " " + invocationCount);
-        } catch (IOException | AgentLoadException e) {
+        } catch (IOException | AgentLoadException | AgentInitializationException e) {
             // The node can halt before it answers.
             if (readLogSinceFailure(nodeId).isEmpty()) {
-                throw e;
+                throw new AssertionError(method + ": " + Files.readString(cluster.getLogFile(nodeId)), e);
             }
         } finally {
             machine.detach();
@@ -190,6 +192,10 @@ final class InjectedFailureTest {
     private static List<String> listClassNames() {
         return Stream.of("engine", "replication", "storage", "cluster", "transport")
                 .flatMap(InjectedFailureTest::listClassNames)
+                // The JVM refuses to retransform some records.
+                .filter(name -> !ReflectionSupport.tryToLoadClass(PACKAGE_PREFIX + name)
+                        .getOrThrow(IllegalStateException::new)
+                        .isRecord())
                 .sorted()
                 .toList();
     }
