@@ -102,7 +102,7 @@ final class Leader {
         WriteLimits limits = context.writeLimits();
 
         this.histories = new Histories(shardId, term, context.random().nextInt(), pipeline, metadata);
-        this.links = new ShardLinks(shardId, term, directory, context.network(), pipeline, histories);
+        this.links = new ShardLinks(shardId, term, directory, context.network(), pipeline, histories, context.heap());
         this.ownership = new Ownership(shardId, term, moveTable, context.initialDirectory(), directory.get());
         this.loans = new Loans(context, ownership, links, pipeline, metadata);
         this.moves = new Moves(new MoveContext(
@@ -181,7 +181,7 @@ final class Leader {
         }
         long nowNs = clock.getMonotonicNs();
         loans.setTime(nowNs);
-        links.receiveFrame(senderNodeId, decoded.header(), decoded.messages(), linkUser, nowNs);
+        links.receiveFrame(senderNodeId, decoded.header(), decoded.messages(), decoded.heapBytes(), linkUser, nowNs);
     }
 
     void decodeAhead(ClientConnection connection, CallFrame frame, long arrivalNs) {
@@ -225,6 +225,7 @@ final class Leader {
         executor.endSlice();
         pipeline.recordExecution(nowNs - sliceStartNs);
         sliceTimer.endSlice(canExecute && hasWork(nowNs), nowNs);
+        links.resumeStreams(linkUser, nowNs);
         if (pipeline.isOpenBatchEmpty()) {
             // A recall or a timeout can return a loan without any call.
             executor.flushWrites();

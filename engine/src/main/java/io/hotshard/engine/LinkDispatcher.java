@@ -18,13 +18,13 @@ record LinkDispatcher(Loans loans, Moves moves, Executor executor) implements Li
     }
 
     @Override
-    public void handleMessage(ShardLink link, LinkMessage message, long nowNs) {
+    public boolean tryHandleMessage(ShardLink link, LinkMessage message, long nowNs) {
         if (message instanceof LoanMessage loanMessage) {
-            loans.handleMessage(link, loanMessage);
-        } else {
-            executor.flushWrites();
-            moves.handleMessage(link, (MoveMessage) message, nowNs);
+            return loans.tryHandleMessage(link, loanMessage);
         }
+        executor.flushWrites();
+        moves.handleMessage(link, (MoveMessage) message, nowNs);
+        return true;
     }
 
     @Override

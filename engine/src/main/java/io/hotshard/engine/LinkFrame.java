@@ -9,19 +9,25 @@ import io.hotshard.protocol.Frames;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A LOANS frame. It is decoded in full before any part is applied, so that a malformed one changes nothing. */
-public record LinkFrame(LinkHeader header, List<LinkMessage> messages) {
+/**
+ * A LOANS frame. It is decoded in full before any part is applied, so that a malformed one changes nothing.
+ *
+ * @param heapBytes about the size of the decoded messages, and at least that of the frame
+ */
+public record LinkFrame(LinkHeader header, List<LinkMessage> messages, int heapBytes) {
     public static LinkFrame decodeFrame(byte[] frame) {
         ByteReader reader = Frames.readBody(frame);
         LinkHeader header = LinkHeader.decode(reader);
         List<LinkMessage> messages = new ArrayList<>();
+        long heapBytes = frame.length;
         while (reader.hasRemaining()) {
             int type = reader.readByte();
             messages.add(
                     type < LinkMessage.FIRST_MOVE_TYPE
                             ? LoanMessage.decode(type, reader)
                             : MoveMessage.decode(type, reader));
+            heapBytes += messages.getLast().getDecodingOverheadBytes();
         }
-        return new LinkFrame(header, messages);
+        return new LinkFrame(header, messages, Math.clamp(heapBytes, 0, Integer.MAX_VALUE));
     }
 }

@@ -6,6 +6,7 @@ import io.hotshard.api.RequestId;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.cluster.ShardOptions;
 import io.hotshard.engine.EngineStatistics;
+import io.hotshard.engine.heap.HeapBudget;
 import io.hotshard.testkit.CounterApplication.Command;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.CounterApplication.Counts;
@@ -60,8 +61,14 @@ final class Scenario implements AutoCloseable {
     }
 
     private Scenario(ShardOptions shardOptions) {
+        this(shardOptions, HeapBudget.DEFAULT_HEAP_BYTES);
+    }
+
+    private Scenario(ShardOptions shardOptions, long heapBytes) {
         cluster = new SimulatedCluster(
-                1, new CounterApplication(), new ClusterOptions(5, 3, 3, 1, 0.2, 0.2, shardOptions));
+                1,
+                new CounterApplication(),
+                new ClusterOptions(5, 3, 3, 1, 0.2, 0.2, shardOptions).withHeapBytes(heapBytes));
         network = new ScriptedNetwork(cluster);
         cluster.getNetwork().setFrameFilter(network);
         cluster.waitUntilHealthy(TIMEOUT_MS);
@@ -87,6 +94,14 @@ final class Scenario implements AutoCloseable {
 
     static Scenario startWithHotBorrowerRate(int rowsPerSecond) {
         return new Scenario(createShardOptions(HOUR_MS, KIB * MIB, KIB * MIB).withHotBorrowerRate(rowsPerSecond));
+    }
+
+    static Scenario startWithHeap(long heapBytes) {
+        return new Scenario(createShardOptions(HOUR_MS, KIB * MIB, KIB * MIB), heapBytes);
+    }
+
+    static Scenario startWithHotBorrowers(long heapBytes) {
+        return new Scenario(createShardOptions(HOUR_MS, KIB * MIB, KIB * MIB).withHotBorrowerRate(0), heapBytes);
     }
 
     static Scenario startWithFrequentCheckpoints() {

@@ -2,12 +2,13 @@ package io.hotshard.engine.link;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * The messages that wait for one batch's commit, for all links, so that adding one touches only sequential memory. Each is
- * {@code urgency:1 rebuildCount:4 length:4 message}.
+ * {@code urgency:1 rebuildCount:4 length:4 message}. A {@link LazyMessage} has length 0, and stays an object.
  */
 final class HeldMessages {
     enum Urgency {
@@ -22,6 +23,7 @@ final class HeldMessages {
     private static final Urgency[] URGENCIES = Urgency.values();
 
     private final List<ShardLink> links = new ArrayList<>();
+    private final ArrayDeque<LazyMessage> lazyMessages = new ArrayDeque<>(0);
     private final ByteWriter bytes;
 
     HeldMessages(int expectedBytes) {
@@ -37,7 +39,11 @@ final class HeldMessages {
         bytes.writeByte(urgency.ordinal());
         bytes.writeInt(link.rebuildCount);
         int lengthOffset = bytes.reserveBytes(Integer.BYTES);
-        message.encode(bytes);
+        if (message instanceof LazyMessage lazyMessage) {
+            lazyMessages.add(lazyMessage);
+        } else {
+            message.encode(bytes);
+        }
         bytes.setInt(lengthOffset, bytes.getLength() - lengthOffset - Integer.BYTES);
     }
 
@@ -50,11 +56,16 @@ final class HeldMessages {
             int rebuildCount = reader.readInt();
             int length = reader.readInt();
             int offset = reader.skipBytes(length);
+            LazyMessage lazyMessage = length == 0 ? lazyMessages.removeFirst() : null;
             if (rebuildCount == link.rebuildCount) {
                 if (urgency != Urgency.PIGGYBACKED) {
                     link.scheduleFlush();
                 }
-                link.appendMessage(bytes.getArray(), offset, length);
+                if (lazyMessage != null) {
+                    link.appendLazyMessage(lazyMessage);
+                } else {
+                    link.appendMessage(bytes.getArray(), offset, length);
+                }
                 isAwaited |= urgency == Urgency.AWAITED;
             }
         }

@@ -7,5 +7,13 @@ public interface LinkMessage {
     /** The first byte of a loan message is below this, and that of a move message is not. */
     int FIRST_MOVE_TYPE = 16;
 
+    /** About the heap of a decoded message without its arrays. */
+    int OBJECT_BYTES = 64;
+
     void encode(ByteWriter writer);
+
+    /** Returns about how much the heap of the decoded message exceeds its encoding. */
+    default int getDecodingOverheadBytes() {
+        return OBJECT_BYTES;
+    }
 }

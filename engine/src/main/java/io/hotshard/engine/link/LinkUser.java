@@ -5,8 +5,11 @@ public interface LinkUser {
     /** Loads what message will touch into the processor's cache. The caller must store the meaningless result. */
     long prefetchMessage(ShardLink link, LinkMessage message);
 
-    /** Must apply or park message, since it is not sent again. */
-    void handleMessage(ShardLink link, LinkMessage message, long nowNs);
+    /**
+     * Returns true once message is applied or parked. After false, the link passes it again before any later message. So
+     * the cause must end without any message of another shard.
+     */
+    boolean tryHandleMessage(ShardLink link, LinkMessage message, long nowNs);
 
     /**
      * The other shard has a new leader, and the link has discarded all messages for the previous one. Sends what the

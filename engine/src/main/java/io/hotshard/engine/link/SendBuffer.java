@@ -1,22 +1,31 @@
 package io.hotshard.engine.link;
 
+import io.hotshard.engine.heap.HeapAccount;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** The segments of a link's outgoing stream that the other leader has not acknowledged. */
 final class SendBuffer {
     @FunctionalInterface
     interface Transmitter {
         /** Returns false if the network refuses the segment. */
-        boolean transmitSegment(long sequence, byte[] segment);
+        boolean transmitSegment(long sequence, Segment segment);
     }
 
+    final SendWindow window;
+
     private final Transmitter transmitter;
-    private final List<byte[]> segments = new ArrayList<>();
+    private final BooleanSupplier tryAdmitSegment;
+    private final HeapAccount copyAccount;
+    private final List<Segment> segments = new ArrayList<>();
     private long firstSequence;
     private long firstUnsentSequence;
 
-    SendBuffer(Transmitter transmitter) {
+    SendBuffer(Transmitter transmitter, BooleanSupplier tryAdmitSegment, FlowControl flowControl) {
+        this.window = new SendWindow(flowControl.windowAccount);
+        this.tryAdmitSegment = tryAdmitSegment;
+        this.copyAccount = flowControl.copyAccount;
         this.transmitter = transmitter;
     }
 
@@ -33,31 +42,57 @@ final class SendBuffer {
     }
 
     long prefetchState() {
-        return segments.isEmpty() ? 0 : segments.getFirst().length;
+        return segments.isEmpty() ? 0 : segments.getFirst().maxBytes();
     }
 
-    void addSegment(byte[] segment) {
+    /** Takes over the charge for the segment's copied bytes. */
+    void addSegment(Segment segment) {
         segments.add(segment);
     }
 
-    /** Stops at the first segment that the network refuses. */
-    void transmitUnsentSegments() {
-        firstUnsentSequence = transmitSegments(firstUnsentSequence, firstSequence + segments.size());
+    /** Stops at the first segment that flow control or the network refuses. Returns whether it transmitted any. */
+    boolean transmitUnsentSegments() {
+        long startSequence = firstUnsentSequence;
+        while (hasUnsentSegments() && window.isOpen()) {
+            int segmentBytes = getSegment(firstUnsentSequence).maxBytes();
+            if ((window.needsCharge(segmentBytes) && !tryAdmitSegment.getAsBoolean())
+                    || !transmitSegment(firstUnsentSequence)) {
+                break;
+            }
+            window.addBytes(segmentBytes);
+            firstUnsentSequence++;
+        }
+        return firstUnsentSequence > startSequence;
     }
 
     /** Repeats those of segmentCount segments from startSequence on that are sent and unacknowledged. */
     void retransmitSegments(long startSequence, long segmentCount) {
-        transmitSegments(
-                Math.max(startSequence, firstSequence), Math.min(startSequence + segmentCount, firstUnsentSequence));
+        long sequence = Math.max(startSequence, firstSequence);
+        long endSequence = Math.min(startSequence + segmentCount, firstUnsentSequence);
+        if (sequence < endSequence && window.isExpired()) {
+            // The segments must be charged again.
+            markAllUnsent();
+            return;
+        }
+        while (sequence < endSequence && transmitSegment(sequence)) {
+            sequence++;
+        }
     }
 
     void markAllUnsent() {
         firstUnsentSequence = firstSequence;
+        window.removeAllBytes();
     }
 
     /** Drops the segments below endSequence. Returns false if that leaves the oldest sent segment unacknowledged. */
     boolean acknowledgeSegments(long endSequence) {
         int segmentCount = Math.clamp(endSequence - firstSequence, 0, segments.size());
+        for (int index = 0; index < segmentCount; index++) {
+            copyAccount.addBytes(-segments.get(index).copiedBytes().length);
+            if (firstSequence + index < firstUnsentSequence) {
+                window.removeBytes(segments.get(index).maxBytes());
+            }
+        }
         segments.subList(0, segmentCount).clear();
         firstSequence += segmentCount;
         firstUnsentSequence = Math.max(firstUnsentSequence, firstSequence);
@@ -69,13 +104,11 @@ final class SendBuffer {
         acknowledgeSegments(firstSequence + segments.size());
     }
 
-    /** Returns the first sequence that was not transmitted. */
-    private long transmitSegments(long startSequence, long endSequence) {
-        long sequence = startSequence;
-        while (sequence < endSequence
-                && transmitter.transmitSegment(sequence, segments.get((int) (sequence - firstSequence)))) {
-            sequence++;
-        }
-        return sequence;
+    private boolean transmitSegment(long sequence) {
+        return transmitter.transmitSegment(sequence, getSegment(sequence));
+    }
+
+    private Segment getSegment(long sequence) {
+        return segments.get((int) (sequence - firstSequence));
     }
 }

@@ -4,7 +4,6 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.history.PeerHistory;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -14,21 +13,27 @@ import java.util.List;
  * <p>Acknowledgements travel only in frames that are sent anyway. A loss is detected by the side that waits: it probes
  * the other shard's replicas, and the probe and its answer reveal a gap in either stream, or a new leader. A segment is
  * repeated only on request, so a slow leader receives none twice.
+ *
+ * <p>Large streams are also acknowledged in frames of their own, and {@link FlowControl} bounds their memory.
  */
 public final class ShardLink {
     static final int FULL_SEGMENT_BYTES = 256 * 1024;
 
     private static final long NOT_DEFERRED = Long.MAX_VALUE;
-    private static final byte[] NO_MESSAGES = {};
 
     private final ShardLinks links;
     private final int shardId;
     private final PeerHistory history;
-    private final ByteWriter openSegment = new ByteWriter();
-    private final SendBuffer outgoing = new SendBuffer(this::transmitSegment);
+    private final FlowControl flowControl;
+    private final Segment.Builder openSegment = new Segment.Builder();
+    private final SendBuffer outgoing;
     private final RetransmissionTimer timer;
-    private ReceiveBuffer incoming = new ReceiveBuffer();
+    private ReceiveBuffer incoming;
     private boolean isFlushScheduled;
+
+    /** Whether the next flush must send a header, even if the unsent segments have to wait. */
+    private boolean isAnswerDue;
+
     private int leaderNodeId;
     private long term = StreamHeader.UNKNOWN_TERM;
     private long deferredSinceNs = NOT_DEFERRED;
@@ -49,6 +54,9 @@ public final class ShardLink {
         this.links = links;
         this.shardId = shardId;
         this.history = history;
+        this.flowControl = links.getFlowControl();
+        this.outgoing = new SendBuffer(this::transmitSegment, () -> flowControl.tryAdmitSegment(this), flowControl);
+        this.incoming = new ReceiveBuffer(flowControl.receiveAccount);
         this.timer = new RetransmissionTimer(links.getTimeouts());
         this.leaderNodeId =
                 links.getReplicaNodeIds(shardId).stream().findFirst().orElse(Frames.NO_NODE);
@@ -69,7 +77,13 @@ public final class ShardLink {
 
     public void sendMessage(LinkMessage message) {
         scheduleFlush();
-        message.encode(openSegment);
+        if (message instanceof LazyMessage lazyMessage) {
+            appendLazyMessage(lazyMessage);
+            return;
+        }
+        int offset = openSegment.copiedBytes.getLength();
+        message.encode(openSegment.copiedBytes);
+        flowControl.copyAccount.addBytes(openSegment.copiedBytes.getLength() - offset);
         flushIfFull();
     }
 
@@ -77,18 +91,24 @@ public final class ShardLink {
     public long prefetchState() {
         return outgoing.prefetchState()
                 + history.prefetchState()
-                + openSegment.getArray().length
+                + openSegment.copiedBytes.getArray().length
                 + (incoming.hasNextSegment() ? 1 : 0);
     }
 
     /** Adds an encoded message to the stream without scheduling a frame for it. */
     void appendMessage(byte[] message, int offset, int length) {
         links.activateLink(this);
-        openSegment.writeBytes(message, offset, length);
+        openSegment.copiedBytes.writeBytes(message, offset, length);
+        flowControl.copyAccount.addBytes(length);
         flushIfFull();
     }
 
-    /** Makes the next flush send a frame, even one without messages. */
+    void appendLazyMessage(LazyMessage message) {
+        links.activateLink(this);
+        openSegment.addLazyMessage(message);
+        flushIfFull();
+    }
+
     void scheduleFlush() {
         if (!isFlushScheduled) {
             isFlushScheduled = true;
@@ -96,21 +116,24 @@ public final class ShardLink {
         }
     }
 
+    /** Makes the next flush send a frame, even one without messages. */
+    void scheduleAnswer() {
+        isAnswerDue = true;
+        scheduleFlush();
+    }
+
     void flushFrames() {
-        if (openSegment.getLength() > 0) {
-            outgoing.addSegment(openSegment.toByteArray());
-            clearOpenSegment();
-        }
-        if (outgoing.hasUnsentSegments()) {
-            boolean isFirstContact = term == StreamHeader.UNKNOWN_TERM && outgoing.getFirstUnsentSequence() == 0;
-            outgoing.transmitUnsentSegments();
-            if (isFirstContact && outgoing.getFirstUnsentSequence() > 0) {
+        closeOpenSegment();
+        boolean isFirstContact = term == StreamHeader.UNKNOWN_TERM && outgoing.getFirstUnsentSequence() == 0;
+        if (outgoing.transmitUnsentSegments()) {
+            if (isFirstContact) {
                 probeOtherReplicas();
             }
-        } else if (isFlushScheduled) {
-            transmitSegment(outgoing.getFirstUnsentSequence(), NO_MESSAGES);
+        } else if (isAnswerDue) {
+            transmitSegment(outgoing.getFirstUnsentSequence(), Segment.EMPTY);
         }
         isFlushScheduled = false;
+        isAnswerDue = false;
     }
 
     /** Notes the sender of a frame that {@link PeerHistory} has accepted, and so is of the current or a later term. */
@@ -123,18 +146,20 @@ public final class ShardLink {
             outgoing.markAllUnsent();
         } else if (previousTerm != senderTerm) {
             rebuildCount++;
-            clearOpenSegment();
+            closeOpenSegment();
             outgoing.discardSegments();
-            incoming = new ReceiveBuffer();
+            incoming.discardSegments();
+            incoming = new ReceiveBuffer(flowControl.receiveAccount);
             timer.stopTimer();
             user.rebuildStream(this);
         }
     }
 
     /** Applies a frame that is addressed to this leader. {@link #deliverMessages} must follow. */
-    void receiveFrame(LinkHeader header, List<LinkMessage> messages, long nowNs) {
+    void receiveFrame(LinkHeader header, List<LinkMessage> messages, int heapBytes, long nowNs) {
         StreamHeader stream = header.stream();
-        incoming.addFrame(stream, messages);
+        incoming.addFrame(stream, messages, heapBytes);
+        suspendIfDropped();
         if (outgoing.acknowledgeSegments(stream.acknowledgedSequence()) && !incoming.hasGap()) {
             timer.recordResponse(nowNs);
         }
@@ -142,30 +167,52 @@ public final class ShardLink {
             incoming.renewRequest();
         }
         outgoing.retransmitSegments(stream.acknowledgedSequence(), stream.missingCount());
-        if (header.isProbe() || incoming.hasUnrequestedGap() || outgoing.hasUnsentSegments()) {
+        if (header.isProbe() || incoming.hasUnrequestedGap()) {
+            scheduleAnswer();
+        } else if (outgoing.hasUnsentSegments()) {
             scheduleFlush();
         }
     }
 
-    void deliverMessages(LinkUser user, long nowNs) {
-        while (incoming.hasNextSegment()) {
-            if (!links.canDeliverMessages()) {
-                links.activateLink(this);
-                return;
-            }
-            for (LinkMessage message : incoming.takeNextSegment()) {
-                user.handleMessage(this, message, nowNs);
-            }
+    boolean hasDeliverableMessage() {
+        return incoming.hasNextSegment() && !history.hasConflict();
+    }
+
+    /** Stops at the first message that must wait. Returns whether it delivered any. */
+    boolean deliverMessages(LinkUser user, long nowNs) {
+        boolean hasDelivered = false;
+        while (hasDeliverableMessage()
+                && links.canDeliverMessages()
+                && user.tryHandleMessage(this, incoming.getNextMessage(), nowNs)) {
+            incoming.markMessageApplied();
+            hasDelivered = true;
         }
+        if (incoming.isAcknowledgementDue() || incoming.hasUnrequestedGap()) {
+            scheduleAnswer();
+        }
+        if (incoming.hasSegments()) {
+            links.activateLink(this);
+        }
+        return hasDelivered;
+    }
+
+    /** Returns the size of the dropped segments. */
+    long requestDroppedSegments() {
+        scheduleAnswer();
+        return incoming.takeDroppedBytes();
     }
 
     /** Continues postponed work, and probes after a timeout. Returns how soon the link needs the next call. */
     LinkWait runTimer(LinkUser user, long nowNs) {
         if (history.hasConflict()) {
+            incoming.discardSegments();
+            outgoing.markAllUnsent();
             return LinkWait.NONE;
         }
-        deliverMessages(user, nowNs);
-        if (openSegment.getLength() > 0) {
+        outgoing.window.checkExpiry(nowNs);
+        incoming.dropUndeliverableSegments();
+        suspendIfDropped();
+        if (openSegment.getMaxBytes() > 0) {
             deferredSinceNs = Math.min(deferredSinceNs, nowNs);
         }
         if (outgoing.hasUnsentSegments()
@@ -173,6 +220,9 @@ public final class ShardLink {
             scheduleFlush();
         }
         LinkWait wait = incoming.hasGap() ? LinkWait.URGENT : user.getWait(this);
+        if (outgoing.window.awaitsAcknowledgement()) {
+            wait = wait.combineWith(LinkWait.BACKGROUND);
+        }
         if (wait != LinkWait.NONE && term == StreamHeader.UNKNOWN_TERM) {
             wait = LinkWait.URGENT;
         }
@@ -182,16 +232,16 @@ public final class ShardLink {
             }
             probeReplicas();
         }
-        if (isFlushScheduled || incoming.hasNextSegment()) {
+        if (isFlushScheduled || incoming.hasSegments()) {
             return LinkWait.URGENT;
         }
-        return openSegment.getLength() > 0 ? wait.combineWith(LinkWait.DEFERRED) : wait;
+        return openSegment.getMaxBytes() > 0 ? wait.combineWith(LinkWait.DEFERRED) : wait;
     }
 
     void broadcastMessage(LinkMessage message) {
-        ByteWriter writer = new ByteWriter();
-        message.encode(writer);
-        sendToReplicas(encodeFrame(StreamHeader.NONE, false, writer.toByteArray()));
+        Segment.Builder builder = new Segment.Builder();
+        message.encode(builder.copiedBytes);
+        sendToReplicas(encodeFrame(StreamHeader.NONE, false, builder.takeSegment()));
     }
 
     void probeReplicas() {
@@ -210,21 +260,29 @@ public final class ShardLink {
     }
 
     private void flushIfFull() {
-        if (openSegment.getLength() >= FULL_SEGMENT_BYTES) {
+        if (openSegment.getMaxBytes() >= FULL_SEGMENT_BYTES) {
             flushFrames();
         }
     }
 
-    private void clearOpenSegment() {
-        openSegment.clear();
-        deferredSinceNs = NOT_DEFERRED;
+    private void closeOpenSegment() {
+        if (openSegment.getMaxBytes() > 0) {
+            outgoing.addSegment(openSegment.takeSegment());
+            deferredSinceNs = NOT_DEFERRED;
+        }
+    }
+
+    private void suspendIfDropped() {
+        if (incoming.hasDroppedSegments()) {
+            flowControl.suspendLink(this);
+        }
     }
 
     private void sendToReplicas(byte[] frame) {
         links.getReplicaNodeIds(shardId).forEach(nodeId -> links.getNetwork().sendFrame(nodeId, frame));
     }
 
-    private boolean transmitSegment(long sequence, byte[] segment) {
+    private boolean transmitSegment(long sequence, Segment segment) {
         return leaderNodeId != Frames.NO_NODE
                 && links.canExchangeFrames()
                 && !history.hasConflict()
@@ -233,7 +291,7 @@ public final class ShardLink {
 
     private byte[] encodeProbe() {
         incoming.renewRequest();
-        return encodeFrame(createHeader(outgoing.getFirstUnsentSequence()), true, NO_MESSAGES);
+        return encodeFrame(createHeader(outgoing.getFirstUnsentSequence()), true, Segment.EMPTY);
     }
 
     private StreamHeader createHeader(long sequence) {
@@ -241,17 +299,15 @@ public final class ShardLink {
                 term,
                 sequence,
                 outgoing.getFirstSequence(),
-                incoming.getNextSequence(),
+                incoming.acknowledgeSegments(),
                 incoming.requestMissingSegments());
     }
 
-    private byte[] encodeFrame(StreamHeader stream, boolean isProbe, byte[] messages) {
+    private byte[] encodeFrame(StreamHeader stream, boolean isProbe, Segment segment) {
         ByteWriter header = links.headerScratch;
         header.clear();
         Frames.writeHeader(header, FrameType.LOANS, shardId);
         new LinkHeader(links.getLocalShardId(), history.createHeader(), stream, isProbe).encode(header);
-        byte[] frame = Arrays.copyOf(header.getArray(), header.getLength() + messages.length);
-        System.arraycopy(messages, 0, frame, header.getLength(), messages.length);
-        return frame;
+        return segment.encodeFrame(header);
     }
 }

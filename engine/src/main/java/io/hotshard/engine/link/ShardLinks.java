@@ -2,6 +2,7 @@ package io.hotshard.engine.link;
 
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.CommitPipeline;
+import io.hotshard.engine.heap.HeapAccounts;
 import io.hotshard.engine.history.Histories;
 import io.hotshard.engine.history.PeerHistory;
 import io.hotshard.engine.history.PeerHistory.Verdict;
@@ -30,7 +31,11 @@ public final class ShardLinks {
     /** Frames are applied in groups, so that their cache misses overlap. This many stay in the level 1 cache. */
     private static final int MAX_GROUP_FRAME_COUNT = 32;
 
-    private record ReceivedFrame(int senderNodeId, ShardLink link, LinkHeader header, List<LinkMessage> messages) {}
+    private record ReceivedFrame(
+            int senderNodeId, ShardLink link, LinkHeader header, List<LinkMessage> messages, int heapBytes) {}
+
+    /** Above this, a copy of a message's content costs more than reading the content again. */
+    private static final int MAX_COPIED_CONTENT_BYTES = 16 * 1024;
 
     /** Well below the time by which the timeout for a deferred message exceeds its deferral. */
     private static final long MAX_DEFERRED_POLL_INTERVAL_NS = 100_000_000;
@@ -57,6 +62,7 @@ public final class ShardLinks {
     private final Histories histories;
     private final HistoryProber historyProber;
     private final LinkTimeouts timeouts;
+    private final FlowControl flowControl;
     private final Int2ObjectHashMap<ShardLink> linksByShardId = new Int2ObjectHashMap<>();
     private final ArrayDeque<ShardLink> unflushedLinks = new ArrayDeque<>();
 
@@ -64,6 +70,11 @@ public final class ShardLinks {
     private final ArrayDeque<ShardLink> activeLinks = new ArrayDeque<>();
 
     private final List<ReceivedFrame> receivedFrames = new ArrayList<>();
+    private int receivedFrameBytes;
+
+    /** Stays true if a message's handler throws. */
+    private boolean isDelivering;
+
     private @Nullable Runnable flushListener;
     private HeldMessages heldMessages = new HeldMessages(0);
     private long heldBatchNumber = -1;
@@ -86,13 +97,15 @@ public final class ShardLinks {
             Supplier<Directory> directory,
             PeerNetwork network,
             CommitPipeline pipeline,
-            Histories histories) {
+            Histories histories,
+            HeapAccounts heap) {
         this.localShardId = localShardId;
         this.localTerm = localTerm;
         this.directory = directory;
         this.network = network;
         this.pipeline = pipeline;
         this.histories = histories;
+        this.flowControl = new FlowControl(heap);
         this.timeouts = new LinkTimeouts(() -> directory.get().getShardCount());
         this.historyProber =
                 new HistoryProber(histories, shardId -> getLink(shardId).probeReplicas());
@@ -117,16 +130,19 @@ public final class ShardLinks {
 
     /** Applies the frame now, or in the next {@link #applyReceivedFrames}. */
     public void receiveFrame(
-            int senderNodeId, LinkHeader header, List<LinkMessage> messages, LinkUser user, long nowNs) {
+            int senderNodeId, LinkHeader header, List<LinkMessage> messages, int heapBytes, LinkUser user, long nowNs) {
         if (canExchangeFrames()) {
-            receivedFrames.add(new ReceivedFrame(senderNodeId, getLink(header.senderShardId()), header, messages));
+            receivedFrames.add(
+                    new ReceivedFrame(senderNodeId, getLink(header.senderShardId()), header, messages, heapBytes));
+            receivedFrameBytes += heapBytes;
         }
-        if (receivedFrames.size() == MAX_GROUP_FRAME_COUNT) {
+        if (receivedFrames.size() == MAX_GROUP_FRAME_COUNT || receivedFrameBytes >= ShardLink.FULL_SEGMENT_BYTES) {
             applyReceivedFrames(user, nowNs);
         }
     }
 
     public void applyReceivedFrames(LinkUser user, long nowNs) {
+        beginDelivery();
         long sum = 0;
         for (ReceivedFrame frame : receivedFrames) {
             sum += frame.link.prefetchState();
@@ -138,35 +154,59 @@ public final class ShardLinks {
         }
         prefetchSink = sum;
         for (ReceivedFrame frame : receivedFrames) {
-            applyFrame(frame.senderNodeId, frame.link, frame.header, frame.messages, user, nowNs);
+            applyFrame(frame, user, nowNs);
         }
         receivedFrames.clear();
+        receivedFrameBytes = 0;
+        isDelivering = false;
+    }
+
+    /** Continues the streams that flow control has stopped. It follows the calls of a slice, so that they do not starve. */
+    public void resumeStreams(LinkUser user, long nowNs) {
+        beginDelivery();
+        flowControl.resumeDelivery(user, nowNs);
+        isDelivering = false;
+        flowControl.resumeSending();
+    }
+
+    private void beginDelivery() {
+        if (isDelivering) {
+            throw new IllegalStateException("the leader of shardId=" + localShardId + " in term=" + localTerm
+                    + " cannot continue, because it failed while it applied a message");
+        }
+        isDelivering = true;
     }
 
     /** Passes user the messages that the frame completes, unless {@link PeerHistory} rejects it. */
-    private void applyFrame(
-            int senderNodeId,
-            ShardLink link,
-            LinkHeader header,
-            List<LinkMessage> messages,
-            LinkUser user,
-            long nowNs) {
+    private void applyFrame(ReceivedFrame frame, LinkUser user, long nowNs) {
+        ShardLink link = frame.link;
+        LinkHeader header = frame.header;
         boolean isForThisTerm = header.stream().isAddressedTo(localTerm);
-        Verdict verdict = link.getHistory().checkHeader(header.history(), isForThisTerm && !messages.isEmpty());
+        Verdict verdict = link.getHistory().checkHeader(header.history(), isForThisTerm && !frame.messages.isEmpty());
         if (verdict == Verdict.REQUEST_CONFIRMATION) {
-            link.probeNode(senderNodeId);
+            link.probeNode(frame.senderNodeId);
         }
         if (verdict != Verdict.ACCEPT) {
             return;
         }
-        link.observeLeader(senderNodeId, header.history().position().term(), user);
+        link.observeLeader(frame.senderNodeId, header.history().position().term(), user);
         if (isForThisTerm) {
-            link.receiveFrame(header, messages, nowNs);
-            link.deliverMessages(user, nowNs);
+            link.receiveFrame(header, frame.messages, frame.heapBytes, nowNs);
+            if (!flowControl.isBlocked(link)) {
+                link.deliverMessages(user, nowNs);
+            }
+            if (link.hasDeliverableMessage()) {
+                flowControl.blockLink(link);
+            }
         } else {
             // The answer names this term, so that the sender rebuilds its stream.
-            link.scheduleFlush();
+            link.scheduleAnswer();
         }
+    }
+
+    /** Returns the size above which a message's content must be sent as a {@link LazyMessage}. */
+    public int getMaxCopiedContentBytes() {
+        return flowControl.copyAccount.hasCapacity() ? MAX_COPIED_CONTENT_BYTES : 0;
     }
 
     /** Sends message as soon as the open batch has committed. */
@@ -257,6 +297,7 @@ public final class ShardLinks {
             return;
         }
         historyProber.sendDueProbe(nowNs);
+        flowControl.resumeReceiving();
         if (nowNs >= nextDeferredPollNs) {
             activateDeferredLinks(nowNs);
         }
@@ -280,6 +321,10 @@ public final class ShardLinks {
             link.isDeferred = false;
             activateLink(link);
         }
+    }
+
+    FlowControl getFlowControl() {
+        return flowControl;
     }
 
     LinkTimeouts getTimeouts() {
@@ -313,21 +358,25 @@ public final class ShardLinks {
     }
 
     /** Returns and chunks add to the open batch without waiting for a quantum, and must not make it exceed a frame. */
-    boolean canDeliverMessages() {
+    public boolean canDeliverMessages() {
         return !pipeline.isOpenBatchOversized();
     }
 
     private void holdMessage(ShardLink link, LinkMessage message, Urgency urgency) {
         if (heldBatchNumber != pipeline.getOpenBatchNumber()) {
             heldBatchNumber = pipeline.getOpenBatchNumber();
-            HeldMessages messages = new HeldMessages(heldMessages.getLength() * 5 / 4);
+            HeldMessages messages =
+                    new HeldMessages(Math.min(heldMessages.getLength() * 5 / 4, ShardLink.FULL_SEGMENT_BYTES));
             heldMessages = messages;
             pipeline.runAfterCommit(() -> releaseMessages(messages));
         }
+        int previousLength = heldMessages.getLength();
         heldMessages.addMessage(link, message, urgency);
+        flowControl.copyAccount.addBytes(heldMessages.getLength() - previousLength);
     }
 
     private void releaseMessages(HeldMessages messages) {
+        flowControl.copyAccount.addBytes(-messages.getLength());
         if (messages.releaseMessages()) {
             flushPromptly();
         }

@@ -27,10 +27,9 @@ final class BorrowedRow extends TrackedRow implements BorrowedValue {
     private @Nullable RowGroup group;
     private boolean canGrow;
 
-    /** The grant's bytes, until a change does not fit there. */
+    /** A copy, since a reference to the grant would keep the values of its other rows. */
     private byte[] valueArray = smallValue;
 
-    private int valueOffset;
     private int valueLength;
 
     BorrowedRow(Borrower borrower) {
@@ -54,21 +53,36 @@ final class BorrowedRow extends TrackedRow implements BorrowedValue {
 
     @Override
     public @Nullable ByteReader readValue(ByteReader reader) {
-        return valueLength == RowStore.ABSENT ? null : reader.wrap(valueArray, valueOffset, valueLength);
+        return valueLength == RowStore.ABSENT ? null : reader.wrap(valueArray, 0, valueLength);
     }
 
     @Override
     public void writeValue(byte[] value, int offset, int length) {
-        if (length > Math.max(valueLength, 0)) {
-            valueArray = length <= SMALL_VALUE_BYTES ? smallValue : new byte[length];
-            valueOffset = 0;
-        }
-        if (length > 0) {
-            System.arraycopy(value, offset, valueArray, valueOffset, length);
-        }
-        valueLength = length < 0 ? RowStore.ABSENT : length;
+        copyValue(value, offset, length);
         isChanged = true;
         borrower.addUnloggedRow(this);
+    }
+
+    int getChargedBytes() {
+        return valueArray == smallValue ? 0 : valueArray.length;
+    }
+
+    private void copyValue(byte[] value, int offset, int length) {
+        if (length > valueArray.length) {
+            setValueArray(new byte[length]);
+        }
+        if (length > 0) {
+            System.arraycopy(value, offset, valueArray, 0, length);
+        }
+        valueLength = length < 0 ? RowStore.ABSENT : length;
+    }
+
+    private void setValueArray(byte[] newArray) {
+        if (newArray != valueArray) {
+            int previousBytes = getChargedBytes();
+            valueArray = newArray;
+            borrower.memory.addBytes(getChargedBytes() - previousBytes);
+        }
     }
 
     RowGroup getGroup() {
@@ -78,7 +92,7 @@ final class BorrowedRow extends TrackedRow implements BorrowedValue {
     /** Makes the row pending in newGroup, or with null, unused. */
     void setGroup(@Nullable RowGroup newGroup) {
         group = newGroup;
-        valueArray = smallValue;
+        setValueArray(smallValue);
         isChanged = false;
         isContended = false;
 
@@ -89,9 +103,7 @@ final class BorrowedRow extends TrackedRow implements BorrowedValue {
     void acceptGrant(Grant grant) {
         loanId = grant.loanId();
         canGrow = grant.canGrow();
-        valueArray = grant.values();
-        valueLength = grant.getValueLength(rowIndex);
-        valueOffset = grant.getValueOffset(rowIndex);
+        copyValue(grant.values(), grant.getValueOffset(rowIndex), grant.getValueLength(rowIndex));
         setPresent(true);
     }
 
@@ -102,7 +114,7 @@ final class BorrowedRow extends TrackedRow implements BorrowedValue {
 
     void writeReturn(ReturnedRows.Writer writer) {
         if (isChanged) {
-            writer.writeChangedRow(loanId, rowIndex, valueArray, valueOffset, valueLength);
+            writer.writeChangedRow(loanId, rowIndex, valueArray, 0, valueLength);
         } else {
             writer.writeUnchangedRows(loanId, 1L << rowIndex);
         }

@@ -10,10 +10,10 @@ import io.hotshard.engine.loan.LoanMessage.Grant;
 import io.hotshard.engine.loan.LoanMessage.Recall;
 import io.hotshard.engine.loan.LoanMessage.Redirect;
 import io.hotshard.protocol.Frames;
-import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.agrona.collections.Int2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class Borrower {
     private static final int MAX_UNLOGGED_BYTES = 64 * 1024;
 
+    final BorrowedMemory memory;
+
     private final ShardLinks links;
-    private final RowStore storedRows;
     private final CallTimestamps timestamps;
     private final Outbox outbox;
     private final RowWaiters waiters = new RowWaiters();
@@ -47,17 +48,38 @@ final class Borrower {
     private boolean hasSeenFullOwner;
 
     /** Returns what earlier leaders left in the outbox. */
-    Borrower(ShardLinks links, EffectWriter effects, ShardMetadata metadata, CallTimestamps timestamps) {
+    Borrower(
+            ShardLinks links,
+            EffectWriter effects,
+            ShardMetadata metadata,
+            CallTimestamps timestamps,
+            BorrowedMemory memory,
+            BooleanSupplier canGrow) {
         this.links = links;
-        this.storedRows = effects.getRows();
+        this.memory = memory;
         this.timestamps = timestamps;
         this.acquires = new AcquireTable(links);
         this.returnWriter = new ReturnWriter(links);
         this.grantedRows = new GrantedRows(returnWriter);
-        this.outbox = new Outbox(effects, metadata);
+        this.outbox = new Outbox(effects, metadata, canGrow);
+        loadOutbox();
+    }
+
+    /** Until this is true, no message may be passed to this object. */
+    boolean isOutboxLoaded() {
+        return outbox.isLoaded();
+    }
+
+    /** Loads the next part of the outbox. */
+    void loadOutbox() {
         outbox.loadEntries(
                 (row, entry) -> getOwner(entry.ownerShardId()).returns.inheritEntry(row, entry));
-        ownersByShardId.values().forEach(owner -> owner.returns.requestAcknowledgement());
+        if (outbox.isLoaded()) {
+            ownersByShardId.values().stream()
+                    .map(owner -> owner.returns)
+                    .filter(ReturnQueue::awaitsAcknowledgement)
+                    .forEach(ReturnQueue::requestAcknowledgement);
+        }
     }
 
     RowWaiters getWaiters() {
@@ -115,13 +137,16 @@ final class Borrower {
     }
 
     /**
-     * Lets a woken call execute from its group's grant, if that has all its rows and no other call needs one. If it
-     * returns true, {@link #releaseGroupRows} or {@link #claimGroupRows} must precede the next call or message.
+     * Lets a woken call execute from its group's grant, if that has all its rows, no other call needs one, and the outbox
+     * has capacity. If it returns true, {@link #releaseGroupRows} or {@link #claimGroupRows} must precede the next call or message.
      */
     boolean tryOpenGrantedRows(RowWaiter call) {
         OptimisticGroup group = call.group;
         long rowMask = call.groupRowMask;
-        if (group == null || (rowMask & ~group.presentRowMask) != 0 || isAnyRowTracked(group.keys, rowMask)) {
+        if (group == null
+                || (rowMask & ~group.presentRowMask) != 0
+                || isAnyRowTracked(group.keys, rowMask)
+                || group.owner.returns.findClosedGate() != null) {
             return false;
         }
         grantedRows.openRows(group, rowMask);
@@ -138,6 +163,7 @@ final class Borrower {
         returnWriter.returnUnchangedRows(group.owner, group.getGrant().loanId(), grantedRows.closeRows());
         group.owner.removeRows(group, call.groupRowMask);
         group.removeCall(call);
+        group.releaseUnusedGrant(memory);
         presentRowCount -= Long.bitCount(call.groupRowMask);
     }
 
@@ -170,6 +196,7 @@ final class Borrower {
                         keys.getSecondKey(index));
             }
         }
+        group.releaseUnusedGrant(memory);
     }
 
     private void returnUntrackedRow(RowGroup group, long rowBit) {
@@ -268,7 +295,7 @@ final class Borrower {
             group.owner.returns.addCopy(loan);
         }
         if (group instanceof OptimisticGroup optimisticGroup) {
-            optimisticGroup.setGrant(grant);
+            optimisticGroup.setGrant(grant, memory);
             wakeCalls(optimisticGroup);
         } else {
             acceptTrackedRows(group, grant, acceptedRowMask);
@@ -360,11 +387,13 @@ final class Borrower {
         getOwner(link.getShardId()).returns.acknowledgeEntries(entryNumber);
     }
 
+    void handleRepeatRequest(ShardLink link) {
+        getOwner(link.getShardId()).returns.sendUnacknowledgedRows();
+    }
+
     /** The link accepts no more frames of the owner's earlier terms, so the reply stays complete. */
     void handleFence(ShardLink link, LoanMessage.Fence fence) {
-        outbox.logOpenRow();
-        List<Loan> loans = OutboxEntry.selectCopiesAbove(
-                OutboxEntry.readEntries(storedRows, link.getShardId()), fence.lastLoggedId());
+        List<Loan> loans = getOwner(link.getShardId()).returns.listCopiesAbove(fence.lastLoggedId());
         links.sendAfterCommit(link, new LoanMessage.FenceReply(fence.lastLoggedId(), loans));
     }
 

@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 
 /**
@@ -28,7 +29,7 @@ final class Fences {
     private final CommitPipeline pipeline;
     private final EffectWriter effects;
     private final SortedMap<Integer, Fence> fencesByShardId = new TreeMap<>();
-    private final ArrayDeque<Runnable> deferredActions = new ArrayDeque<>();
+    private final ArrayDeque<BooleanSupplier> deferredActions = new ArrayDeque<>();
 
     /** metadata must still have the last logged ID. */
     Fences(ShardLinks links, CommitPipeline pipeline, ShardMetadata metadata) {
@@ -82,13 +83,26 @@ final class Fences {
     }
 
     void deferAction(Runnable action) {
-        deferredActions.add(action);
+        deferredActions.add(() -> {
+            action.run();
+            return true;
+        });
+    }
+
+    /** Defers handler, which runs until it returns true, unless the link's shard has a new leader by then. */
+    void deferMessage(ShardLink link, BooleanSupplier handler) {
+        long senderTerm = link.getTerm();
+        // A later leader of the sender repeats its outbox, and answers a recall of the other rows.
+        deferredActions.add(() -> link.getTerm() != senderTerm || handler.getAsBoolean());
     }
 
     /** Once no fence is pending, runs as many deferred actions as fit in the open batch, in order. */
     void runDeferredActions() {
-        while (!isPending() && !deferredActions.isEmpty() && !pipeline.isOpenBatchOversized()) {
-            deferredActions.removeFirst().run();
+        while (!isPending()
+                && !deferredActions.isEmpty()
+                && !pipeline.isOpenBatchOversized()
+                && deferredActions.getFirst().getAsBoolean()) {
+            deferredActions.removeFirst();
         }
     }
 

@@ -7,6 +7,7 @@ import io.hotshard.storage.rows.RowStore;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The values of a grant, which a call reads in place: {@code offset:4[rowCount + 1] bytes}. A value lies between two
@@ -18,23 +19,38 @@ final class GrantedValues {
 
     private GrantedValues() {}
 
-    /** Returns the stored values of the keys whose index has a bit in rowMask. */
-    static byte[] encodeValues(RowStore rows, RowKeys keys, long rowMask, ByteWriter scratch) {
+    /** Returns the stored values of the keys whose index has a bit in rowMask, or null if they exceed maxBytes. */
+    static byte @Nullable [] encodeValues(RowStore rows, RowKeys keys, long rowMask, int maxBytes, ByteWriter scratch) {
         scratch.clear();
         int entryOffset = scratch.reserveBytes((Long.bitCount(rowMask) + 1) * Integer.BYTES);
         scratch.setInt(entryOffset, scratch.getLength());
         for (long mask = rowMask; mask != 0; mask &= mask - 1) {
-            int index = Long.numberOfTrailingZeros(mask);
-            int length = rows.get(
-                    keys.getPartitionHash(index),
-                    keys.getTableId(index),
-                    keys.getFirstKey(index),
-                    keys.getSecondKey(index),
-                    scratch);
+            int length = readRow(rows, keys, Long.numberOfTrailingZeros(mask), scratch);
+            if (scratch.getLength() > maxBytes) {
+                return null;
+            }
             entryOffset += Integer.BYTES;
             scratch.setInt(entryOffset, scratch.getLength() | (length == RowStore.ABSENT ? ABSENT_BIT : 0));
         }
         return scratch.toByteArray();
+    }
+
+    /** Returns the length of what {@link #encodeValues} would return. */
+    static int measureValues(RowStore rows, RowKeys keys, long rowMask) {
+        int byteCount = (Long.bitCount(rowMask) + 1) * Integer.BYTES;
+        for (long mask = rowMask; mask != 0; mask &= mask - 1) {
+            byteCount += Math.max(0, readRow(rows, keys, Long.numberOfTrailingZeros(mask), null));
+        }
+        return byteCount;
+    }
+
+    private static int readRow(RowStore rows, RowKeys keys, int index, @Nullable ByteWriter output) {
+        return rows.get(
+                keys.getPartitionHash(index),
+                keys.getTableId(index),
+                keys.getFirstKey(index),
+                keys.getSecondKey(index),
+                output);
     }
 
     static void validateValues(byte[] values, int rowCount) {

@@ -6,16 +6,15 @@ import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.SystemTables;
+import io.hotshard.engine.link.LinkMessage;
 import io.hotshard.engine.link.LinkWait;
 import io.hotshard.engine.link.ShardLink;
 import io.hotshard.engine.link.ShardLinks;
 import io.hotshard.engine.loan.LoanMessage.Acquire;
 import io.hotshard.engine.loan.LoanMessage.Contention;
-import io.hotshard.engine.loan.LoanMessage.Grant;
 import io.hotshard.engine.loan.LoanMessage.Recall;
 import io.hotshard.engine.loan.LoanMessage.Redirect;
 import io.hotshard.engine.loan.LoanMessage.Return;
-import io.hotshard.engine.loan.LoanMessage.ReturnAck;
 import io.hotshard.engine.loan.OwnedRow.Waiter;
 import io.hotshard.engine.move.Ownership;
 import io.hotshard.protocol.ShardRange;
@@ -202,29 +201,30 @@ final class Lender {
                 && loan.acquireNumber == acquire.acquireNumber();
     }
 
-    void handleReturn(ShardLink link, Return loanReturn) {
-        if (!prefetchReturnedLoans(link, loanReturn)) {
-            return;
-        }
+    /**
+     * Returns false if it stopped because the open batch is oversized: a few bytes can delete a large row, whose value the
+     * batch then holds. A repetition skips the rows that were applied.
+     */
+    boolean tryApplyReturn(Return loanReturn) {
         ReturnedRows returned = new ReturnedRows(loanReturn.rows());
-        for (boolean hasEntry = returned.readNextEntry(); hasEntry; ) {
+        boolean hasEntry = returned.readNextEntry();
+        while (hasEntry && links.canDeliverMessages()) {
             long loanId = returned.getLoanId();
             Loan loan = loansById.get(loanId);
+            long lentRowMask = loan == null ? 0 : loan.rowMask;
             for (; hasEntry && returned.getLoanId() == loanId; hasEntry = returned.readNextEntry()) {
                 if (loan != null) {
                     applyEntry(loan, returned);
                 }
             }
-            if (loan != null) {
+            if (loan != null && loan.rowMask != lentRowMask) {
                 recordReturn(loan);
             }
         }
         returnedRows.forEach(this::serveWaiters);
         returnedRows.clear();
         sendGrant();
-        if (loanReturn.entryNumber() != Return.NO_ENTRY_NUMBER) {
-            links.piggybackAfterCommit(link, new ReturnAck(loanReturn.entryNumber()));
-        }
+        return !hasEntry;
     }
 
     /** A loan's rows often come back in several returns of one frame, which then share one change of its record. */
@@ -247,7 +247,7 @@ final class Lender {
     }
 
     /** Returns false if loanReturn must be ignored. */
-    private boolean prefetchReturnedLoans(ShardLink link, Return loanReturn) {
+    boolean prefetchReturnedLoans(ShardLink link, Return loanReturn) {
         long lastLoanId = 0;
         for (ReturnedRows returned = new ReturnedRows(loanReturn.rows()); returned.readNextEntry(); ) {
             Loan loan = returned.getLoanId() == lastLoanId ? null : loansById.get(returned.getLoanId());
@@ -382,14 +382,11 @@ final class Lender {
         unsentLoan = null;
         logLoan(loan);
         boolean isEarly = epochs.canGrantEarly(loan);
-        Grant grant = new Grant(
-                loan.loanId,
-                loan.borrowerTerm,
-                loan.acquireNumber,
-                isEarly,
-                canGrow.getAsBoolean(),
-                loan.rowMask,
-                GrantedValues.encodeValues(rows, loan.keys, loan.rowMask, scratch));
+        byte[] values =
+                GrantedValues.encodeValues(rows, loan.keys, loan.rowMask, links.getMaxCopiedContentBytes(), scratch);
+        LinkMessage grant = values != null
+                ? loan.createGrant(isEarly, canGrow.getAsBoolean(), values)
+                : new LazyGrant(rows, loan, isEarly, canGrow.getAsBoolean());
         ShardLink link = links.getLink(loan.borrowerShardId);
         if (isEarly) {
             link.sendMessage(grant);

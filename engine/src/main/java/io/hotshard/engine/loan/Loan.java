@@ -50,6 +50,10 @@ final class Loan {
         return -1;
     }
 
+    LoanMessage.Grant createGrant(boolean isEarly, boolean canGrow, byte[] values) {
+        return new LoanMessage.Grant(loanId, borrowerTerm, acquireNumber, isEarly, canGrow, rowMask, values);
+    }
+
     Stream<RowKey> streamLentKeys() {
         return LongStream.iterate(rowMask, mask -> mask != 0, mask -> mask & (mask - 1))
                 .mapToObj(mask -> keys.getKey(Long.numberOfTrailingZeros(mask)));

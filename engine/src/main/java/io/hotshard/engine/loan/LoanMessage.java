@@ -10,7 +10,7 @@ import java.util.List;
 
 /**
  * The messages of loans. Each is sent after the state that it reflects has committed, except for an early {@link Grant},
- * and for {@link Acquire} and {@link Contention}, which only ask for rows. A rowMask has a bit for each row's index in
+ * and for {@link Acquire}, {@link Contention} and {@link RepeatRequest}, which only ask for rows. A rowMask has a bit for each row's index in
  * its acquire.
  */
 public sealed interface LoanMessage extends LinkMessage {
@@ -25,6 +25,7 @@ public sealed interface LoanMessage extends LinkMessage {
     int EPOCH_REQUEST = 8;
     int FENCE = 9;
     int FENCE_REPLY = 10;
+    int REPEAT_REQUEST = 11;
 
     int MAX_ROW_COUNT = Long.SIZE;
     long ALL_ROWS = -1;
@@ -43,6 +44,11 @@ public sealed interface LoanMessage extends LinkMessage {
             writer.writeLong(timestamp);
             writer.writeVarLong(rowMask);
             keys.encode(writer, rowMask);
+        }
+
+        @Override
+        public int getDecodingOverheadBytes() {
+            return OBJECT_BYTES + keys.getHeapBytes();
         }
 
         private static Acquire decode(long acquireNumber, ByteReader reader) {
@@ -132,22 +138,28 @@ public sealed interface LoanMessage extends LinkMessage {
      * Borrower to owner: the loan of these rows has ended.
      *
      * @param entryNumber what the owner must acknowledge once it has committed this return, or NO_ENTRY_NUMBER
+     * @param previousEntryNumber the last unacknowledged return of changed rows before this one, or NO_ENTRY_NUMBER
      * @param rows see {@link ReturnedRows}
      */
-    record Return(long entryNumber, byte[] rows) implements LoanMessage {
+    record Return(long entryNumber, long previousEntryNumber, byte[] rows) implements LoanMessage {
         static final long NO_ENTRY_NUMBER = 0;
+
+        /** Has no effect. */
+        static final Return EMPTY = new Return(NO_ENTRY_NUMBER, NO_ENTRY_NUMBER, new byte[0]);
 
         @Override
         public void encode(ByteWriter writer) {
             writer.writeByte(RETURN);
             writer.writeVarLong(entryNumber);
+            writer.writeVarLong(previousEntryNumber);
             writer.writeSizedBytes(rows);
         }
 
         private static Return decode(long entryNumber, ByteReader reader) {
+            long previousEntryNumber = reader.readVarLong();
             byte[] rows = reader.readSizedBytes();
             ReturnedRows.validateRows(rows);
-            return new Return(entryNumber, rows);
+            return new Return(entryNumber, previousEntryNumber, rows);
         }
     }
 
@@ -158,6 +170,14 @@ public sealed interface LoanMessage extends LinkMessage {
         public void encode(ByteWriter writer) {
             writer.writeByte(RETURN_ACK);
             writer.writeVarLong(entryNumber);
+        }
+    }
+
+    /** Owner to borrower: a return was not applied, so send all unacknowledged ones again. */
+    record RepeatRequest() implements LoanMessage {
+        @Override
+        public void encode(ByteWriter writer) {
+            writer.writeByte(REPEAT_REQUEST);
         }
     }
 
@@ -227,6 +247,9 @@ public sealed interface LoanMessage extends LinkMessage {
     static LoanMessage decode(int type, ByteReader reader) {
         if (type == EPOCH_REQUEST) {
             return new EpochRequest();
+        }
+        if (type == REPEAT_REQUEST) {
+            return new RepeatRequest();
         }
         long id = reader.readVarLong();
         return switch (type) {

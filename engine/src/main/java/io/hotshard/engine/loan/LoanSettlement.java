@@ -6,27 +6,35 @@ import io.hotshard.engine.batch.EffectSink;
 import io.hotshard.engine.batch.SystemTables;
 import io.hotshard.storage.rows.RowStore;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Ends one owner's open loans to one borrower, given only the system rows that they have at a consistent cut. */
 public final class LoanSettlement {
     private final RowStore ownerRows;
-    private final List<OutboxEntry> outboxEntries;
+    private final int ownerShardId;
+    private final RowStore borrowerRows;
     /** The loans that were granted early, and whose records the owner has lost or logs only after the cut. */
     private final Map<Long, Loan> unloggedLoansById = new HashMap<>();
 
     public LoanSettlement(int ownerShardId, RowStore ownerRows, int borrowerShardId, RowStore borrowerRows) {
         this.ownerRows = ownerRows;
-        this.outboxEntries = OutboxEntry.readEntries(borrowerRows, ownerShardId);
-        OutboxEntry.selectCopiesAbove(outboxEntries, Fences.readLastLoggedId(ownerRows, borrowerShardId))
-                .forEach(loan -> unloggedLoansById.put(loan.loanId, loan));
+        this.ownerShardId = ownerShardId;
+        this.borrowerRows = borrowerRows;
+        long lastLoggedId = Fences.readLastLoggedId(ownerRows, borrowerShardId);
+        OutboxEntry.visitEntries(
+                borrowerRows,
+                ownerShardId,
+                entry -> entry.findCopyAbove(lastLoggedId).ifPresent(loan -> unloggedLoansById.put(loan.loanId, loan)));
     }
 
     /** Passes ownerSink each change that the borrower has committed to a row of the owner, and that the owner lacks. */
     public void settleLoans(EffectSink ownerSink) {
-        OutboxEntry.selectReturns(outboxEntries).forEach(rows -> applyReturn(new ReturnedRows(rows), ownerSink));
+        OutboxEntry.visitEntries(borrowerRows, ownerShardId, entry -> {
+            if (!entry.isCopy()) {
+                applyReturn(new ReturnedRows(entry.content()), ownerSink);
+            }
+        });
     }
 
     private void applyReturn(ReturnedRows returned, EffectSink ownerSink) {

@@ -5,6 +5,7 @@ import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.context.EngineContext;
+import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.engine.link.LinkUser;
 import io.hotshard.engine.link.LinkWait;
 import io.hotshard.engine.link.ShardLink;
@@ -36,6 +37,7 @@ public final class Loans {
     private final Fences fences;
     private final LendingEpochs epochs;
     private final Lender lender;
+    private final IncomingReturns incomingReturns;
     private final EpochRequester epochRequester;
     private final Borrower borrower;
     private final PredictedAcquires predictedAcquires = new PredictedAcquires();
@@ -61,7 +63,10 @@ public final class Loans {
         this.epochs = new LendingEpochs(pipeline, metadata, ownership);
         this.lender = new Lender(links, ownership, effects, metadata, epochs, canGrow);
         this.epochRequester = new EpochRequester(links, context.hotBorrowerRowsPerSecond());
-        this.borrower = new Borrower(links, effects, metadata, timestamps);
+        this.incomingReturns =
+                new IncomingReturns(links, lender, fences, context.heap().openAccount(HeapPool.LINK_RECEIVES));
+        BorrowedMemory memory = new BorrowedMemory(context.heap().openAccount(HeapPool.BORROWED_ROWS));
+        this.borrower = new Borrower(links, effects, metadata, timestamps, memory, canGrow);
     }
 
     public void setTime(long newNowNs) {
@@ -225,7 +230,19 @@ public final class Loans {
         borrower.claimGroupRows(call);
         Reservation reservation = Objects.requireNonNull(call.reservation);
         RowKeys deferredKeys = reservation.takeDeferredKeys();
-        return deferredKeys == null || call.isPredicted || claimRows(reservation, deferredKeys);
+        return (deferredKeys == null || call.isPredicted || claimRows(reservation, deferredKeys))
+                && checkOutboxCapacity(reservation);
+    }
+
+    /** Returns true if the outbox can take changes of the claimed rows, and otherwise starts a wait. */
+    private boolean checkOutboxCapacity(Reservation reservation) {
+        OutboxGate gate = reservation.findClosedGate();
+        if (gate != null) {
+            reservation.deferClaims(OutboxGate.class::isInstance);
+            reservation.claimRow(gate);
+            waitForRows(reservation);
+        }
+        return gate == null;
     }
 
     /** Returns whether a woken call has yet to borrow one of its rows. */
@@ -335,26 +352,32 @@ public final class Loans {
         return message instanceof LoanMessage.ReturnAck ? borrower.prefetchOwner(link) : 0;
     }
 
-    public void handleMessage(ShardLink link, LoanMessage message) {
-        if (fences.mustDefer() && (message instanceof LoanMessage.Acquire || message instanceof LoanMessage.Return)) {
-            long senderTerm = link.getTerm();
-            fences.deferAction(() -> {
-                // A later leader of the sender repeats its outbox, and answers a recall of the other rows.
-                if (link.getTerm() == senderTerm) {
-                    dispatchMessage(link, message);
-                }
-            });
-        } else {
-            dispatchMessage(link, message);
+    /** See {@link LinkUser#tryHandleMessage}. */
+    public boolean tryHandleMessage(ShardLink link, LoanMessage message) {
+        if (!borrower.isOutboxLoaded()) {
+            return false;
         }
+        if (fences.mustDefer() && message instanceof LoanMessage.Return loanReturn) {
+            incomingReturns.deferReturn(link, loanReturn);
+        } else if (fences.mustDefer() && message instanceof LoanMessage.Acquire) {
+            fences.deferMessage(link, () -> dispatchMessage(link, message));
+        } else {
+            return dispatchMessage(link, message);
+        }
+        return true;
     }
 
-    private void dispatchMessage(ShardLink link, LoanMessage message) {
+    /** Returns false if message must be passed again. */
+    private boolean dispatchMessage(ShardLink link, LoanMessage message) {
         switch (message) {
             case LoanMessage.Acquire acquire -> {
                 timestamps.observeTimestamp(acquire.timestamp());
                 lender.handleAcquire(link, acquire);
                 epochs.postponeCommit(link, nowNs);
+            }
+            case LoanMessage.Grant _
+            when !borrower.memory.canAcceptGrant() -> {
+                return false;
             }
             case LoanMessage.Grant grant -> {
                 epochRequester.recordGrant(link, Long.bitCount(grant.rowMask()), nowNs);
@@ -366,9 +389,10 @@ public final class Loans {
                 borrower.handleContention(link, contention);
             }
             case LoanMessage.Return loanReturn -> {
-                lender.handleReturn(link, loanReturn);
                 epochs.postponeCommit(link, nowNs);
+                return incomingReturns.tryApplyReturn(link, loanReturn);
             }
+            case LoanMessage.RepeatRequest _ -> borrower.handleRepeatRequest(link);
             case LoanMessage.ReturnAck ack -> borrower.handleReturnAck(link, ack.entryNumber());
             case LoanMessage.Recall recall -> borrower.handleRecall(link, recall);
             case LoanMessage.Redirect redirect -> handleRedirect(link, redirect);
@@ -377,6 +401,7 @@ public final class Loans {
             case LoanMessage.Fence fence -> borrower.handleFence(link, fence);
             case LoanMessage.FenceReply reply -> handleFenceReply(link, reply);
         }
+        return true;
     }
 
     private void handleFenceReply(ShardLink link, LoanMessage.FenceReply reply) {
@@ -409,6 +434,9 @@ public final class Loans {
 
     /** Retries unroutable calls, and frees the rows of calls that wait for an unavailable shard. */
     public void runTimers() {
+        if (!borrower.isOutboxLoaded()) {
+            borrower.loadOutbox();
+        }
         predictedAcquires.expireGroups(nowNs, borrower::wakeCalls);
         unroutedReservations.forEach(Reservation::endWait);
         unroutedReservations.clear();
@@ -422,6 +450,7 @@ public final class Loans {
             }
         }
         timedReservations.removeIf(reservation -> !reservation.isTimed);
+        borrower.memory.releaseYoungestRows(timedReservations);
     }
 
     public EarlyGrantStatus getEarlyGrantStatus() {

@@ -23,6 +23,8 @@ final class OptimisticGroup extends RowGroup {
     long deadlineNs = Long.MAX_VALUE;
 
     private @Nullable Grant grant;
+    private long loanId;
+    private int removedCallCount;
 
     OptimisticGroup(RemoteOwner owner, long acquireNumber, int expectedRowCount) {
         super(owner, acquireNumber, CallTimestamps.NONE, expectedRowCount);
@@ -44,6 +46,7 @@ final class OptimisticGroup extends RowGroup {
 
     void removeCall(RowWaiter call) {
         call.group = null;
+        removedCallCount++;
         owner.chargedBytes -= call.getChargedBytes();
     }
 
@@ -51,8 +54,18 @@ final class OptimisticGroup extends RowGroup {
         return Objects.requireNonNull(grant);
     }
 
-    void setGrant(Grant newGrant) {
+    void setGrant(Grant newGrant, BorrowedMemory memory) {
         grant = newGrant;
+        loanId = newGrant.loanId();
+        memory.addBytes(newGrant.values().length);
+    }
+
+    /** Drops the grant's values once each call has returned or claimed its rows. */
+    void releaseUnusedGrant(BorrowedMemory memory) {
+        if (removedCallCount == callCount && grant != null) {
+            memory.addBytes(-grant.values().length);
+            grant = null;
+        }
     }
 
     /** Returns declinedRowMask, plus the first row with the key of each declined one. */
@@ -77,6 +90,6 @@ final class OptimisticGroup extends RowGroup {
 
     @Override
     long getLoanId(long rowMask) {
-        return getGrant().loanId();
+        return loanId;
     }
 }

@@ -6,12 +6,10 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.SystemTables;
-import io.hotshard.storage.rows.RowStore;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,18 +18,30 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The entries of one batch share a row, however many owners they have. It is deleted once each of those owners has
  * acknowledged it. A changed row that stays here has an outbox row of its own, which only a later leader sends.
+ *
+ * <p>The outbox is in the row store, and counts as row memory. The heap has only a reference to each entry.
  */
 final class Outbox {
     static final long NO_KEY = 0;
 
     private static final int FULL_ROW_BYTES = 16 * 1024;
 
+    private static final long MAX_BYTES_PER_OWNER = 48 * 1024 * 1024;
+    private static final long MAX_BYTES = 64 * 1024 * 1024;
+
+    /** Each owner can use this much, so that unavailable ones do not stop the others. */
+    private static final long RESERVED_BYTES_PER_OWNER = 256 * 1024;
+
+    /** Reading this much takes about one timer tick, and so far less than an election timeout. */
+    private static final int MAX_LOADED_BYTES_PER_STEP = 16 * 1024 * 1024;
+
     /** Keeps the keys above those of system schema 1, which are the owner's loan IDs. */
     private static final long FIRST_KEY = 1L << 60;
 
     static final class Row {
 
-        int unacknowledgedEntryCount;
+        private int entryCount;
+        private int unacknowledgedEntryCount;
 
         private final long firstKey;
         private final long key;
@@ -40,33 +50,77 @@ final class Outbox {
             this.firstKey = firstKey;
             this.key = key;
         }
+
+        /** Returns the index of the row's next entry. */
+        int addEntry() {
+            unacknowledgedEntryCount++;
+            return entryCount++;
+        }
     }
+
+    /** The returns of all owners. */
+    long unacknowledgedBytes;
 
     private final EffectWriter effects;
     private final ShardMetadata metadata;
+    private final BooleanSupplier canGrow;
     private final ByteWriter openEntries = new ByteWriter();
     private final ByteWriter copy = new ByteWriter();
     private @Nullable Row openRow;
 
-    Outbox(EffectWriter effects, ShardMetadata metadata) {
+    private int rowCount;
+
+    /** The key from which rows of earlier leaders have yet to be loaded, or null. */
+    private @Nullable Row firstUnloadedRow = new Row(0, 0);
+
+    // Consecutive reads are usually of one row.
+    private @Nullable Row lastReadRow;
+    private List<OutboxEntry> lastReadEntries = List.of();
+
+    Outbox(EffectWriter effects, ShardMetadata metadata, BooleanSupplier canGrow) {
+        this.canGrow = canGrow;
         this.effects = effects;
         this.metadata = metadata;
     }
 
-    /** Passes action each stored entry and its row, oldest first. */
+    /** Until this is true, the outbox must not change. */
+    boolean isLoaded() {
+        return firstUnloadedRow == null;
+    }
+
+    /** Passes action the next entries of earlier leaders and their rows, oldest first. */
     void loadEntries(BiConsumer<Row, OutboxEntry> action) {
-        Map<Row, List<OutboxEntry>> entriesByRow = new LinkedHashMap<>();
-        scanRows((_, _, firstKey, key, value, length) -> {
-            entriesByRow.put(new Row(firstKey, key), OutboxEntry.decodeRow(firstKey, value, length, _ -> true));
-            return true;
-        });
-        entriesByRow.forEach((row, entries) -> entries.forEach(entry -> action.accept(row, entry)));
+        Row startRow = Objects.requireNonNull(firstUnloadedRow);
+        long[] loadedBytes = {0};
+        firstUnloadedRow = null;
+        effects.getRows()
+                .scanPartition(
+                        SystemTables.PARTITION_HASH,
+                        SystemTables.OUTBOX,
+                        startRow.firstKey,
+                        startRow.key,
+                        (_, _, firstKey, key, value, length) -> {
+                            Row row = new Row(firstKey, key);
+                            if (loadedBytes[0] >= MAX_LOADED_BYTES_PER_STEP) {
+                                firstUnloadedRow = row;
+                                return false;
+                            }
+                            loadedBytes[0] += length;
+                            rowCount++;
+                            OutboxEntry.decodeRow(firstKey, value, length, _ -> true)
+                                    .forEach(entry -> action.accept(row, entry));
+                            return true;
+                        });
     }
 
     int countRows() {
-        int[] rowCount = {0};
-        scanRows((_, _, _, _, _, _) -> ++rowCount[0] > 0);
-        return rowCount[0];
+        return rowCount;
+    }
+
+    /** Returns whether an owner with ownerBytes of unacknowledged returns must get no more. */
+    boolean isFull(long ownerBytes) {
+        return ownerBytes >= RESERVED_BYTES_PER_OWNER
+                && (ownerBytes >= MAX_BYTES_PER_OWNER || unacknowledgedBytes >= MAX_BYTES || !canGrow.getAsBoolean());
     }
 
     /** {@link #logOpenRow} must precede the end of the batch. */
@@ -89,6 +143,7 @@ final class Outbox {
     void logOpenRow() {
         if (openRow != null) {
             effects.putSystemRow(SystemTables.OUTBOX, ALL_OWNERS, openRow.key, openEntries);
+            rowCount++;
             openEntries.clear();
             openRow = null;
         }
@@ -98,6 +153,7 @@ final class Outbox {
     void logPresentRow(BorrowedRow row) {
         if (row.outboxKey == NO_KEY) {
             row.outboxKey = allocateKey();
+            rowCount++;
         }
         ReturnedRows.Writer returnedRows = new ReturnedRows.Writer();
         row.writeReturn(returnedRows);
@@ -111,21 +167,26 @@ final class Outbox {
         if (row.outboxKey != NO_KEY) {
             effects.deleteSystemRow(SystemTables.OUTBOX, ALL_OWNERS, row.outboxKey);
             row.outboxKey = NO_KEY;
+            rowCount--;
         }
     }
 
-    /** Returns the content of each return to ownerShardId in a logged row. */
-    List<byte[]> readReturns(Row row, int ownerShardId) {
-        ByteWriter value = new ByteWriter();
-        effects.getRows().get(SystemTables.PARTITION_HASH, SystemTables.OUTBOX, row.firstKey, row.key, value);
-        return OutboxEntry.selectReturns(OutboxEntry.decodeRow(
-                row.firstKey, value.getArray(), value.getLength(), shardId -> shardId == ownerShardId));
+    /** Returns the entry at index of a logged row. */
+    OutboxEntry readEntry(Row row, int index) {
+        if (row != lastReadRow) {
+            ByteWriter value = new ByteWriter();
+            effects.getRows().get(SystemTables.PARTITION_HASH, SystemTables.OUTBOX, row.firstKey, row.key, value);
+            lastReadEntries = OutboxEntry.decodeRow(row.firstKey, value.getArray(), value.getLength(), _ -> true);
+            lastReadRow = row;
+        }
+        return lastReadEntries.get(index);
     }
 
     /** Reports that an owner has acknowledged one entry of row. */
     void releaseEntry(Row row) {
         if (--row.unacknowledgedEntryCount == 0) {
             effects.deleteSystemRow(SystemTables.OUTBOX, row.firstKey, row.key);
+            rowCount--;
         }
     }
 
@@ -140,9 +201,5 @@ final class Outbox {
 
     private long allocateKey() {
         return FIRST_KEY + metadata.allocateId();
-    }
-
-    private void scanRows(RowStore.RowVisitor visitor) {
-        effects.getRows().scanPartition(SystemTables.PARTITION_HASH, SystemTables.OUTBOX, 0, 0, visitor);
     }
 }

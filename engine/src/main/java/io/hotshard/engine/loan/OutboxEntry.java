@@ -7,6 +7,8 @@ import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /**
@@ -46,30 +48,22 @@ record OutboxEntry(int ownerShardId, boolean isCopy, byte[] content) {
         return entries;
     }
 
-    /** Returns the entries of one owner among a borrower's rows, oldest first. */
-    static List<OutboxEntry> readEntries(RowStore rows, int ownerShardId) {
-        List<OutboxEntry> entries = new ArrayList<>();
+    /** Passes action the entries of one owner among a borrower's rows, oldest first. */
+    static void visitEntries(RowStore rows, int ownerShardId, Consumer<OutboxEntry> action) {
         rows.scanPartition(
                 SystemTables.PARTITION_HASH, SystemTables.OUTBOX, 0, 0, (_, _, firstKey, _, value, length) -> {
-                    entries.addAll(decodeRow(firstKey, value, length, shardId -> shardId == ownerShardId));
+                    decodeRow(firstKey, value, length, shardId -> shardId == ownerShardId)
+                            .forEach(action);
                     return true;
                 });
-        return entries;
     }
 
-    static List<byte[]> selectReturns(List<OutboxEntry> entries) {
-        return entries.stream()
-                .filter(entry -> !entry.isCopy)
-                .map(OutboxEntry::content)
-                .toList();
-    }
-
-    static List<Loan> selectCopiesAbove(List<OutboxEntry> entries, long lastLoggedId) {
-        return entries.stream()
-                .filter(OutboxEntry::isCopy)
-                .map(entry -> new ByteReader(entry.content))
-                .map(reader -> Loan.decode(reader.readVarLong(), reader))
-                .filter(loan -> loan.loanId > lastLoggedId)
-                .toList();
+    /** Returns the loan if this entry is the copy of one above lastLoggedId. */
+    Optional<Loan> findCopyAbove(long lastLoggedId) {
+        if (!isCopy) {
+            return Optional.empty();
+        }
+        ByteReader reader = new ByteReader(content);
+        return Optional.of(Loan.decode(reader.readVarLong(), reader)).filter(loan -> loan.loanId > lastLoggedId);
     }
 }

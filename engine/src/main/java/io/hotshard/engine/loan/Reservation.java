@@ -11,6 +11,9 @@ final class Reservation {
 
     final long timestamp;
 
+    /** Orders the reservations with equal timestamps. */
+    final long sequenceNumber;
+
     /** Whether {@link Loans} checks this reservation on each timer tick. */
     boolean isTimed;
 
@@ -33,6 +36,7 @@ final class Reservation {
         this.call = call;
         this.waiters = waiters;
         this.timestamp = Objects.requireNonNull(call.timestamp).value();
+        this.sequenceNumber = waiters.reservationCount++;
         this.isReady = isReady;
     }
 
@@ -69,6 +73,27 @@ final class Reservation {
             claim = Objects.requireNonNull(claim.nextOfCall);
         }
         return claim.row;
+    }
+
+    /** Returns the heap of the values of the borrowed rows that are here. */
+    long countBorrowedBytes() {
+        long byteCount = 0;
+        for (RowClaim claim = firstClaim; claim != null; claim = claim.nextOfCall) {
+            byteCount += claim.row instanceof BorrowedRow row ? row.getChargedBytes() : 0;
+        }
+        return byteCount;
+    }
+
+    /** Returns the gate of an owner of a claimed row for whose returns the outbox has no capacity, or null. */
+    @Nullable
+    OutboxGate findClosedGate() {
+        OutboxGate gate = null;
+        for (RowClaim claim = firstClaim; claim != null && gate == null; claim = claim.nextOfCall) {
+            gate = claim.row instanceof BorrowedRow row
+                    ? row.getGroup().owner.returns.findClosedGate()
+                    : null;
+        }
+        return gate;
     }
 
     /** Does nothing if row is already claimed. */
@@ -121,7 +146,7 @@ final class Reservation {
     void deferClaims(Predicate<TrackedRow> condition) {
         releaseClaims(row -> {
             boolean isDeferred = condition.test(row);
-            if (isDeferred) {
+            if (isDeferred && !(row instanceof OutboxGate)) {
                 deferKey(row.partitionHash, row.tableId, row.firstKey, row.secondKey);
             }
             return isDeferred;

@@ -74,6 +74,10 @@ public final class RowKeys {
         keyCount += keys.keyCount;
     }
 
+    int getHeapBytes() {
+        return fields.length * Long.BYTES + (lastEncoding == null ? 0 : lastEncoding.length);
+    }
+
     long prefetchState() {
         return fields[FIELD_COUNT * keyCount - 1] + (lastEncoding == null ? 0 : lastEncoding.length);
     }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** The queue of the calls whose wait has ended, and the bytes of those that wait with a {@link Reservation}. */
 public final class RowWaiters {
     final Int2IntCounterMap reservedBytesByShardId = new Int2IntCounterMap(0);
+    long reservationCount;
 
     /** A ring buffer, since the executor prefetches calls by their index. */
     private @Nullable RowWaiter[] awakenedCalls = new RowWaiter[64];

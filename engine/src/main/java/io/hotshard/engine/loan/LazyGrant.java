@@ -1,0 +1,35 @@
+package io.hotshard.engine.loan;
+
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.link.LazyMessage;
+import io.hotshard.storage.rows.RowStore;
+import java.util.Objects;
+
+/**
+ * A grant whose values stay in the owner's rows until a frame needs them. They cannot change while they are lent, and a
+ * row's return shows that the grant has been delivered.
+ *
+ * @param rowMask that of loan when it was granted
+ */
+record LazyGrant(RowStore rows, Loan loan, long rowMask, boolean isEarly, boolean canGrow, int valueBytes)
+        implements LazyMessage {
+    LazyGrant(RowStore rows, Loan loan, boolean isEarly, boolean canGrow) {
+        this(rows, loan, loan.rowMask, isEarly, canGrow, GrantedValues.measureValues(rows, loan.keys, loan.rowMask));
+    }
+
+    @Override
+    public int getContentBytes() {
+        return valueBytes;
+    }
+
+    @Override
+    public void encode(ByteWriter writer) {
+        if (loan.rowMask == rowMask) {
+            byte[] values =
+                    GrantedValues.encodeValues(rows, loan.keys, rowMask, Integer.MAX_VALUE, new ByteWriter(valueBytes));
+            loan.createGrant(isEarly, canGrow, Objects.requireNonNull(values)).encode(writer);
+        } else {
+            LoanMessage.Return.EMPTY.encode(writer);
+        }
+    }
+}
