@@ -119,7 +119,8 @@ final class CheckpointedShardStoreTest {
             scenario.reopenStore();
             for (long key = 0; key < 5; key++) {
                 ByteWriter loadedValue = new ByteWriter();
-                scenario.store.getRows().delete(1, 1, key, 0, loadedValue);
+                scenario.store.getRows().get(1, 1, key, 0, loadedValue);
+                scenario.store.getRows().delete(1, 1, key, 0, null);
                 assertArrayEquals(value, loadedValue.toByteArray());
             }
             scenario.writeCheckpoint();
