@@ -73,6 +73,9 @@ Comparing the selectors' bytecode would refuse a refactoring and miss a normaliz
 both versions on the same samples instead. A constructor can refuse all samples; then both jars are loaded again with
 constructors that only assign.
 
+Samples proved insufficient, and the nodes' clocks unfit to date versions: see
+[bug-retry-after-home-change.md](bug-retry-after-home-change.md).
+
 ## Jars that arrive without a deploy
 
 **Problem.** Until the first deploy the cluster stored no schema, and asked a node to describe whichever jar it had. A

@@ -16,13 +16,19 @@ public final class Catalog {
 
     private final long version;
     private final FunctionMonitor monitor;
+    private final VersionComparator comparator;
 
     public Catalog(Application application) {
         this(application, 0, FunctionMonitor.NONE);
     }
 
-    /** version grows with every deploy, a rollback included. */
     public Catalog(Application application, long version, FunctionMonitor monitor) {
+        this(application, version, monitor, VersionComparator.NONE);
+    }
+
+    /** version grows with every deploy, a rollback included. */
+    public Catalog(Application application, long version, FunctionMonitor monitor, VersionComparator comparator) {
+        this.comparator = comparator;
         this.version = version;
         this.monitor = monitor;
         tables = List.copyOf(application.getTables());
@@ -51,6 +57,10 @@ public final class Catalog {
 
     public FunctionMonitor getMonitor() {
         return monitor;
+    }
+
+    public VersionComparator getComparator() {
+        return comparator;
     }
 
     public List<Table<?>> getTables() {

@@ -36,10 +36,16 @@ public final class CallFrame {
     public static final int PROBE_FUNCTION_ID = 0;
 
     /**
-     * Names no function. Its arguments are a {@link #computeFingerprint fingerprint}. The reply is the stored result of
-     * the request, REQUEST_ID_CONFLICT if that has another fingerprint, or UNKNOWN_FUNCTION if there is none.
+     * Names no function. Its arguments are a {@link #computeFingerprint fingerprint}:4 and minCatalogVersion:8. The reply
+     * is the stored result of the request, REQUEST_ID_CONFLICT if that has another fingerprint, or UNKNOWN_FUNCTION if
+     * there is none. A leader that runs a lower version of the application answers OVERLOADED.
      */
     public static final int LOOKUP_FUNCTION_ID = 1;
+
+    public static final int LOOKUP_ARGUMENT_BYTES = Integer.BYTES + Long.BYTES;
+
+    /** Names no function. It has neither arguments nor a request ID, and its result is a {@link ShardProgress}. */
+    public static final int PROGRESS_FUNCTION_ID = 2;
 
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);

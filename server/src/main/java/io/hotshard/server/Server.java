@@ -97,7 +97,8 @@ public final class Server implements AutoCloseable {
             server.serveHttp(tls == null ? null : directory.readCertificateExpiry());
             server.quarantines.startReporting(server.node::getClusterState, applications::getEngineCatalog);
             server.warmUps.startFirst(server::isLoadingReplicas);
-            applications.followDeployments(server.node, server.warmUps::followApplication);
+            applications.followDeployments(
+                    server.node, server.forwardingClients::getCurrentLoopClient, server.warmUps::followApplication);
         } catch (IOException | RuntimeException e) {
             if (server != null) {
                 server.close();

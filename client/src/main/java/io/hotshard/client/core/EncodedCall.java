@@ -53,10 +53,22 @@ public final class EncodedCall {
     }
 
     /** Returns the call of {@link CallFrame#LOOKUP_FUNCTION_ID} that asks for this one's stored result. */
-    public EncodedCall createLookup() {
+    public EncodedCall createLookup(long minCatalogVersion) {
+        return createLookup(functionId, priority, partitionHash, arguments, minCatalogVersion);
+    }
+
+    /** Returns the call of {@link CallFrame#LOOKUP_FUNCTION_ID} that asks partitionHash for the result of a write. */
+    public static EncodedCall createLookup(
+            int functionId, Priority priority, long partitionHash, byte[] arguments, long minCatalogVersion) {
         ByteWriter writer = new ByteWriter();
         writer.writeInt(CallFrame.computeFingerprint(functionId, arguments, 0, arguments.length, new CRC32C()));
-        return new EncodedCall(CallFrame.LOOKUP_FUNCTION_ID, priority, readOnly, partitionHash, writer.toByteArray());
+        writer.writeLong(minCatalogVersion);
+        return new EncodedCall(CallFrame.LOOKUP_FUNCTION_ID, priority, false, partitionHash, writer.toByteArray());
+    }
+
+    /** Returns the call of {@link CallFrame#PROGRESS_FUNCTION_ID} to the shard that serves partitionHash. */
+    public static EncodedCall createProgressQuery(long partitionHash) {
+        return new EncodedCall(CallFrame.PROGRESS_FUNCTION_ID, Priority.HIGH, true, partitionHash, new byte[0]);
     }
 
     /** Returns whether a shard takes this call and other, given one request ID, for attempts of the same request. */

@@ -5,16 +5,21 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.VersionComparator;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.statistics.CallTrace;
 import io.hotshard.protocol.CallFrame;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A client's attempt at a request. The executor reuses the object, unless the attempt has waited. */
 @SuppressWarnings("NullAway.Init")
 public final class ClientCall extends FunctionCall {
+    /** The call as it was sent, for {@link VersionComparator#findResult}. */
+    public record Comparison(int functionId, byte[] arguments) {}
+
     public ClientConnection connection;
     public int callId;
     public long arrivalNs;
@@ -33,6 +38,11 @@ public final class ClientCall extends FunctionCall {
     /** Whether recent calls like this one have borrowed predictable rows. */
     public boolean hasLoanPredictor;
 
+    /** Set if another version of the application can have executed the request in another partition. */
+    public @Nullable Comparison comparison;
+    /** Whether those partitions have had no result since the attempt was admitted. */
+    public boolean isCompared;
+
     /** Equal for all attempts at one request. */
     public long requestHash;
 
@@ -45,6 +55,7 @@ public final class ClientCall extends FunctionCall {
         this.callId = frame.getCallId();
         this.arrivalNs = arrivalNs;
         this.transactionId = 0;
+        this.comparison = null;
         this.requestIdHigh = frame.getRequestIdHigh();
         this.requestIdLow = frame.getRequestIdLow();
         this.abandonedNs = arrivalNs + 2 * MILLISECONDS.toNanos(frame.getTimeoutMs());
@@ -80,6 +91,10 @@ public final class ClientCall extends FunctionCall {
     /** A lookup of a stored result names no function either. */
     public boolean hasKnownFunction() {
         return !(arguments instanceof InvalidCall invalid && invalid.code() == ErrorCode.UNKNOWN_FUNCTION);
+    }
+
+    public boolean isLookup() {
+        return arguments instanceof InvalidCall invalid && invalid.isLookup();
     }
 
     public boolean isValid() {

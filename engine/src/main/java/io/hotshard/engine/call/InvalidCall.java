@@ -11,7 +11,7 @@ import io.hotshard.protocol.CallError;
  * Replaces the arguments of a call that this version of the application cannot execute. Another version may have
  * executed the request, so the call is routed and looked up like any write, and is refused only if it has no result.
  */
-public record InvalidCall(long partitionHash, ErrorCode code, String message) {
+public record InvalidCall(long partitionHash, ErrorCode code, String message, boolean isLookup) {
     private static final PartitionKind KIND = PartitionKind.define("unknown");
 
     public static final TransactionFunction<InvalidCall, Empty> FUNCTION = TransactionFunction.define(

@@ -2,6 +2,7 @@ package io.hotshard.engine.execution;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
+import io.hotshard.api.FunctionMonitor;
 import io.hotshard.api.FunctionMonitor.Phase;
 import io.hotshard.api.FunctionRefusedException;
 import io.hotshard.api.InvalidArgumentException;
@@ -9,32 +10,68 @@ import io.hotshard.api.Limits;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.VersionComparator;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.engine.call.Caller;
 import io.hotshard.engine.call.ClientCall;
+import io.hotshard.engine.call.ClientCall.Comparison;
 import io.hotshard.engine.call.InvalidCall;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.transaction.FunctionRunner;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
+import java.util.Arrays;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /** Turns a call's bytes into a {@link ClientCall}, and refuses the calls that are invalid in any version. */
 final class CallDecoder {
     private final FunctionRunner runner;
     private final BiConsumer<Caller, CallError> onInvalidCall;
+    private final Consumer<FunctionMonitor> endExecution;
     private final ByteReader argumentReader = new ByteReader();
     private final CRC32C checksum = new CRC32C();
 
     CallDecoder(FunctionRunner runner, BiConsumer<Caller, CallError> onInvalidCall) {
         this.runner = runner;
         this.onInvalidCall = onInvalidCall;
+        this.endExecution = runner::endExecution;
     }
 
     /** Decodes frame's current call into call. Returns false if it is invalid, and has been answered. */
     boolean decodeCall(ClientCall call, Catalog catalog, ClientConnection connection, CallFrame frame, long arrivalNs) {
         call.readHeader(connection, frame, arrivalNs);
+        if (!bindCall(call, catalog, connection, frame)) {
+            return false;
+        }
+        if (!call.function.isReadOnly() && call.comparison == null && mayHaveOtherHome(call, catalog, frame)) {
+            requireComparison(call, frame);
+        }
+        return true;
+    }
+
+    private boolean mayHaveOtherHome(ClientCall call, Catalog catalog, CallFrame frame) {
+        VersionComparator comparator = catalog.getComparator();
+        long idTimestampMs = RequestId.getTimestampMs(call.requestIdHigh);
+        return idTimestampMs <= comparator.getLastIdMs()
+                && !call.isLookup()
+                && !comparator.isOnlyHome(
+                        frame.getFunctionId(),
+                        frame.getPartitionHash(),
+                        idTimestampMs,
+                        argumentReader.wrap(frame.getArray(), frame.getArgumentOffset(), frame.getArgumentLength()),
+                        endExecution);
+    }
+
+    private static void requireComparison(ClientCall call, CallFrame frame) {
+        int offset = frame.getArgumentOffset();
+        call.comparison = new Comparison(
+                frame.getFunctionId(),
+                Arrays.copyOfRange(frame.getArray(), offset, offset + frame.getArgumentLength()));
+    }
+
+    private boolean bindCall(ClientCall call, Catalog catalog, ClientConnection connection, CallFrame frame) {
         if (frame.getArgumentLength() > Limits.MAX_ARGUMENT_BYTES) {
             return refuseCall(
                     call, ErrorCode.TOO_LARGE, "the arguments exceed " + Limits.MAX_ARGUMENT_BYTES + " bytes");
@@ -62,6 +99,8 @@ final class CallDecoder {
             call.bindArguments(catalog, function, arguments, frame.getArgumentLength());
             call.fingerprint = computeFingerprint(frame);
             if (call.partitionHash != frame.getPartitionHash() && !function.isReadOnly()) {
+                // The request may have executed in the deployed home partition.
+                requireComparison(call, frame);
                 throw new InvalidArgumentException("the client's declaration of " + function
                         + " selects another home partition than the deployed one");
             }
@@ -86,14 +125,15 @@ final class CallDecoder {
         if (!hasRequestId(frame)) {
             return refuseCall(call, code, message);
         }
-        boolean isLookup =
-                frame.getFunctionId() == CallFrame.LOOKUP_FUNCTION_ID && frame.getArgumentLength() == Integer.BYTES;
-        call.fingerprint = isLookup
-                ? argumentReader
-                        .wrap(frame.getArray(), frame.getArgumentOffset(), Integer.BYTES)
-                        .readInt()
-                : computeFingerprint(frame);
-        InvalidCall arguments = new InvalidCall(frame.getPartitionHash(), code, message);
+        boolean isLookup = frame.getFunctionId() == CallFrame.LOOKUP_FUNCTION_ID
+                && frame.getArgumentLength() == CallFrame.LOOKUP_ARGUMENT_BYTES;
+        argumentReader.wrap(frame.getArray(), frame.getArgumentOffset(), frame.getArgumentLength());
+        call.fingerprint = isLookup ? argumentReader.readInt() : computeFingerprint(frame);
+        if (isLookup && argumentReader.readLong() > catalog.getVersion()) {
+            // This version could execute the request after the lookup has found no result.
+            return refuseCall(call, ErrorCode.OVERLOADED, "the shard still runs version=" + catalog.getVersion());
+        }
+        InvalidCall arguments = new InvalidCall(frame.getPartitionHash(), code, message, isLookup);
         call.bindArguments(catalog, InvalidCall.FUNCTION, arguments, frame.getArgumentLength());
         return true;
     }

@@ -21,6 +21,7 @@ import io.hotshard.engine.loan.RowKeys;
 import io.hotshard.engine.loan.RowWaiters;
 import io.hotshard.engine.move.Ownership;
 import io.hotshard.engine.request.Requests;
+import io.hotshard.engine.request.VersionLookups;
 import io.hotshard.engine.scheduling.FailingCalls;
 import io.hotshard.engine.scheduling.Scheduler;
 import io.hotshard.engine.statistics.CallStatistics;
@@ -61,6 +62,7 @@ public final class Executor {
     private final SlowCallDetector slowCalls;
     private final Supplier<Directory> directory;
     private final Requests requests;
+    private final VersionLookups versionLookups;
     private final CallDecoder decoder;
     private final LookaheadDecoder lookaheadDecoder;
     private final Scheduler scheduler;
@@ -108,6 +110,7 @@ public final class Executor {
         this.homes = new HomePartitionCache(ownership);
         this.slowCalls = new SlowCallDetector(requests, loans);
         this.parkedCalls = new ParkedCalls(loans);
+        this.versionLookups = new VersionLookups(requests, parkedCalls::removeCall);
         this.rowCache = new RowCache(pipeline.getEffects());
         this.transaction = new Transaction(rows, metadata, loans, scheduler, rowCache);
         this.writeApplier = new WriteApplier(
@@ -166,6 +169,10 @@ public final class Executor {
     public void decodeCall(ClientConnection connection, CallFrame frame, long arrivalNs) {
         ClientCall call = lookaheadDecoder.findCall(catalog, connection, frame, arrivalNs);
         if (call == null) {
+            if (frame.getFunctionId() == CallFrame.PROGRESS_FUNCTION_ID) {
+                answerProgressQuery(new Caller(connection, frame.getCallId()), frame.getPartitionHash());
+                return;
+            }
             call = decodedCalls.getReusableCall();
             if (!decoder.decodeCall(call, catalog, connection, frame, arrivalNs)) {
                 return;
@@ -213,7 +220,7 @@ public final class Executor {
     }
 
     public boolean canResumeCall() {
-        return waiters.getAwakenedCallCount() > 0 || requests.hasCompletedLookups();
+        return waiters.getAwakenedCallCount() > 0 || requests.hasCompletedLookups() || versionLookups.hasCompletions();
     }
 
     /**
@@ -233,7 +240,14 @@ public final class Executor {
 
     /** Continues one call whose row or disk lookup has arrived. */
     public void resumeCall(long nowNs) {
-        Call call = requests.hasCompletedLookups() ? requests.finishDiskLookup() : (Call) waiters.takeAwakenedCall();
+        Call call;
+        if (requests.hasCompletedLookups()) {
+            call = requests.finishDiskLookup();
+        } else if (versionLookups.hasCompletions()) {
+            call = versionLookups.finishLookup();
+        } else {
+            call = (Call) waiters.takeAwakenedCall();
+        }
         if (call != null) {
             continueCall(call, nowNs);
         }
@@ -308,8 +322,19 @@ public final class Executor {
         return nowNs > call.abandonedNs && loans.needsLoan(call);
     }
 
+    private void answerProgressQuery(Caller caller, long partitionHash) {
+        byte[] reply = homes.isServed(partitionHash)
+                ? requests.describeProgress(catalog.getVersion()).encodeReply()
+                : createRedirect(partitionHash).encodeReply();
+        requests.sendReply(caller, reply, 0, reply.length);
+    }
+
     private void dispatchClientCall(ClientCall call) {
         call.ownershipEpoch = ownership.getEpoch();
+        call.isCompared = false;
+        if (call.isLookup()) {
+            versionLookups.cancelAttempt(call);
+        }
         if (!homes.isServed(call.partitionHash)) {
             requests.failCall(call, createRedirect(call.partitionHash));
         } else if (call.function.isReadOnly() || requests.admitCall(call)) {
@@ -331,6 +356,10 @@ public final class Executor {
     }
 
     private void executeClientCall(ClientCall call) {
+        if (call.comparison != null && !call.isCompared) {
+            versionLookups.startLookup(call, call.comparison);
+            return;
+        }
         if (call.arguments instanceof InvalidCall invalidCall && !invalidCall.isFinal()) {
             requests.failCall(call, invalidCall.createError());
             return;

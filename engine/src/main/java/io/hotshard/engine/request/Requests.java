@@ -17,6 +17,7 @@ import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RateLimitedLog;
 import io.hotshard.protocol.ReplyFrame;
+import io.hotshard.protocol.ShardProgress;
 import io.hotshard.storage.results.ResultStore;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -105,6 +106,11 @@ public final class Requests {
             return false;
         }
         return true;
+    }
+
+    /** Returns what the shard has admitted so far, if it now runs catalogVersion. */
+    public ShardProgress describeProgress(long catalogVersion) {
+        return new ShardProgress(catalogVersion, metadata.getTimeMs() + MAX_ID_LEAD_MS, metadata.getExpiryFloorMs());
     }
 
     /** See {@link WaitingCalls#prefetchBucket}. */
@@ -201,7 +207,7 @@ public final class Requests {
                 ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, message, CLOCK_RETRY_DELAY_MS, context.nodeId(), 0);
     }
 
-    private void sendReply(ClientCall call, byte[] reply, int offset, int length) {
+    void sendReply(ClientCall call, byte[] reply, int offset, int length) {
         if (call.hasKnownFunction()) {
             recordReply(call, reply, offset, length);
         }
@@ -243,6 +249,11 @@ public final class Requests {
     }
 
     private void attachRetry(ClientCall original, ClientCall retry) {
+        if (original.isLookup() && !retry.isLookup()) {
+            // The lookup's reply would say that the function is unknown.
+            failCall(retry, createOverloadError("a lookup of this request ID is in progress"));
+            return;
+        }
         if (retry.fingerprint != original.fingerprint) {
             // The original may yet be refused, so this is not a conflict until it has a result.
             failCall(retry, createOverloadError("a call with this request ID and other arguments is in progress"));

@@ -26,15 +26,19 @@ final class ApplicationClassLoader extends ClassLoader {
     private static final List<String> SHARED_PREFIXES =
             List.of("java.", "io.hotshard.api.", "org.jspecify.", "org.slf4j.", ExecutionGuard.class.getPackageName());
 
-    private final Map<String, byte[]> entriesByName;
+    /** An estimate of the metaspace, the compiled code and this loader's own data for each byte of a class file. */
+    private static final int BYTES_PER_CLASS_FILE_BYTE = 8;
+
+    private final JarEntries entries;
     private final Map<String, byte[]> reachableClassFilesByName = new LinkedHashMap<>();
     private final CallGraph callGraph;
     private final Callbacks callbacks;
+    private long initializationBytes;
 
     /** Applies {@link ReferenceChecker} to the jar's classes that are reachable from rootClassName. */
     ApplicationClassLoader(Map<String, byte[]> entriesByName, String rootClassName) {
         super(NAME, ApplicationClassLoader.class.getClassLoader());
-        this.entriesByName = entriesByName;
+        this.entries = new JarEntries(entriesByName);
         Deque<String> pendingNames = new ArrayDeque<>(List.of(rootClassName));
         while (!pendingNames.isEmpty()) {
             String className = pendingNames.remove();
@@ -51,9 +55,26 @@ final class ApplicationClassLoader extends ClassLoader {
         return reachableClassFilesByName.keySet();
     }
 
+    JarEntries getEntries() {
+        return entries;
+    }
+
+    /** Adds what the initialization of the application allocated, which bounds what its static fields hold. */
+    synchronized void addInitializationBytes(long byteCount) {
+        initializationBytes += byteCount;
+    }
+
+    /** Returns an upper estimate of the heap and metaspace that this loader holds besides its entries. */
+    synchronized long estimateRetainedBytes() {
+        long classFileBytes = reachableClassFilesByName.values().stream()
+                .mapToLong(classFile -> classFile.length)
+                .sum();
+        return Math.max(0, initializationBytes) + BYTES_PER_CLASS_FILE_BYTE * classFileBytes + entries.getIndexBytes();
+    }
+
     @Override
     public @Nullable InputStream getResourceAsStream(String name) {
-        byte[] content = entriesByName.get(name);
+        byte[] content = entries.findEntry(name);
         return content == null ? super.getResourceAsStream(name) : new ByteArrayInputStream(content);
     }
 
@@ -67,14 +88,16 @@ final class ApplicationClassLoader extends ClassLoader {
         if (classFile == null) {
             return super.loadClass(name, resolve);
         }
+        long allocatedBytes = ThreadBudget.getCurrentThreadAllocatedBytes();
         byte[] instrumented = instrumentClass(classFile);
+        initializationBytes -= ThreadBudget.getCurrentThreadAllocatedBytes() - allocatedBytes;
         return defineClass(name, instrumented, 0, instrumented.length);
     }
 
     private byte @Nullable [] findClassFile(String className) {
         return SHARED_PREFIXES.stream().anyMatch(className::startsWith)
                 ? null
-                : entriesByName.get(className.replace('.', '/') + ".class");
+                : entries.findEntry(className.replace('.', '/') + ".class");
     }
 
     private byte[] instrumentClass(byte[] classFile) {

@@ -4,23 +4,19 @@ import io.hotshard.api.Application;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.FunctionMonitor;
 import io.hotshard.server.config.ConfigurationException;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.ServiceLoader;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
+import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 
 /** An application that is ready to run. The factory methods throw ConfigurationException for one that is not. */
 public record LoadedApplication(Application application, Catalog catalog) {
     private static final int MAX_JAR_BYTES = 16 << 20;
-    private static final int MAX_UNCOMPRESSED_BYTES = 64 << 20;
     private static final String SERVICE_FILE_NAME = "META-INF/services/" + Application.class.getName();
 
     /** Loads version 0 from jarFile, or the bundled application if jarFile is null. */
@@ -46,26 +42,41 @@ public record LoadedApplication(Application application, Catalog catalog) {
 
     /** Checks, instruments and initializes the application of jar. */
     public static LoadedApplication loadJar(byte[] jar, long version) throws IOException {
-        return loadEntries(readEntries(jar), version);
+        return loadEntries(JarEntries.readEntries(jar), version);
     }
 
     /** Loads jar, for analysis only, so that recordType and the records nested in it accept any components. */
     public static LoadedApplication loadWithoutValidation(byte[] jar, Class<?> recordType) throws IOException {
-        Map<String, byte[]> entriesByName = readEntries(jar);
+        Map<String, byte[]> entriesByName = JarEntries.readEntries(jar);
         RecordConstructors.removeValidation(recordType, entriesByName);
         return loadEntries(entriesByName, 0);
     }
 
     /** Refuses a jar if neither it nor the server has a class that is reachable from its application. */
     public static void checkLibraries(byte[] jar) throws IOException {
-        Map<String, byte[]> entriesByName = readEntries(jar);
+        Map<String, byte[]> entriesByName = JarEntries.readEntries(jar);
         LibraryChecker.checkReachableClasses(entriesByName, findApplicationClassName(entriesByName));
+    }
+
+    /** Frees the jar's expanded content, for a version that no longer runs. jarReader provides it again if needed. */
+    public void releaseJar(Callable<byte[]> jarReader) {
+        if (application.getClass().getClassLoader() instanceof ApplicationClassLoader loader) {
+            loader.getEntries().releaseContent(jarReader);
+        }
+    }
+
+    /** Returns an upper estimate of the heap and metaspace that this version holds after {@link #releaseJar}. */
+    public long estimateRetainedBytes() {
+        return application.getClass().getClassLoader() instanceof ApplicationClassLoader loader
+                ? loader.estimateRetainedBytes()
+                : 0;
     }
 
     private static LoadedApplication loadEntries(Map<String, byte[]> entriesByName, long version) {
         String className = findApplicationClassName(entriesByName);
         ApplicationClassLoader loader = new ApplicationClassLoader(entriesByName, className);
-        return ExecutionGuard.runInitialization(() -> {
+        long allocatedBytes = ThreadBudget.getCurrentThreadAllocatedBytes();
+        LoadedApplication loaded = ExecutionGuard.runInitialization(() -> {
             try {
                 // An initializer that the limits of a call interrupted would leave its class unusable.
                 for (String name : loader.getReachableClassNames()) {
@@ -82,23 +93,8 @@ public record LoadedApplication(Application application, Catalog catalog) {
                 throw new ConfigurationException("application " + className + " failed to load: " + cause, e);
             }
         });
-    }
-
-    private static Map<String, byte[]> readEntries(byte[] jar) throws IOException {
-        Map<String, byte[]> entriesByName = new HashMap<>();
-        int remainingBytes = MAX_UNCOMPRESSED_BYTES;
-        try (ZipInputStream input = new ZipInputStream(new ByteArrayInputStream(jar))) {
-            for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
-                byte[] content = input.readNBytes(remainingBytes + 1);
-                remainingBytes -= content.length;
-                if (remainingBytes < 0) {
-                    throw new ConfigurationException(
-                            "the jar expands to more than " + MAX_UNCOMPRESSED_BYTES + " bytes");
-                }
-                entriesByName.put(entry.getName(), content);
-            }
-        }
-        return entriesByName;
+        loader.addInitializationBytes(ThreadBudget.getCurrentThreadAllocatedBytes() - allocatedBytes);
+        return loaded;
     }
 
     /** ServiceLoader would need the jar as a file, and would also find the bundled application. */

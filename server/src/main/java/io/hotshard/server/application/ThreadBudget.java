@@ -77,6 +77,10 @@ final class ThreadBudget {
         this.estimatedAllocatedBytes = estimatedAllocatedBytes;
     }
 
+    static long getCurrentThreadAllocatedBytes() {
+        return THREADS.getCurrentThreadAllocatedBytes();
+    }
+
     void setLimits(Limits newLimits) {
         limits = newLimits;
     }

@@ -3,7 +3,9 @@ package io.hotshard.server.deploy;
 import io.hotshard.api.Table;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.cluster.backup.Backup;
+import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.config.ConfigurationException;
+import io.hotshard.server.deploy.VersionHistory.Version;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,31 +21,61 @@ import org.jspecify.annotations.Nullable;
  * through which its results can be retried.
  */
 public final class ApplicationArchive {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final String CONTENTS_NAME = "application.json";
     private static final String PART_PREFIX = "application-";
 
-    /** jar is null for the bundled application, and schemaIndex selects the running schema. */
+    /**
+     * The document that names the other attachments.
+     *
+     * @param jar null for the bundled application
+     * @param schemaIndex selects the running schema
+     * @param versions the history of the retained versions
+     * @param retained null in format version 1
+     */
     record Contents(
             int formatVersion,
             @Nullable Blob jar,
             List<Schema> schemas,
             int schemaIndex,
-            List<VersionHistory.Entry> versions) {
-        static Contents fetchContents(ApplicationPeers nodes) throws IOException {
-            Deployment deployment = nodes.fetchDeployment();
-            List<VersionHistory.Entry> history = nodes.fetchVersionHistory().entries();
-            VersionHistory.Entry latest = history.getFirst();
+            List<VersionHistory.Entry> versions,
+            @Nullable RetainedVersions retained) {
+        static Contents fetchContents(ClusterFile cluster, ApplicationPeers nodes) throws IOException {
+            return fetchContents(Deployment.fetchSetting(new AdminClient(cluster)), nodes);
+        }
+
+        /** The jar and the schemas are those of deployment, even if a deploy has since added to the nodes' histories. */
+        static Contents fetchContents(Deployment deployment, ApplicationPeers nodes) throws IOException {
+            VersionHistory history = nodes.fetchVersionHistory();
+            RetainedVersions retained = RetainedVersions.readVersions(deployment, history, nodes::fetchPart);
+            if (deployment.usesConfiguredApplication()) {
+                retained = retained.openVersions(List.of(history.requireConfigured()));
+            }
+            List<Version> versions = listVersions(retained);
             return new Contents(
                     FORMAT_VERSION,
                     deployment.engines().jar() != null
                             ? deployment.engines().jar()
-                            : latest.version().jar(),
-                    nodes.fetchSchemaHistory(deployment),
+                            : history.requireConfigured().jar(),
+                    nodes.fetchSchemaHistory(deployment, history),
                     deployment.engines().schemaIndex(),
-                    history.stream()
-                            .filter(entry -> entry.retainedUntilMs() >= latest.lastUseMs())
-                            .toList());
+                    history.entries().stream()
+                            .filter(entry -> versions.contains(entry.version()))
+                            .toList(),
+                    retained);
+        }
+
+        private static List<Version> listVersions(RetainedVersions retained) {
+            return retained.listUnexpiredEntries().stream()
+                    .map(RetainedVersions.Entry::version)
+                    .toList();
+        }
+
+        RetainedVersions selectRetainedVersions() {
+            return retained != null
+                    ? retained
+                    : RetainedVersions.EMPTY.openVersions(
+                            versions.stream().map(VersionHistory.Entry::version).toList());
         }
 
         Schema selectRunningSchema() {
@@ -51,14 +83,8 @@ public final class ApplicationArchive {
         }
 
         List<String> listPartDigests() {
-            return Stream.concat(
-                            Stream.ofNullable(jar),
-                            versions.stream()
-                                    .flatMap(entry -> Stream.of(
-                                            entry.version().jar(),
-                                            entry.version().schema())))
-                    .filter(Objects::nonNull)
-                    .flatMap(blob -> blob.partDigests().stream())
+            return Stream.concat(Stream.of(new Version(jar, null)), listVersions(selectRetainedVersions()).stream())
+                    .flatMap(version -> version.listPartDigests().stream())
                     .distinct()
                     .toList();
         }
@@ -75,7 +101,7 @@ public final class ApplicationArchive {
     /** Returns the attachments for a backup of cluster. Call it after the cut, since a version can run on earlier data. */
     public static Map<String, byte[]> fetchAttachments(ClusterFile cluster) throws IOException {
         ApplicationPeers nodes = new ApplicationPeers(cluster);
-        Contents contents = Contents.fetchContents(nodes);
+        Contents contents = Contents.fetchContents(cluster, nodes);
         Map<String, byte[]> attachments = new TreeMap<>();
         attachments.put(CONTENTS_NAME, Deployment.MAPPER.writeValueAsBytes(contents));
         for (String digest : contents.listPartDigests()) {
@@ -90,7 +116,8 @@ public final class ApplicationArchive {
             ApplicationCode.loadJar(contents.jar().readContent(this::readPart));
             return;
         }
-        Schema candidate = Contents.fetchContents(new ApplicationPeers(cluster)).selectRunningSchema();
+        Schema candidate =
+                Contents.fetchContents(cluster, new ApplicationPeers(cluster)).selectRunningSchema();
         List<String> problems =
                 SchemaComparison.findProblems(contents.schemas(), contents.selectRunningSchema(), candidate, false);
         if (!problems.isEmpty()) {
@@ -103,15 +130,24 @@ public final class ApplicationArchive {
     /** Makes cluster, which must have no data of its own, run the backup's application. */
     public void installApplication(ClusterFile cluster, Consumer<String> progress) throws IOException {
         ApplicationPeers nodes = new ApplicationPeers(cluster);
-        Contents running = Contents.fetchContents(nodes);
+        Deployment deployment = Deployment.fetchSetting(new AdminClient(cluster));
+        Contents running = Contents.fetchContents(deployment, nodes);
         for (String digest : contents.listPartDigests()) {
             nodes.uploadPart(readPart(digest));
         }
-        if (contents.jar() != null
-                && !(contents.jar().equals(running.jar()) && contents.schemas().equals(running.schemas()))) {
-            new Deployer(cluster, progress).installJar(contents.jar(), contents.schemas(), contents.schemaIndex());
+        RetainedVersions retained = contents.selectRetainedVersions()
+                .addUnusedVersions(nodes.fetchVersionHistory().listConfiguredVersions());
+        Deployer deployer = new Deployer(cluster, progress);
+        boolean isInstalled = Objects.equals(contents.jar(), running.jar())
+                && contents.schemas().equals(running.schemas())
+                && deployment.listReleases().stream().allMatch(deployment.engines()::equals);
+        if (contents.jar() == null || isInstalled) {
+            deployer.installRetainedVersions(retained);
+        } else {
+            deployer.installJar(contents.jar(), contents.schemas(), contents.schemaIndex(), retained);
         }
-        nodes.announceVersionsToAll(VersionHistory.EMPTY.mergeEntries(contents.versions()));
+        // Until a deploy, the nodes' histories hold the schemas.
+        nodes.announceVersions(VersionHistory.EMPTY.mergeEntries(contents.versions()));
     }
 
     /** Returns the table from jarFile, or if that is null from the backup's application. */

@@ -32,8 +32,13 @@ record ApplicationFiles(Path directory) {
         return part != null && Blob.computeDigest(part).equals(digest) ? part : null;
     }
 
+    /** Does not detect a damaged part. */
+    boolean containsPart(String digest) {
+        return Files.exists(directory.resolve(digest));
+    }
+
     void writePart(byte[] part) throws IOException {
-        ConfigFiles.writeBytes(directory.resolve(Blob.computeDigest(part)), part);
+        writeIfChanged(directory.resolve(Blob.computeDigest(part)), part);
     }
 
     /** Returns the initial deployment if the file is absent or damaged. */
@@ -48,10 +53,10 @@ record ApplicationFiles(Path directory) {
     void writeDeployment(Deployment deployment) throws IOException {
         byte[] json = deployment.encodeJson();
         writePart(json);
-        ConfigFiles.writeText(getDeploymentFile(), Blob.computeDigest(json));
+        writeIfChanged(getDeploymentFile(), Blob.computeDigest(json).getBytes(StandardCharsets.US_ASCII));
     }
 
-    /** Returns every deployment that this node has stored. It reads all parts. */
+    /** Returns every deployment of format version 1 that this node has stored. It reads all parts. */
     List<Deployment> listDeployments() throws IOException {
         List<Deployment> deployments = new ArrayList<>();
         try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory)) {
@@ -90,6 +95,12 @@ record ApplicationFiles(Path directory) {
 
     private Path getDeploymentFile() {
         return directory.resolve("deployment");
+    }
+
+    private static void writeIfChanged(Path file, byte[] content) throws IOException {
+        if (!Arrays.equals(readIfPresent(file), content)) {
+            ConfigFiles.writeBytes(file, content);
+        }
     }
 
     private static boolean isDigest(String text) {

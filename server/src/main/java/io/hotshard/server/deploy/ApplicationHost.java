@@ -1,8 +1,14 @@
 package io.hotshard.server.deploy;
 
 import io.hotshard.api.Catalog;
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.HotshardException;
+import io.hotshard.api.Outcome;
+import io.hotshard.api.RequestId;
 import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.client.ClusterFile;
+import io.hotshard.client.HotshardClient;
+import io.hotshard.client.core.EncodedCall;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.config.ConfigurationException;
@@ -21,12 +27,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +47,7 @@ public final class ApplicationHost implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ApplicationHost.class);
     private static final Duration PEER_TIMEOUT = Duration.ofSeconds(1);
     private static final long RETRY_DELAY_MS = 1000;
+    private static final long FILE_RETRY_DELAY_MS = 5000;
     private static final int MAX_ATTEMPTS_FOR_ABSENT_NODES = 10;
 
     @FunctionalInterface
@@ -45,7 +56,8 @@ public final class ApplicationHost implements AutoCloseable {
         boolean runAttempt() throws IOException, IncompatibleApplicationException;
     }
 
-    private record State(Deployment deployment, Map<Long, LoadedApplication> applicationsByVersion) {
+    private record State(
+            Deployment deployment, Map<Long, LoadedApplication> applicationsByVersion, Catalog engineCatalog) {
         LoadedApplication getApplication(Release release) {
             return Objects.requireNonNull(applicationsByVersion.get(release.version()));
         }
@@ -57,9 +69,12 @@ public final class ApplicationHost implements AutoCloseable {
     private final VersionRegistry versions;
     private final ScheduledExecutorService loader = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("application-loader").daemon().factory());
+    private final ExecutorService closer = Executors.newSingleThreadExecutor(
+            Thread.ofPlatform().name("version-closer").daemon().factory());
     private final int nodeId;
     private volatile Supplier<List<ClusterFile.Node>> clusterNodes;
     private volatile State state;
+    private volatile @Nullable Supplier<HotshardClient> clientSupplier;
     private volatile byte[] latestSetting = {};
 
     /** False while the node cannot tell whether its application fits the cluster's data. */
@@ -86,9 +101,13 @@ public final class ApplicationHost implements AutoCloseable {
         // These can all be gone. The cluster state replaces them as soon as the node runs.
         this.clusterNodes = cluster::nodes;
         this.peers = new ApplicationPeers(cluster, this::listPeers, PEER_TIMEOUT);
-        this.versions =
-                new VersionRegistry(configured, files, peers, config.getSetting(Setting.RESULT_RETENTION_MS), ownsData);
-        this.state = new State(Deployment.INITIAL, Map.of(0L, initialApplication));
+        this.versions = new VersionRegistry(
+                configured, files, peers, config.getSetting(Setting.RESULT_RETENTION_MS), ownsData, isFirstStart);
+        Catalog uncheckedCatalog = new Catalog(
+                initialApplication.application(),
+                -1,
+                initialApplication.catalog().getMonitor());
+        this.state = new State(Deployment.INITIAL, Map.of(0L, initialApplication), uncheckedCatalog);
         Deployment deployment = findNewestDeployment();
         try {
             loadDeployment(deployment);
@@ -106,12 +125,7 @@ public final class ApplicationHost implements AutoCloseable {
 
     /** Until the application has been checked, the catalog is older than every shard's, so it executes nothing. */
     public Catalog getEngineCatalog() {
-        return activated
-                ? getEngineApplication().catalog()
-                : new Catalog(
-                        initialApplication.application(),
-                        -1,
-                        initialApplication.catalog().getMonitor());
+        return state.engineCatalog();
     }
 
     /** Throws UNAVAILABLE until the application has been checked. */
@@ -125,11 +139,15 @@ public final class ApplicationHost implements AutoCloseable {
 
     /**
      * Applies each new deployment to node, in the background. It retries until it succeeds or another arrives.
-     * onFollowed then receives the application that the shards run, whether or not that has changed.
+     * onFollowed then receives the application that the shards run, whether or not that has changed. clients provides
+     * the client through which the node looks up results.
      */
-    public void followDeployments(Node node, Consumer<LoadedApplication> onFollowed) {
+    public void followDeployments(Node node, Supplier<HotshardClient> clients, Consumer<LoadedApplication> onFollowed) {
         clusterNodes = () -> PeerNodes.listNodes(node.getClusterState());
+        clientSupplier = clients;
         scheduleTask(() -> exchangeHistory(node, onFollowed), 0);
+        scheduleTask(this::completeFiles, FILE_RETRY_DELAY_MS);
+        closer.execute(new VersionCloser(node, this::forwardCall, versions, files, peers)::runAttempts);
         node.addSettingListener(SETTING_NAME, (setting, onApplied) -> {
             byte[] json = setting.value();
             latestSetting = json;
@@ -149,7 +167,24 @@ public final class ApplicationHost implements AutoCloseable {
     @Override
     public void close() {
         loader.shutdownNow();
+        closer.shutdownNow();
         loader.close();
+        closer.close();
+        versions.close();
+    }
+
+    private boolean completeFiles() {
+        versions.completeFiles();
+        scheduleTask(this::completeFiles, FILE_RETRY_DELAY_MS);
+        return true;
+    }
+
+    private CompletableFuture<byte[]> forwardCall(EncodedCall call, @Nullable RequestId requestId) {
+        Supplier<HotshardClient> clients = clientSupplier;
+        return clients != null
+                ? clients.get().forwardCall(call, requestId)
+                : CompletableFuture.failedFuture(
+                        new HotshardException(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, "the node is starting"));
     }
 
     /** Completes the start of a node that found no peer up, or whose application was replaced. */
@@ -253,19 +288,18 @@ public final class ApplicationHost implements AutoCloseable {
     }
 
     private void activateDeployment(Deployment deployment) throws IOException {
-        // The node keeps a copy for the next deploy.
-        deployment.readSchemas(versions::readPart);
         Map<Long, LoadedApplication> applicationsByVersion = new HashMap<>();
-        for (Release release : List.of(deployment.engines(), deployment.frontEnds(), deployment.staged())) {
+        for (Release release : deployment.listReleases()) {
             if (!applicationsByVersion.containsKey(release.version())) {
                 applicationsByVersion.put(release.version(), loadRelease(release));
             }
         }
-        files.writeDeployment(deployment);
-        State next = new State(deployment, applicationsByVersion);
-        versions.activateDeployment(
-                deployment, release -> next.getApplication(release).catalog());
-        state = next;
+        Function<Release, LoadedApplication> getApplication =
+                release -> Objects.requireNonNull(applicationsByVersion.get(release.version()));
+        versions.activateDeployment(deployment, getApplication);
+        Release engines = deployment.engines();
+        Catalog engineCatalog = versions.createEngineCatalog(engines, getApplication.apply(engines), this::forwardCall);
+        state = new State(deployment, applicationsByVersion, engineCatalog);
         activated = true;
         LOGGER.info(
                 "Application versions: staged={} engines={} frontEnds={}",

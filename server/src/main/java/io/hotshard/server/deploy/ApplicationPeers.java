@@ -50,20 +50,28 @@ final class ApplicationPeers {
                 Comparator.comparingLong(Deployment::revision));
     }
 
-    /** Returns the distinct schemas that have run up to deployment. */
-    List<Schema> fetchSchemaHistory(Deployment deployment) throws IOException {
+    /** Returns the distinct schemas that have run up to deployment, in the order that its schemaIndex assumes. */
+    List<Schema> fetchSchemaHistory(Deployment deployment, VersionHistory history) throws IOException {
         return deployment.schemaHistory() == null
-                ? fetchVersionHistory().readSchemas(this::fetchPart)
+                ? history.readSchemas(List.of(history.requireConfigured()), this::fetchPart)
                 : deployment.readSchemas(this::fetchPart);
     }
 
-    /** Returns the merged histories of a sample of the nodes, which is never empty. */
+    /**
+     * Returns the merged histories of a sample of the nodes, which is never empty. Of their configured versions, it has
+     * the most recently used one.
+     */
     VersionHistory fetchVersionHistory() throws IOException {
+        List<VersionHistory> histories = askSample(this::fetchStartedHistory);
         VersionHistory merged = VersionHistory.EMPTY;
-        for (VersionHistory history : askSample(this::fetchStartedHistory)) {
+        for (VersionHistory history : histories) {
             merged = merged.mergeEntries(history.entries());
         }
-        return merged;
+        return merged.listVersions().stream()
+                .filter(version -> histories.stream().anyMatch(history -> version.equals(history.configured())))
+                .findFirst()
+                .map(merged::withConfigured)
+                .orElse(merged);
     }
 
     /** Returns the history of every node that answers, which is empty if that node has yet to get one. */
@@ -72,10 +80,6 @@ final class ApplicationPeers {
     }
 
     void announceVersions(VersionHistory history) throws IOException {
-        postToSample(SAMPLE_SIZE, ApplicationRoutes.ANNOUNCEMENT_PATH, history.encodeJson());
-    }
-
-    void announceVersionsToAll(VersionHistory history) throws IOException {
         postToSample(Integer.MAX_VALUE, ApplicationRoutes.ANNOUNCEMENT_PATH, history.encodeJson());
     }
 

@@ -1,6 +1,7 @@
 package io.hotshard.server.deploy;
 
 import io.hotshard.server.config.ConfigurationException;
+import io.hotshard.server.deploy.VersionHistory.Version;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,8 +13,10 @@ import org.slf4j.LoggerFactory;
  * Decides whether an application may run on a cluster's data, however it arrives.
  *
  * @param schemas every schema that has run, activeSchema included
+ * @param runningVersions those whose clients must keep working. Retries of earlier ones rely on {@link HomeLookups}.
  */
-record CompatibilityCheck(List<Schema> schemas, Schema activeSchema, VersionHistory history, Blob.PartReader parts) {
+record CompatibilityCheck(
+        List<Schema> schemas, Schema activeSchema, List<Version> runningVersions, Blob.PartReader parts) {
     private static final Logger LOGGER = LoggerFactory.getLogger(CompatibilityCheck.class);
     private static final int MAX_REPORTED_PROBLEMS = 20;
 
@@ -31,11 +34,8 @@ record CompatibilityCheck(List<Schema> schemas, Schema activeSchema, VersionHist
 
     private List<String> findHomeChanges(ApplicationCode candidate) throws IOException {
         List<String> problems = new ArrayList<>();
-        for (VersionHistory.Entry entry : history.entries()) {
-            if (entry.retainedUntilMs() < history.entries().getFirst().lastUseMs()) {
-                continue;
-            }
-            Blob jar = entry.version().jar();
+        for (Version version : runningVersions) {
+            Blob jar = version.jar();
             try {
                 ApplicationCode earlier =
                         jar == null ? ApplicationCode.loadFile(null) : ApplicationCode.loadJar(jar.readContent(parts));

@@ -1,7 +1,6 @@
 package io.hotshard.server.deploy;
 
 import io.hotshard.client.ClusterFile;
-import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.server.admin.AdminClient;
@@ -9,10 +8,14 @@ import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.deploy.Deployment.Release;
 import io.hotshard.server.deploy.Deployment.SchemaHistory;
+import io.hotshard.server.deploy.VersionHistory.Version;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**
@@ -22,6 +25,18 @@ import java.util.function.Consumer;
  */
 public final class Deployer {
     private static final Duration STEP_TIMEOUT = Duration.ofSeconds(60);
+    private static final int MAX_CONFLICT_COUNT = 5;
+    private static final Duration CONFLICT_DELAY = Duration.ofMillis(500);
+
+    @FunctionalInterface
+    private interface Step {
+        Deployment applyTo(Deployment current) throws IOException;
+    }
+
+    @FunctionalInterface
+    private interface RetainedVersionsSource {
+        RetainedVersions getVersions(Deployment current) throws IOException;
+    }
 
     private final AdminClient admin;
     private final ApplicationPeers nodes;
@@ -45,50 +60,89 @@ public final class Deployer {
         }
         ApplicationCode candidate = ApplicationCode.loadJar(jar);
         Schema schema = candidate.describeSchema();
-        Deployment deployment = fetchDeployment();
-        List<Schema> history = new ArrayList<>(nodes.fetchSchemaHistory(deployment));
+        Deployment deployment = Deployment.fetchSetting(admin);
+        VersionHistory versions = nodes.fetchVersionHistory();
+        List<Schema> history = new ArrayList<>(nodes.fetchSchemaHistory(deployment, versions));
         Schema activeSchema = history.get(deployment.engines().schemaIndex());
-        CompatibilityCheck check =
-                new CompatibilityCheck(history, activeSchema, nodes.fetchVersionHistory(), nodes::fetchPart);
+        List<Version> runningVersions = listRunningVersions(deployment, versions);
+        CompatibilityCheck check = new CompatibilityCheck(history, activeSchema, runningVersions, nodes::fetchPart);
         requireNoProblems(check.describeProblems(candidate, allowRemovals), deployment);
         if (!history.contains(schema)) {
             history.add(schema);
         }
-        return switchRelease(deployment, uploadContent(jar), history, history.indexOf(schema));
+        return switchRelease(
+                deployment,
+                uploadContent(jar),
+                history,
+                history.indexOf(schema),
+                current -> RetainedVersions.readVersions(current, versions, nodes::fetchPart)
+                        .openVersions(runningVersions));
     }
 
-    /** Deploys an uploaded jar without any check, and replaces the schema history. The cluster must have no data. */
-    void installJar(Blob jar, List<Schema> history, int schemaIndex) throws IOException {
-        switchRelease(fetchDeployment(), jar, history, schemaIndex);
+    /** Deploys an uploaded jar without any check, and replaces both histories. The cluster must have no data. */
+    void installJar(Blob jar, List<Schema> history, int schemaIndex, RetainedVersions retained) throws IOException {
+        switchRelease(Deployment.fetchSetting(admin), jar, history, schemaIndex, _ -> retained);
     }
 
-    private long switchRelease(Deployment deployment, Blob jar, List<Schema> history, int schemaIndex)
+    /** Replaces the retained versions, and keeps the application. The cluster must have no data. */
+    void installRetainedVersions(RetainedVersions retained) throws IOException {
+        runStep(
+                "Installing the earlier versions",
+                Deployment.fetchSetting(admin),
+                current -> current.replaceRetainedVersions(retained.writeBlob(nodes::uploadPart)));
+    }
+
+    private long switchRelease(
+            Deployment deployment, Blob jar, List<Schema> history, int schemaIndex, RetainedVersionsSource retained)
             throws IOException {
         Blob newHistory = uploadContent(Deployment.MAPPER.writeValueAsBytes(new SchemaHistory(history)));
         Release release = new Release(deployment.staged().version() + 1, jar, schemaIndex);
-        deployment = runStep("Staging version " + release.version(), deployment.stageRelease(release));
-        deployment = runStep("Switching the shards", deployment.switchEngines(newHistory));
-        runStep("Switching the HTTP front ends", deployment.switchFrontEnds());
+        deployment =
+                runStep("Staging version " + release.version(), deployment, current -> current.stageRelease(release));
+        deployment = runStep(
+                "Switching the shards",
+                deployment,
+                current -> current.switchEngines(
+                        newHistory, retained.getVersions(current).writeBlob(nodes::uploadPart)));
+        runStep("Switching the HTTP front ends", deployment, Deployment::switchFrontEnds);
         return release.version();
     }
 
-    private Deployment fetchDeployment() throws IOException {
-        SettingRecord setting = admin.findSetting(ApplicationHost.SETTING_NAME);
-        return setting == null ? Deployment.INITIAL : Deployment.decodeJson(setting.value());
+    private static List<Version> listRunningVersions(Deployment deployment, VersionHistory versions)
+            throws IOException {
+        Set<Version> running = new LinkedHashSet<>();
+        for (Release release : List.of(deployment.engines(), deployment.frontEnds())) {
+            running.add(release.jar() == null ? versions.requireConfigured() : release.toVersion());
+        }
+        return List.copyOf(running);
     }
 
     private Blob uploadContent(byte[] content) throws IOException {
         return Blob.writeContent(content, nodes::uploadPart);
     }
 
-    /** A deployment's revision is its setting's version, so a concurrent deploy makes one of the two fail here. */
-    private Deployment runStep(String description, Deployment next) throws IOException {
+    /** A concurrent deploy makes one of the two fail here. After a change by {@link VersionCloser}, the step repeats. */
+    private Deployment runStep(String description, Deployment previous, Step step) throws IOException {
         progress.accept(description + "...");
-        admin.runCommand(
-                new Command.PutSetting(ApplicationHost.SETTING_NAME, next.encodeJson(), next.revision() - 1),
-                Deployer::isApplied,
-                STEP_TIMEOUT);
-        return next;
+        Deployment current = previous;
+        for (int conflictCount = 0; ; conflictCount++) {
+            Deployment next = step.applyTo(current);
+            try {
+                admin.runCommand(next.createCommand(), Deployer::isApplied, STEP_TIMEOUT);
+                return next;
+            } catch (IOException e) {
+                // The controller's state reaches the nodes, which report it, a little later.
+                LockSupport.parkNanos(CONFLICT_DELAY.toNanos());
+                Deployment latest = Deployment.fetchSetting(admin);
+                if (conflictCount == MAX_CONFLICT_COUNT
+                        || latest.revision() == current.revision()
+                        || latest.equals(next)
+                        || !latest.listReleases().equals(previous.listReleases())) {
+                    throw e;
+                }
+                current = latest;
+            }
+        }
     }
 
     private static boolean isApplied(ClusterState state) {

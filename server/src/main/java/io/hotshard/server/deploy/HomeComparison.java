@@ -1,7 +1,8 @@
 package io.hotshard.server.deploy;
 
 import io.hotshard.api.Catalog;
-import io.hotshard.api.FunctionMonitor.Phase;
+import io.hotshard.api.FunctionMonitor;
+import io.hotshard.api.HotshardException;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.server.application.LoadedApplication;
@@ -14,9 +15,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Finds the writing functions to which two versions give different home partitions. A result is stored in its home
- * partition, so a retry would execute again in the other one. Selectors and constructors are arbitrary code, so this
- * runs both versions on the same sample arguments.
+ * Finds the writing functions to which two versions give different home partitions. The shards refuse the calls of
+ * a Java client that selects another one. Selectors and constructors are arbitrary code, so this runs both versions on
+ * the same sample arguments, and can miss a change. Retries do not depend on it; see {@link HomeLookups}.
  */
 final class HomeComparison {
     private static final int SAMPLE_COUNT = 1000;
@@ -47,8 +48,8 @@ final class HomeComparison {
             }
             if (verdict == Verdict.DIFFERENT) {
                 problems.add(
-                        "the home partition of function " + function + " changes for the same arguments, so a retry"
-                                + " could execute twice; keep what homeIn selects, or give the function a new name");
+                        "the home partition of function " + function + " changes for the same arguments, so the calls"
+                                + " of old Java clients would fail; keep what homeIn selects, or give the function a new name");
             }
         }
         return problems;
@@ -95,18 +96,12 @@ final class HomeComparison {
 
     /** Returns nothing if the application refuses arguments. */
     private static OptionalLong tryHashHome(Catalog catalog, int functionId, byte[] arguments) {
-        TransactionFunction<?, ?> function = Objects.requireNonNull(catalog.findFunction(functionId));
         try {
-            catalog.getMonitor().beginExecution(function, Phase.ARGUMENTS);
-            return OptionalLong.of(hashHome(function, arguments));
-        } catch (RuntimeException | Error _) {
+            Long hash = HomeSelector.findHome(
+                    catalog, functionId, new ByteReader(arguments), FunctionMonitor::endExecution);
+            return hash == null ? OptionalLong.empty() : OptionalLong.of(hash);
+        } catch (HotshardException _) {
             return OptionalLong.empty();
-        } finally {
-            catalog.getMonitor().endExecution();
         }
-    }
-
-    private static <A extends Record> long hashHome(TransactionFunction<A, ?> function, byte[] arguments) {
-        return function.hashHomePartition(function.getArgumentCodec().decode(new ByteReader(arguments)));
     }
 }

@@ -2,6 +2,7 @@ package io.hotshard.server.deploy;
 
 import io.hotshard.api.Table;
 import io.hotshard.client.ClusterFile;
+import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.deploy.Schema.TableSchema;
@@ -21,9 +22,13 @@ public final class TableResolver {
     public static Table<?> resolveTable(ClusterFile cluster, String tableName, @Nullable Path jarFile)
             throws IOException {
         ApplicationPeers nodes = new ApplicationPeers(cluster);
-        Deployment deployment = nodes.fetchDeployment();
+        Deployment deployment = Deployment.fetchSetting(new AdminClient(cluster));
         return resolveTable(
-                nodes.fetchSchemaHistory(deployment), deployment.engines().jar(), nodes::fetchPart, tableName, jarFile);
+                nodes.fetchSchemaHistory(deployment, nodes.fetchVersionHistory()),
+                deployment.engines().jar(),
+                nodes::fetchPart,
+                tableName,
+                jarFile);
     }
 
     static Table<?> resolveTable(

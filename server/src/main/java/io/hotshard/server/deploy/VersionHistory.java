@@ -33,15 +33,20 @@ record VersionHistory(
      * @param jar null for a bundled application
      * @param schema as JSON; null for a deployed jar, whose schema the {@link Deployment} holds
      */
-    record Version(@Nullable Blob jar, @Nullable Blob schema) {}
+    record Version(@Nullable Blob jar, @Nullable Blob schema) {
+        boolean wasConfigured() {
+            return schema != null;
+        }
 
-    /** retainedUntilMs is when the results of the version's last use expire. */
-    record Entry(Version version, long lastUseMs, long retainedUntilMs) {
-        /** Returns the greatest request ID timestamp that the version can have executed. */
-        long computeLastIdMs() {
-            return lastUseMs + ID_LEAD_MS;
+        List<String> listPartDigests() {
+            return Stream.concat(Stream.ofNullable(jar), Stream.ofNullable(schema))
+                    .flatMap(blob -> blob.partDigests().stream())
+                    .toList();
         }
     }
+
+    /** The times are those of the nodes' clocks. {@link RetainedVersions} decides which versions are retained. */
+    record Entry(Version version, long lastUseMs, long retainedUntilMs) {}
 
     static VersionHistory decodeJson(byte[] json) throws IOException {
         return Deployment.decodeDocument(json, VersionHistory.class, FORMAT_VERSION);
@@ -53,6 +58,21 @@ record VersionHistory(
 
     boolean containsVersion(Version version) {
         return entries.stream().anyMatch(entry -> entry.version().equals(version));
+    }
+
+    List<Version> listVersions() {
+        return entries.stream().map(Entry::version).toList();
+    }
+
+    List<Version> listConfiguredVersions() {
+        return listVersions().stream().filter(Version::wasConfigured).toList();
+    }
+
+    Version requireConfigured() throws IOException {
+        if (configured == null) {
+            throw new IOException("no node has reported its configured application");
+        }
+        return configured;
     }
 
     VersionHistory mergeEntries(List<Entry> otherEntries) {
@@ -73,11 +93,12 @@ record VersionHistory(
         return new VersionHistory(formatVersion, entries, version);
     }
 
-    /** Returns the distinct schemas of the versions that were not deployed, the most recently used first. */
-    List<Schema> readSchemas(Blob.PartReader reader) throws IOException {
+    /** Returns the distinct schemas of the versions that were not deployed, those of firstVersions first. */
+    List<Schema> readSchemas(List<Version> firstVersions, Blob.PartReader reader) throws IOException {
         Set<Schema> schemas = new LinkedHashSet<>();
-        for (Entry entry : entries) {
-            Blob schema = entry.version().schema();
+        for (Version version :
+                Stream.concat(firstVersions.stream(), listVersions().stream()).toList()) {
+            Blob schema = version.schema();
             if (schema != null) {
                 schemas.add(Deployment.MAPPER.readValue(schema.readContent(reader), Schema.class));
             }

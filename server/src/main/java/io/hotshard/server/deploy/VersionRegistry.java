@@ -5,40 +5,68 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
 import io.hotshard.server.application.LoadedApplication;
-import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.deploy.Deployment.Release;
 import io.hotshard.server.deploy.VersionHistory.Version;
 import io.hotshard.server.http.FrontEndCatalogs;
-import io.hotshard.server.http.FrontEndCatalogs.OtherVersion;
+import io.hotshard.server.http.FunctionRoutes.FunctionCaller;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashMap;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Maintains one node's {@link VersionHistory}. It admits the configured application only if that is compatible with
- * the history, and keeps the versions loaded whose results can still be retried. Thread-safe.
+ * the history, and passes the {@link RetainedVersions} to the node's {@link VersionCache}. Thread-safe.
  */
-final class VersionRegistry {
+final class VersionRegistry implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(VersionRegistry.class);
+    private static final long MAX_CACHE_BYTES =
+            Math.min(96L << 20, Runtime.getRuntime().maxMemory() / 10);
+    private static final long MAX_FETCH_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
-    /** running holds the versions of the engines and of the front end. */
-    private record Usage(Map<Version, Catalog> running, Catalog frontEnd, Catalog staged) {}
+    /** What the node runs. applications holds the deployment's releases and the configured application. */
+    private record Usage(Deployment deployment, Map<Version, LoadedApplication> applications, Catalog frontEnd) {}
+
+    private record OtherCatalogs(VersionCache cache, VersionCache.Slot slot, long getLastUnknownIdMs)
+            implements FrontEndCatalogs.OtherVersions {
+        @Override
+        public long getLastIdMs() {
+            return cache.getLastIdMs(slot);
+        }
+
+        @Override
+        public CompletableFuture<Void> visitCatalogs(long idTimestampMs, Consumer<Catalog> visitor) {
+            return cache.visitCatalogs(slot, idTimestampMs, visitor);
+        }
+    }
 
     private final ApplicationCode configured;
     private final Version configuredVersion;
     private final ApplicationFiles files;
     private final ApplicationPeers peers;
     private final long retentionMs;
+    private final boolean isFirstStart;
 
-    private final Map<Version, Catalog> retainedCatalogs = new HashMap<>();
+    private final VersionCache cache = new VersionCache(this::readPart, MAX_CACHE_BYTES);
+    /** The history of the latest successful write. */
+    private VersionHistory storedHistory;
+
+    private RetainedVersions retained = RetainedVersions.EMPTY;
+    private volatile boolean hasAllFiles = true;
     private volatile VersionHistory history;
     private volatile @Nullable Usage usage;
     private volatile @Nullable FrontEndCatalogs catalogs;
@@ -53,15 +81,18 @@ final class VersionRegistry {
             ApplicationFiles files,
             ApplicationPeers peers,
             long retentionMs,
-            boolean ownsData)
+            boolean ownsData,
+            boolean isFirstStart)
             throws IOException {
         this.configured = configured;
-        this.configuredVersion = writeVersion(configured, _ -> {});
+        this.configuredVersion = configured.writeVersion(configured.countRevisions(), _ -> {});
         this.files = files;
         this.peers = peers;
         this.retentionMs = retentionMs;
+        this.isFirstStart = isFirstStart;
         VersionHistory stored = files.readHistory();
         this.history = Objects.requireNonNullElse(stored, VersionHistory.EMPTY);
+        this.storedHistory = history;
         this.mayStartHistory = stored == null && ownsData;
         if (stored == null && !ownsData) {
             // Without the file, the next start would take the directory for one of a release that kept no history.
@@ -79,7 +110,7 @@ final class VersionRegistry {
         Usage current = usage;
         return current == null
                 ? VersionHistory.EMPTY.withConfigured(configuredVersion)
-                : recordUse(history, current.running().keySet());
+                : recordUse(history, listRunningVersions(current.deployment()));
     }
 
     boolean lacksHistory() {
@@ -111,7 +142,7 @@ final class VersionRegistry {
             boolean isReplaced = previous != null && !previous.equals(configuredVersion);
             boolean isNewToPeers = !peerHistory.entries().isEmpty() && !peerHistory.containsVersion(configuredVersion);
             if (previous == null || isReplaced || isNewToPeers) {
-                checkConfiguredApplication(deployment, merged);
+                checkConfiguredApplication(deployment, merged, peerHistory);
             }
             merged = recordUse(
                             merged, List.of(configuredVersion, Objects.requireNonNullElse(previous, configuredVersion)))
@@ -120,25 +151,52 @@ final class VersionRegistry {
         }
         if (merged.containsVersion(configuredVersion)) {
             // Also after a deploy: backups and retries need the jar, and every other copy can go with its disk.
-            writeVersion(configured, files::writePart);
+            configured.writeVersion(configured.countRevisions(), files::writePart);
         }
         history = merged;
     }
 
-    /** Records durably that deployment's versions run, before they do. loader returns the catalog of a release. */
-    synchronized void activateDeployment(Deployment deployment, Function<Release, Catalog> loader) throws IOException {
-        Map<Version, Catalog> running = new HashMap<>();
-        for (Release release : List.of(deployment.engines(), deployment.frontEnds())) {
-            running.put(
-                    release.jar() == null ? configuredVersion : new Version(release.jar(), null),
-                    loader.apply(release));
-        }
-        Usage next = new Usage(running, loader.apply(deployment.frontEnds()), loader.apply(deployment.staged()));
+    /** Makes deployment's versions known, before they run. loader returns the application of a release. */
+    synchronized void activateDeployment(Deployment deployment, Function<Release, LoadedApplication> loader)
+            throws IOException {
+        Map<Version, LoadedApplication> applications = new LinkedHashMap<>();
+        applications.put(configuredVersion, configured.application);
+        deployment.listReleases().forEach(release -> applications.put(identifyVersion(release), loader.apply(release)));
+        Usage next = new Usage(
+                deployment, applications, loader.apply(deployment.frontEnds()).catalog());
         publishHistory(usage == null ? history : getHistory(), next);
     }
 
     synchronized void mergeHistory(VersionHistory announced) throws IOException {
         publishHistory(history.mergeEntries(announced.entries()), requireActivated(usage));
+    }
+
+    /** Returns the catalog of application, which runs as the active release, with its comparator. */
+    Catalog createEngineCatalog(Release release, LoadedApplication application, FunctionCaller caller) {
+        Catalog catalog = application.catalog();
+        HomeLookups lookups = new HomeLookups(cache, cache.getSlot(identifyVersion(release)), catalog, caller);
+        return new Catalog(application.application(), catalog.getVersion(), catalog.getMonitor(), lookups);
+    }
+
+    Version identifyVersion(Release release) {
+        return release.jar() == null ? configuredVersion : release.toVersion();
+    }
+
+    /** Returns null unless deployment is the active one. */
+    synchronized @Nullable RetainedVersions findRetainedVersions(Deployment deployment) {
+        return usage != null && usage.deployment().equals(deployment) ? retained : null;
+    }
+
+    /** Repeats the writes and fetches that failed when the deployment was activated. */
+    void completeFiles() {
+        if (!hasAllFiles) {
+            storeFiles();
+        }
+    }
+
+    @Override
+    public void close() {
+        cache.close();
     }
 
     /** Tells running nodes of a replaced application. They fetch it, so this node must be serving HTTP. */
@@ -154,7 +212,11 @@ final class VersionRegistry {
         byte[] part = files.findPart(digest);
         if (part == null) {
             part = peers.fetchPart(digest);
-            files.writePart(part);
+            try {
+                files.writePart(part);
+            } catch (IOException e) {
+                LOGGER.debug("Cannot store part {}, which completeFiles fetches again", digest, e);
+            }
         }
         return part;
     }
@@ -167,25 +229,30 @@ final class VersionRegistry {
         List<Version> versions = new ArrayList<>();
         for (Deployment earlier : files.listDeployments()) {
             if (earlier.engines().jar() != null) {
-                versions.add(new Version(earlier.engines().jar(), null));
+                versions.add(earlier.engines().toVersion());
             }
         }
-        if (deployment.readSchemas(this::readPart).contains(configured.describeSchema())) {
-            versions.add(writeVersion(configured, files::writePart));
+        boolean hasRunPreviousRevision = !isFirstStart && configured.countRevisions() > 0;
+        if (hasRunPreviousRevision || deployment.readSchemas(this::readPart).contains(configured.describeSchema())) {
+            versions.add(configured.writeVersion(0, files::writePart));
         }
         return recordUse(VersionHistory.EMPTY, versions);
     }
 
-    private void checkConfiguredApplication(Deployment deployment, VersionHistory known)
+    private void checkConfiguredApplication(Deployment deployment, VersionHistory known, VersionHistory peerHistory)
             throws IOException, IncompatibleApplicationException {
         if (known.entries().stream().allMatch(entry -> entry.version().equals(configuredVersion))) {
             return;
         }
-        List<Schema> schemas = new ArrayList<>(known.readSchemas(this::readPart));
+        List<Schema> schemas = new ArrayList<>(known.readSchemas(List.of(), this::readPart));
         if (!known.containsVersion(configuredVersion)) {
             schemas.addAll(deployment.readSchemas(this::readPart));
         }
-        String problems = new CompatibilityCheck(schemas, schemas.getFirst(), known, this::readPart)
+        List<Version> running = Stream.of(known.configured(), peerHistory.configured())
+                .filter(version -> version != null && !version.equals(configuredVersion))
+                .distinct()
+                .toList();
+        String problems = new CompatibilityCheck(schemas, schemas.getFirst(), running, this::readPart)
                 .describeProblems(configured, false);
         if (!problems.isEmpty()) {
             throw new IncompatibleApplicationException(configured, problems);
@@ -193,57 +260,94 @@ final class VersionRegistry {
     }
 
     private void publishHistory(VersionHistory newHistory, Usage newUsage) throws IOException {
-        history = recordUse(newHistory, newUsage.running().keySet());
-        files.writeHistory(history);
-        retainedCatalogs.put(configuredVersion, configured.application.catalog());
-        retainedCatalogs.putAll(newUsage.running());
-        List<OtherVersion> others = new ArrayList<>();
-        long lastUnknownIdMs = Long.MIN_VALUE;
-        for (VersionHistory.Entry entry : history.entries()) {
-            Catalog catalog = retainVersion(entry);
-            if (catalog == null) {
-                lastUnknownIdMs = Math.max(lastUnknownIdMs, entry.computeLastIdMs());
-            } else if (catalog != newUsage.frontEnd()) {
-                others.add(new OtherVersion(catalog, entry.computeLastIdMs()));
-            }
+        Deployment deployment = newUsage.deployment();
+        VersionHistory next = recordUse(newHistory, listRunningVersions(deployment));
+        RetainedVersions nextRetained = RetainedVersions.readVersions(deployment, next, this::readPart);
+        if (!Objects.equals(next.configured(), storedHistory.configured())) {
+            // Nothing else records that this jar has run.
+            files.writeHistory(next);
+            storedHistory = next;
         }
-        if (!newUsage.running().containsValue(newUsage.staged())) {
-            // Other nodes may have switched to it already.
-            others.add(new OtherVersion(newUsage.staged(), Long.MAX_VALUE));
-        }
+        history = next;
+        retained = nextRetained;
+        cache.updateVersions(
+                deployment.usesConfiguredApplication() ? retained.openVersions(List.of(configuredVersion)) : retained,
+                newUsage.applications());
         usage = newUsage;
-        catalogs = new FrontEndCatalogs(newUsage.frontEnd(), List.copyOf(others), lastUnknownIdMs);
+        VersionCache.Slot frontEndSlot = cache.getSlot(identifyVersion(deployment.frontEnds()));
+        catalogs = new FrontEndCatalogs(
+                newUsage.frontEnd(), new OtherCatalogs(cache, frontEndSlot, findLastUnknownIdMs()));
+        storeFiles();
     }
 
-    /** Stores and loads entry's version. Returns null if its results have expired or its code is unavailable. */
-    private @Nullable Catalog retainVersion(VersionHistory.Entry entry) {
-        Version version = entry.version();
+    /** Returns the greatest request ID timestamp of the expired versions, and of those that another release bundled. */
+    private long findLastUnknownIdMs() {
+        return retained.entries().stream()
+                .filter(entry ->
+                        entry.version().jar() == null && !entry.version().equals(configuredVersion))
+                .mapToLong(RetainedVersions.Entry::lastIdMs)
+                .reduce(retained.lastExpiredIdMs(), Math::max);
+    }
+
+    /** Keeps this node's copies complete, for when the other nodes are gone. The node can run without them. */
+    private synchronized void storeFiles() {
+        Deployment deployment = requireActivated(usage).deployment();
+        Set<String> digests = new LinkedHashSet<>();
+        Stream.concat(
+                        Stream.of(deployment.schemaHistory(), deployment.retainedVersions()),
+                        history.listVersions().stream().map(Version::schema))
+                .filter(Objects::nonNull)
+                .forEach(blob -> digests.addAll(blob.partDigests()));
+        retained.listUnexpiredEntries()
+                .forEach(entry -> digests.addAll(entry.version().listPartDigests()));
+        IOException failure;
         try {
-            if (version.schema() != null) {
-                version.schema().readContent(this::readPart);
+            files.writeDeployment(deployment);
+            if (!history.equals(storedHistory)) {
+                files.writeHistory(history);
+                storedHistory = history;
             }
-            if (entry.retainedUntilMs() < System.currentTimeMillis()) {
-                retainedCatalogs.remove(version);
-            } else if (version.jar() != null && !retainedCatalogs.containsKey(version)) {
-                retainedCatalogs.put(
-                        version,
-                        LoadedApplication.loadJar(version.jar().readContent(this::readPart), 0)
-                                .catalog());
-            }
-        } catch (IOException | ConfigurationException e) {
-            LOGGER.warn("Cannot load an earlier version of the application for its retries: {}", e.toString());
+            failure = storeMissingParts(digests);
+        } catch (IOException e) {
+            failure = e;
         }
-        return retainedCatalogs.get(version);
+        if (failure != null && hasAllFiles) {
+            LOGGER.warn("Cannot store all files of the application's versions, and will retry: {}", failure.toString());
+        }
+        hasAllFiles = failure == null;
+    }
+
+    /** Throws if a write fails. Returns the failure of a fetch, after which it continues for MAX_FETCH_DELAY_NS. */
+    private @Nullable IOException storeMissingParts(Set<String> digests) throws IOException {
+        List<String> missing = new ArrayList<>(
+                digests.stream().filter(digest -> !files.containsPart(digest)).toList());
+        // A part that no node has must not always precede the others.
+        Collections.shuffle(missing);
+        IOException failure = null;
+        long failureTimeNs = 0;
+        for (String digest : missing) {
+            if (failure != null && System.nanoTime() - failureTimeNs > MAX_FETCH_DELAY_NS) {
+                break;
+            }
+            byte[] part;
+            try {
+                part = peers.fetchPart(digest);
+            } catch (IOException e) {
+                failureTimeNs = failure == null ? System.nanoTime() : failureTimeNs;
+                failure = e;
+                continue;
+            }
+            files.writePart(part);
+        }
+        return failure;
+    }
+
+    private List<Version> listRunningVersions(Deployment deployment) {
+        return List.of(identifyVersion(deployment.engines()), identifyVersion(deployment.frontEnds()));
     }
 
     private VersionHistory recordUse(VersionHistory base, Collection<Version> versions) {
         return base.recordUse(versions, System.currentTimeMillis(), retentionMs);
-    }
-
-    private static Version writeVersion(ApplicationCode code, Blob.PartWriter writer) throws IOException {
-        return new Version(
-                code.jar == null ? null : Blob.writeContent(code.jar, writer),
-                Blob.writeContent(Deployment.MAPPER.writeValueAsBytes(code.describeSchema()), writer));
     }
 
     private static <T> T requireActivated(@Nullable T value) {

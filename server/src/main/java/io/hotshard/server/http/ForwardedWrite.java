@@ -1,6 +1,5 @@
 package io.hotshard.server.http;
 
-import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
@@ -9,7 +8,6 @@ import io.hotshard.client.core.EncodedCall;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -25,21 +23,35 @@ record ForwardedWrite(
         try {
             call = json.encodeCall(catalogs.current());
         } catch (RuntimeException | Error refusal) {
-            return lookUpResult(encodeOtherCalls(null), () -> refuseRequest(refusal));
+            return lookUpOtherCalls(null, () -> refuseRequest(refusal));
         }
-        if (catalogs.mayPredateDeploy(requestId)) {
-            // The lookups come first, because a result in another home partition would cause no conflict.
-            return lookUpResult(encodeOtherCalls(call), () -> executeCall(call, this::refuseRequest));
-        }
-        return executeCall(call, conflict -> lookUpResult(encodeOtherCalls(call), () -> refuseRequest(conflict)));
+        // The lookups come first, because a result in another home partition would cause no conflict.
+        return catalogs.mayPredateDeploy(requestId)
+                ? lookUpOtherCalls(call, () -> executeCall(call))
+                : executeCall(call);
     }
 
-    private CompletableFuture<byte[]> executeCall(
-            EncodedCall call, Function<Throwable, CompletableFuture<byte[]>> onConflict) {
+    private CompletableFuture<byte[]> executeCall(EncodedCall call) {
         return caller.forwardCall(call, requestId)
                 .exceptionallyCompose(failure -> hasCode(failure, ErrorCode.REQUEST_ID_CONFLICT)
-                        ? onConflict.apply(failure)
+                        ? lookUpOtherCalls(call, () -> refuseRequest(failure))
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    /** Looks up the distinct encodings of the other versions, except that of currentCall. */
+    private CompletableFuture<byte[]> lookUpOtherCalls(
+            @Nullable EncodedCall currentCall, Supplier<CompletableFuture<byte[]>> onAbsent) {
+        List<EncodedCall> calls = new ArrayList<>();
+        return catalogs.others()
+                .visitCatalogs(requestId.getTimestampMs(), catalog -> {
+                    EncodedCall call = json.tryEncodeWrite(catalog);
+                    if (call != null
+                            && (currentCall == null || !call.matchesCall(currentCall))
+                            && calls.stream().noneMatch(call::matchesCall)) {
+                        calls.add(call);
+                    }
+                })
+                .thenCompose(_ -> lookUpResult(calls, onAbsent));
     }
 
     private CompletableFuture<byte[]> lookUpResult(
@@ -47,7 +59,8 @@ record ForwardedWrite(
         if (calls.isEmpty()) {
             return onAbsent.get();
         }
-        return caller.forwardCall(calls.getFirst().createLookup(), requestId).exceptionallyCompose(failure -> {
+        EncodedCall lookup = calls.getFirst().createLookup(catalogs.current().getVersion());
+        return caller.forwardCall(lookup, requestId).exceptionallyCompose(failure -> {
             if (hasCode(failure, ErrorCode.UNKNOWN_FUNCTION) || hasCode(failure, ErrorCode.REQUEST_ID_CONFLICT)) {
                 return lookUpResult(calls.subList(1, calls.size()), onAbsent);
             }
@@ -55,30 +68,9 @@ record ForwardedWrite(
         });
     }
 
-    /** Returns the distinct encodings of the other versions, except that of currentCall. */
-    private List<EncodedCall> encodeOtherCalls(@Nullable EncodedCall currentCall) {
-        List<EncodedCall> calls = new ArrayList<>();
-        for (FrontEndCatalogs.OtherVersion version : catalogs.others()) {
-            EncodedCall call = tryEncodeWrite(version.catalog());
-            if (call != null
-                    && (currentCall == null || !call.matchesCall(currentCall))
-                    && calls.stream().noneMatch(call::matchesCall)) {
-                calls.add(call);
-            }
-        }
-        return calls;
-    }
-
-    private @Nullable EncodedCall tryEncodeWrite(Catalog catalog) {
-        try {
-            return json.getFunction(catalog).isReadOnly() ? null : json.encodeCall(catalog);
-        } catch (RuntimeException | Error _) {
-            return null;
-        }
-    }
-
     private CompletableFuture<byte[]> refuseRequest(Throwable refusal) {
-        if (requestId.getTimestampMs() <= catalogs.lastUnknownIdMs() && refusal instanceof HotshardException error) {
+        if (requestId.getTimestampMs() <= catalogs.others().getLastUnknownIdMs()
+                && refusal instanceof HotshardException error) {
             String message =
                     error.getMessage() + "; an earlier version of the application may have executed the request";
             return CompletableFuture.failedFuture(

@@ -9,7 +9,8 @@ import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.protocol.json.RecordJson;
-import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,44 +18,78 @@ import org.jspecify.annotations.Nullable;
  *
  * @param current encodes new requests
  * @param others can have encoded or executed the first attempt of a retry
- * @param lastUnknownIdMs the greatest request ID timestamp that a version missing from others can have executed
  */
-public record FrontEndCatalogs(Catalog current, List<OtherVersion> others, long lastUnknownIdMs) {
-    /** lastIdMs is the greatest request ID timestamp that the version can have executed. */
-    public record OtherVersion(Catalog catalog, long lastIdMs) {}
+public record FrontEndCatalogs(Catalog current, OtherVersions others) {
+    /** The defaults describe an application that has no other version. Thread-safe. */
+    public interface OtherVersions {
+        /** Returns the greatest request ID timestamp that one of the versions can have executed. */
+        default long getLastIdMs() {
+            return Long.MIN_VALUE;
+        }
+
+        /** Returns the same for the versions whose code is gone. */
+        default long getLastUnknownIdMs() {
+            return Long.MIN_VALUE;
+        }
+
+        /** Passes each version that can have executed idTimestampMs to visitor, one at a time and on any thread. */
+        default CompletableFuture<Void> visitCatalogs(long idTimestampMs, Consumer<Catalog> visitor) {
+            return CompletableFuture.completedFuture(null);
+        }
+    }
 
     public FrontEndCatalogs(Catalog current) {
-        this(current, List.of(), Long.MIN_VALUE);
+        this(current, new OtherVersions() {});
     }
 
     boolean mayPredateDeploy(RequestId requestId) {
-        for (OtherVersion version : others) {
-            if (requestId.getTimestampMs() <= version.lastIdMs()) {
-                return true;
-            }
-        }
-        return false;
+        return requestId.getTimestampMs() <= others.getLastIdMs();
     }
 
-    /** Formats result with the first version that declares all of it, or else without the undeclared fields. */
-    byte[] formatResult(String functionName, byte[] result) {
-        byte[] partialJson = null;
-        for (int index = 0; index <= others.size(); index++) {
-            Catalog catalog = index == 0 ? current : others.get(index - 1).catalog();
-            ByteReader reader = new ByteReader(result);
-            byte[] json = tryFormatResult(catalog.findFunction(functionName), reader);
-            if (json != null && !reader.hasRemaining()) {
-                return json;
+    /**
+     * Formats result with the first version that declares all of it, or else without the undeclared fields. requestId
+     * is null for a read, which only a running version can have answered.
+     */
+    CompletableFuture<byte[]> formatResult(String functionName, @Nullable RequestId requestId, byte[] result) {
+        ResultFormatter formatter = new ResultFormatter(functionName, result);
+        formatter.tryCatalog(current);
+        return formatter.isComplete
+                ? CompletableFuture.completedFuture(formatter.requireJson())
+                : others.visitCatalogs(
+                                requestId == null ? Long.MAX_VALUE : requestId.getTimestampMs(), formatter::tryCatalog)
+                        .thenApply(_ -> formatter.requireJson());
+    }
+
+    private static final class ResultFormatter {
+        private final String functionName;
+        private final byte[] result;
+        private byte @Nullable [] json;
+        private boolean isComplete;
+
+        ResultFormatter(String functionName, byte[] result) {
+            this.functionName = functionName;
+            this.result = result;
+        }
+
+        void tryCatalog(Catalog catalog) {
+            if (isComplete) {
+                return;
             }
-            partialJson = partialJson == null ? json : partialJson;
+            ByteReader reader = new ByteReader(result);
+            byte[] candidate = tryFormatResult(catalog.findFunction(functionName), reader);
+            isComplete = candidate != null && !reader.hasRemaining();
+            json = isComplete || json == null ? candidate : json;
         }
-        if (partialJson == null) {
-            throw new HotshardException(
-                    ErrorCode.UNAVAILABLE,
-                    Outcome.UNKNOWN,
-                    "this node lacks the version of " + functionName + " that produced the result");
+
+        byte[] requireJson() {
+            if (json == null) {
+                throw new HotshardException(
+                        ErrorCode.UNAVAILABLE,
+                        Outcome.UNKNOWN,
+                        "this node lacks the version of " + functionName + " that produced the result");
+            }
+            return json;
         }
-        return partialJson;
     }
 
     private static byte @Nullable [] tryFormatResult(@Nullable TransactionFunction<?, ?> function, ByteReader result) {

@@ -24,7 +24,7 @@ public final class FunctionRoutes {
     public static final String LOAD_HEADER = "hotshard-load";
 
     /** The part of {@link HotshardClient} that the routes use. */
-    interface FunctionCaller {
+    public interface FunctionCaller {
         CompletableFuture<byte[]> forwardCall(EncodedCall call, @Nullable RequestId requestId);
     }
 
@@ -95,10 +95,8 @@ public final class FunctionRoutes {
                 .thenCompose(_ -> fetchResult(call, catalogs))
                 .whenComplete(
                         (_, failure) -> monitor.recordCall(call, startNs, failure == null ? null : failure.getCause()))
-                .thenApply(result -> new ApiResponse(
-                        HttpResponseStatus.OK,
-                        ApiResponse.JSON_CONTENT_TYPE,
-                        catalogs.formatResult(call.getFunctionName(), result)));
+                .thenCompose(result -> catalogs.formatResult(call.getFunctionName(), call.getParsedRequestId(), result))
+                .thenApply(json -> new ApiResponse(HttpResponseStatus.OK, ApiResponse.JSON_CONTENT_TYPE, json));
     }
 
     private CompletableFuture<byte[]> fetchResult(JsonCall call, FrontEndCatalogs catalogs) {

@@ -2,6 +2,7 @@ package io.hotshard.server.http;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
+import io.hotshard.api.FunctionMonitor;
 import io.hotshard.api.FunctionMonitor.Phase;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
@@ -36,7 +37,7 @@ final class JsonCall {
     /** Returns the function if HTTP clients may call it, and otherwise throws UNKNOWN_FUNCTION. */
     TransactionFunction<?, ?> getFunction(Catalog catalog) {
         TransactionFunction<?, ?> function = catalog.findFunction(getFunctionName());
-        if (function == null || function.isInternal() || function.isBulk()) {
+        if (function == null || !isCallable(function)) {
             throw new HotshardException(
                     ErrorCode.UNKNOWN_FUNCTION,
                     Outcome.NOT_APPLIED,
@@ -54,6 +55,22 @@ final class JsonCall {
         } finally {
             catalog.getMonitor().endExecution();
         }
+    }
+
+    /** Returns null if catalog has no such write, or refuses the arguments. */
+    @Nullable
+    EncodedCall tryEncodeWrite(Catalog catalog) {
+        TransactionFunction<?, ?> function = catalog.findFunction(getFunctionName());
+        return function == null || !isCallable(function) || function.isReadOnly()
+                ? null
+                : ArgumentRunner.tryRun(
+                        catalog, function, () -> encodeArguments(function), FunctionMonitor::endExecution);
+    }
+
+    /** Returns null for a read. */
+    @Nullable
+    RequestId getParsedRequestId() {
+        return requestId;
     }
 
     RequestId parseRequestId() {
@@ -75,6 +92,10 @@ final class JsonCall {
     public String toString() {
         return "requestId=" + (requestId == null ? "none" : requestId) + " function=" + getFunctionName()
                 + " partition=" + (homeKind == null ? "unknown" : homeKind.formatPartition(partitionHash));
+    }
+
+    private static boolean isCallable(TransactionFunction<?, ?> function) {
+        return !function.isInternal() && !function.isBulk();
     }
 
     private <A extends Record> EncodedCall encodeArguments(TransactionFunction<A, ?> function) {

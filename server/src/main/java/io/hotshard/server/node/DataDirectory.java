@@ -34,7 +34,7 @@ public final class DataDirectory implements AutoCloseable {
     private static final String NODE_ENTRY_GLOB = "{lock,owner-*,shard-*,agent,application,warm-up}";
 
     /** A release that changes any stored format raises this, so that earlier releases refuse the whole directory. */
-    private static final int LAYOUT_VERSION = 2;
+    private static final int LAYOUT_VERSION = 3;
 
     private final Path path;
     private final FileChannel lockFile;

@@ -6,9 +6,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.hotshard.api.RequestId;
+import io.hotshard.client.ClusterFile;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.server.PrivateFilesTest;
 import io.hotshard.server.TestCluster;
+import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.application.CounterJar;
 import io.hotshard.server.config.Transport;
 import io.hotshard.server.deploy.Deployer;
@@ -106,6 +108,32 @@ final class BackupCommandTest {
             assertEquals(expectedResult, runCommand(0, "target", pad));
             runCommand(0, "target", increment);
             assertTrue(runCommand(0, "target", "call getCounter {\"id\":2}").contains("\"count\":2"));
+        }
+    }
+
+    @Test
+    void restoresEarlierVersionToNodesThatClusterFileOmits() throws Exception {
+        Path backup = directory.resolve("backup");
+        Path firstJar = CounterJar.BASE.addFunction("removed", "").buildJar(directory);
+        Map<String, String> headers =
+                Map.of("Idempotency-Key", RequestId.generate().toString());
+        try (TestCluster source = startCluster("source", 1, Transport.PLAINTEXT, firstJar);
+                TestCluster target = startCluster("target", 3, Transport.PLAINTEXT, null)) {
+            runCommand(0, "source", "call removed {\"id\":1} --request-id " + headers.get("Idempotency-Key"));
+            new Deployer(source.file, _ -> {}).deployJar(Files.readAllBytes(CounterJar.BASE.buildJar(directory)), true);
+            runCommand(0, "source", "backup --directory " + backup);
+            Path partialFile = directory.resolve("partial.json");
+            target.file.withoutNode(2).writeFile(partialFile);
+
+            CommandRunner.runCommand(0, "restore", "--directory=" + backup, "--cluster=" + partialFile);
+
+            NodeHttpClient http = new NodeHttpClient(target.file, target.file.token(), TestCluster.TIMEOUT);
+            for (ClusterFile.Node node : target.file.nodes()) {
+                assertEquals(
+                        "{\"status\":\"OK\"}",
+                        http.sendPost(node, "/v1/functions/removed", headers, "{\"id\":1}")
+                                .getText());
+            }
         }
     }
 

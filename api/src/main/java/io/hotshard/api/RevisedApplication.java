@@ -1,0 +1,13 @@
+package io.hotshard.api;
+
+/**
+ * An application that a release bundles, and whose home partitions differ from an earlier release's. A cluster keeps
+ * the jars of other applications, so those need no such declaration.
+ */
+public interface RevisedApplication extends Application {
+    /**
+     * Returns functions that select where earlier releases can have stored a request's result. Only their argument
+     * constructors and home selectors run. The returned application can itself be revised.
+     */
+    Application getPreviousRevision();
+}

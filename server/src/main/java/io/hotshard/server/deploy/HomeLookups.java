@@ -1,0 +1,143 @@
+package io.hotshard.server.deploy;
+
+import io.hotshard.api.Catalog;
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.FunctionMonitor;
+import io.hotshard.api.HotshardException;
+import io.hotshard.api.Outcome;
+import io.hotshard.api.Priority;
+import io.hotshard.api.RequestId;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.VersionComparator;
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.client.core.EncodedCall;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.ReplyFrame;
+import io.hotshard.server.deploy.VersionCache.Bound;
+import io.hotshard.server.deploy.VersionCache.Slot;
+import io.hotshard.server.http.FunctionRoutes.FunctionCaller;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+
+/**
+ * Finds, for the shards that run catalog, a request's result in the home partitions of the retained versions. A shard
+ * answers a lookup only once it runs at least catalog's version, so no earlier version executes the request there later.
+ *
+ * @param slot that of catalog
+ */
+record HomeLookups(VersionCache cache, Slot slot, Catalog catalog, FunctionCaller caller) implements VersionComparator {
+    private static final int RETRY_DELAY_MS = 50;
+
+    @Override
+    public long getLastIdMs() {
+        return cache.getLastIdMs(slot);
+    }
+
+    @Override
+    public boolean isOnlyHome(
+            int functionId,
+            long partitionHash,
+            long idTimestampMs,
+            ByteReader arguments,
+            Consumer<FunctionMonitor> endExecution) {
+        int offset = arguments.getPosition();
+        int length = arguments.getRemainingBytes();
+        List<Bound> bounds = cache.getBounds();
+        for (int index = 0; index < bounds.size() && bounds.get(index).lastIdMs() >= idTimestampMs; index++) {
+            Slot otherSlot = bounds.get(index).slot();
+            if (otherSlot == slot) {
+                continue;
+            }
+            Catalog other = otherSlot.findCatalog();
+            if (other == null) {
+                return false;
+            }
+            try {
+                arguments.wrap(arguments.getArray(), offset, length);
+                Long home = HomeSelector.findHome(other, functionId, arguments, endExecution);
+                if (home != null && home != partitionHash) {
+                    return false;
+                }
+            } catch (HotshardException _) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    @Override
+    public void findResult(
+            int functionId, long partitionHash, RequestId requestId, byte[] arguments, Consumer<byte[]> onReply) {
+        Set<Long> homes = new LinkedHashSet<>();
+        Consumer<Catalog> addHome = version -> {
+            Long home = HomeSelector.findHome(
+                    version, functionId, new ByteReader(arguments), FunctionMonitor::endExecution);
+            if (home != null && home != partitionHash) {
+                homes.add(home);
+            }
+        };
+        TransactionFunction<?, ?> function = catalog.findFunction(functionId);
+        Priority priority = function == null ? Priority.NORMAL : function.getPriority();
+        var _ = CompletableFuture.runAsync(() -> addHome.accept(catalog), cache::executeTask)
+                .thenComposeAsync(
+                        _ -> cache.visitCatalogs(slot, requestId.getTimestampMs(), addHome), cache::executeTask)
+                .thenCompose(_ -> lookUpReply(
+                        homes.stream()
+                                .map(home -> EncodedCall.createLookup(
+                                        functionId, priority, home, arguments, catalog.getVersion()))
+                                .iterator(),
+                        requestId))
+                .exceptionally(failure -> describeFailure(failure).encodeReply())
+                .thenAccept(onReply);
+    }
+
+    private CompletableFuture<byte[]> lookUpReply(Iterator<EncodedCall> lookups, RequestId requestId) {
+        if (!lookups.hasNext()) {
+            return CompletableFuture.completedFuture(new byte[0]);
+        }
+        return caller.forwardCall(lookups.next(), requestId)
+                .thenApply(HomeLookups::encodeResultReply)
+                .exceptionallyCompose(failure -> describeCause(failure).code() == ErrorCode.UNKNOWN_FUNCTION
+                        ? lookUpReply(lookups, requestId)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
+    private static byte[] encodeResultReply(byte[] result) {
+        ByteWriter reply = new ByteWriter();
+        reply.writeByte(ReplyFrame.RESULT);
+        reply.writeBytes(result);
+        return reply.toByteArray();
+    }
+
+    /** Passes on what the other partition knows of the request. Any other failure leaves its outcome unknown. */
+    private static CallError describeFailure(Throwable failure) {
+        CallError error = describeCause(failure);
+        return switch (error.code()) {
+            case INVALID_ARGUMENT, TOO_LARGE, FUNCTION_FAILED, REQUEST_ID_CONFLICT -> error;
+            case REQUEST_EXPIRED -> new CallError(error.code(), Outcome.UNKNOWN, error.message());
+            default ->
+                new CallError(
+                        ErrorCode.OVERLOADED,
+                        Outcome.UNKNOWN,
+                        "the request has yet to be looked up for another version of the application: "
+                                + error.message(),
+                        RETRY_DELAY_MS,
+                        Frames.NO_NODE,
+                        0);
+        };
+    }
+
+    private static CallError describeCause(Throwable failure) {
+        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+        return cause instanceof HotshardException error
+                ? new CallError(error.getErrorCode(), error.getOutcome(), String.valueOf(error.getMessage()))
+                : new CallError(ErrorCode.UNAVAILABLE, Outcome.UNKNOWN, String.valueOf(cause));
+    }
+}

@@ -1,0 +1,120 @@
+package io.hotshard.server.deploy;
+
+import io.hotshard.server.deploy.Deployment.Release;
+import io.hotshard.server.deploy.VersionHistory.Version;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The versions whose requests can still be retried, with the request IDs that each can have executed. The
+ * {@link Deployment} names the cluster's copy. Only the shards' time closes or expires an entry.
+ *
+ * @param lastExpiredIdMs the greatest request ID timestamp that an expired version can have executed
+ */
+record RetainedVersions(List<Entry> entries, long lastExpiredIdMs) {
+    private static final long EXPIRED = -1;
+
+    static final RetainedVersions EMPTY = new RetainedVersions(List.of(), EXPIRED);
+
+    /**
+     * One version. A configured one keeps its entry after it has expired, since the nodes' histories still name it.
+     *
+     * @param lastIdMs the greatest request ID timestamp that the version can have executed
+     * @param closed whether lastIdMs comes from the shards, after all had stopped running the version
+     */
+    record Entry(Version version, long lastIdMs, boolean closed) {
+        boolean hasExpired() {
+            return lastIdMs == EXPIRED;
+        }
+    }
+
+    /**
+     * Returns what deployment retains, and as open entries the versions that it uses and the configured versions of
+     * history that it does not list.
+     */
+    static RetainedVersions readVersions(Deployment deployment, VersionHistory history, Blob.PartReader parts)
+            throws IOException {
+        Blob blob = deployment.retainedVersions();
+        RetainedVersions stored = blob == null
+                ? convertHistory(history.entries())
+                : Deployment.MAPPER.readValue(blob.readContent(parts), RetainedVersions.class);
+        return stored.addAbsent(history.listConfiguredVersions(), Long.MAX_VALUE, false)
+                .openVersions(deployment.listReleases().stream()
+                        .filter(release -> release.jar() != null)
+                        .map(Release::toVersion)
+                        .toList());
+    }
+
+    /**
+     * Converts the deployed versions of a release that dated them only by the nodes' clocks, of which the latest counts.
+     * Until an entry is closed, its bound allows for an error of a whole retention period.
+     */
+    static RetainedVersions convertHistory(List<VersionHistory.Entry> history) {
+        return new RetainedVersions(
+                history.stream()
+                        .filter(entry -> !entry.version().wasConfigured())
+                        .map(entry -> new Entry(entry.version(), entry.retainedUntilMs(), false))
+                        .toList(),
+                EXPIRED);
+    }
+
+    Blob writeBlob(Blob.PartWriter writer) throws IOException {
+        return Blob.writeContent(Deployment.MAPPER.writeValueAsBytes(this), writer);
+    }
+
+    List<Entry> listUnexpiredEntries() {
+        return entries.stream().filter(entry -> !entry.hasExpired()).toList();
+    }
+
+    /** Lets versions execute any request ID. */
+    RetainedVersions openVersions(Collection<Version> versions) {
+        Map<Version, Entry> entriesByVersion = indexEntries();
+        versions.forEach(version -> entriesByVersion.put(version, new Entry(version, Long.MAX_VALUE, false)));
+        return new RetainedVersions(List.copyOf(entriesByVersion.values()), lastExpiredIdMs);
+    }
+
+    /** Marks those of versions that have no entry as having no results. */
+    RetainedVersions addUnusedVersions(Collection<Version> versions) {
+        return addAbsent(versions, EXPIRED, true);
+    }
+
+    /** Closes the entries of all but usedVersions at lastIdMs, and expires those that end below expiryFloorMs. */
+    RetainedVersions closeEntries(Set<Version> usedVersions, long lastIdMs, long expiryFloorMs) {
+        Map<Version, Entry> entriesByVersion = indexEntries();
+        long newLastExpiredIdMs = lastExpiredIdMs;
+        for (Entry entry : listUnexpiredEntries()) {
+            Version version = entry.version();
+            if (usedVersions.contains(version)) {
+                continue;
+            }
+            long boundMs = entry.closed() ? entry.lastIdMs() : Math.min(entry.lastIdMs(), lastIdMs);
+            if (boundMs >= expiryFloorMs) {
+                entriesByVersion.put(version, new Entry(version, boundMs, true));
+                continue;
+            }
+            newLastExpiredIdMs = Math.max(newLastExpiredIdMs, boundMs);
+            if (version.wasConfigured()) {
+                entriesByVersion.put(version, new Entry(version, EXPIRED, true));
+            } else {
+                entriesByVersion.remove(version);
+            }
+        }
+        return new RetainedVersions(List.copyOf(entriesByVersion.values()), newLastExpiredIdMs);
+    }
+
+    private RetainedVersions addAbsent(Collection<Version> versions, long lastIdMs, boolean closed) {
+        Map<Version, Entry> entriesByVersion = indexEntries();
+        versions.forEach(version -> entriesByVersion.putIfAbsent(version, new Entry(version, lastIdMs, closed)));
+        return new RetainedVersions(List.copyOf(entriesByVersion.values()), lastExpiredIdMs);
+    }
+
+    private Map<Version, Entry> indexEntries() {
+        Map<Version, Entry> entriesByVersion = new LinkedHashMap<>();
+        entries.forEach(entry -> entriesByVersion.put(entry.version(), entry));
+        return entriesByVersion;
+    }
+}

@@ -1,0 +1,137 @@
+package io.hotshard.server.deploy;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.HotshardException;
+import io.hotshard.api.Priority;
+import io.hotshard.api.RequestId;
+import io.hotshard.client.HotshardClient;
+import io.hotshard.client.core.ClientOptions;
+import io.hotshard.client.core.EncodedCall;
+import io.hotshard.server.TestCluster;
+import io.hotshard.server.application.CounterJar;
+import io.hotshard.server.config.Transport;
+import io.hotshard.server.deploy.ApplicationArchive.Contents;
+import io.hotshard.server.deploy.RetainedVersions.Entry;
+import io.hotshard.server.deploy.VersionHistory.Version;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class RetainedVersionsTest {
+    private static final Version CONFIGURED = new Version(new Blob(List.of("a")), new Blob(List.of("schema")));
+    private static final Version DEPLOYED = new Version(new Blob(List.of("b")), null);
+    private static final Version RUNNING = new Version(new Blob(List.of("c")), null);
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void closesUnusedVersionsOnceAndExpiresThemAtFloor() {
+        RetainedVersions open = RetainedVersions.EMPTY.openVersions(List.of(CONFIGURED, DEPLOYED, RUNNING));
+        Entry running = new Entry(RUNNING, Long.MAX_VALUE, false);
+
+        RetainedVersions closed = open.closeEntries(Set.of(RUNNING), 500, 100);
+        assertEquals(
+                List.of(new Entry(CONFIGURED, 500, true), new Entry(DEPLOYED, 500, true), running), closed.entries());
+        assertEquals(closed, closed.closeEntries(Set.of(RUNNING), 400, 100));
+        assertEquals(closed, closed.closeEntries(Set.of(RUNNING), 900, 500));
+
+        RetainedVersions expired = closed.closeEntries(Set.of(RUNNING), 900, 501);
+        assertEquals(List.of(running), expired.listUnexpiredEntries());
+        assertEquals(500, expired.lastExpiredIdMs());
+        assertEquals(
+                List.of(CONFIGURED, RUNNING),
+                expired.entries().stream().map(Entry::version).toList());
+    }
+
+    @Test
+    void closesReplacedVersionByTimeOfShards() throws IOException {
+        try (TestCluster cluster = startCluster(3)) {
+            long earliestMs = System.currentTimeMillis();
+            deployOtherJar(cluster);
+
+            cluster.waitForStatus(_ ->
+                    assertDoesNotThrow(() -> fetchEntries(cluster)).stream().anyMatch(Entry::closed));
+
+            List<Entry> entries = fetchEntries(cluster);
+            assertEquals(
+                    List.of(true, false), entries.stream().map(Entry::closed).toList());
+            long timeMs = entries.getFirst().lastIdMs() - 60_000;
+            assertTrue(earliestMs <= timeMs && timeMs <= System.currentTimeMillis(), entries.toString());
+        }
+    }
+
+    @Test
+    void answersLookupOnlyFromRequiredVersionOn() throws IOException {
+        try (TestCluster cluster = startCluster(1)) {
+            assertEquals(ErrorCode.UNKNOWN_FUNCTION, lookUpAbsentResult(cluster, 0));
+            assertTrue(lookUpAbsentResult(cluster, 1).isRetryable());
+
+            deployOtherJar(cluster);
+
+            assertEquals(ErrorCode.UNKNOWN_FUNCTION, lookUpAbsentResult(cluster, 1));
+        }
+    }
+
+    @Test
+    void archivesJarAndSchemaOfOneDeploymentDuringFirstDeploy() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory.resolve("cluster"), 1, Transport.LOOPBACK, Map.of())) {
+            cluster.startAllNodes();
+            Path jarFile = CounterJar.BASE.buildJar(directory);
+            ApplicationPeers nodes = new ApplicationPeers(cluster.file);
+            Schema bundledSchema = ApplicationCode.loadFile(null).describeSchema();
+            Blob jar = Blob.writeContent(Files.readAllBytes(jarFile), nodes::uploadPart);
+            List<Schema> schemas = List.of(ApplicationCode.loadFile(jarFile).describeSchema());
+            new Deployer(cluster.file, _ -> {}).installJar(jar, schemas, 0, RetainedVersions.EMPTY);
+
+            // The backup read this deployment just before the shards switched.
+            Contents contents = Contents.fetchContents(Deployment.INITIAL, nodes);
+
+            assertNull(contents.jar());
+            assertEquals(bundledSchema, contents.selectRunningSchema());
+        }
+    }
+
+    private TestCluster startCluster(int nodeCount) throws IOException {
+        Path jarFile = CounterJar.BASE.buildJar(directory);
+        return new TestCluster(directory.resolve("cluster"), nodeCount, Transport.LOOPBACK, Map.of(), jarFile)
+                .startAllNodes();
+    }
+
+    private void deployOtherJar(TestCluster cluster) throws IOException {
+        Path jarFile = CounterJar.BASE.addFunction("other", "").buildJar(directory);
+        new Deployer(cluster.file, _ -> {}).deployJar(Files.readAllBytes(jarFile), false);
+    }
+
+    private static List<Entry> fetchEntries(TestCluster cluster) throws IOException {
+        return RetainedVersions.readVersions(
+                        Deployment.fetchSetting(cluster.admin),
+                        VersionHistory.EMPTY,
+                        new ApplicationPeers(cluster.file)::fetchPart)
+                .entries();
+    }
+
+    private static ErrorCode lookUpAbsentResult(TestCluster cluster, long minCatalogVersion) {
+        EncodedCall lookup = EncodedCall.createLookup(7, Priority.NORMAL, 7, new byte[0], minCatalogVersion);
+        try (HotshardClient client =
+                HotshardClient.connect(cluster.file, ClientOptions.DEFAULT.withTimeout(Duration.ofSeconds(10)))) {
+            CompletionException failure = assertThrows(
+                    CompletionException.class,
+                    () -> client.forwardCall(lookup, RequestId.generate()).join());
+            return ((HotshardException) failure.getCause()).getErrorCode();
+        }
+    }
+}

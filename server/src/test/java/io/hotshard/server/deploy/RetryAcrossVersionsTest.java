@@ -1,0 +1,266 @@
+package io.hotshard.server.deploy;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.HotshardException;
+import io.hotshard.api.PartitionKind;
+import io.hotshard.api.RequestId;
+import io.hotshard.api.Result;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.client.HotshardClient;
+import io.hotshard.server.TestCluster;
+import io.hotshard.server.admin.NodeHttpClient;
+import io.hotshard.server.application.CounterJar;
+import io.hotshard.server.config.Transport;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Retries requests across versions whose differences the samples of a deploy do not show. */
+final class RetryAcrossVersionsTest {
+    record Payment(long senderId, long recipientId, long amount) {}
+
+    record Total(long count) {}
+
+    /** No sample has this amount, which alone moves the home partition. */
+    private static final long RARE_AMOUNT = 987_654_321;
+
+    private static final long RECIPIENT_ID = 2;
+    private static final CounterJar AT_SENDER =
+            CounterJar.BASE.replaceCode("public record Selection", """
+                    public record Payment(long senderId, long recipientId, long amount) { public Payment { /*check*/ } }
+                    public record Total(long count) {}
+                    public record Selection""").insertCode("functions", """
+                    , TransactionFunction.define("pay", Payment.class, Total.class)
+                            .homeIn(KIND, payment -> /*home*/payment.senderId())
+                            .writes((context, payment) -> {
+                                long count = readCounter(context, payment.recipientId()).count() + 1;
+                                context.put(COUNTERS, new Counter(payment.recipientId(), count, Color.RED));
+                                return Result.ok(new Total(count));
+                            })""");
+    private static final CounterJar AT_RECIPIENT =
+            AT_SENDER.insertCode("home", "payment.amount() == " + RARE_AMOUNT + " ? payment.recipientId() : ");
+    private static final CounterJar LIMITED =
+            AT_SENDER.insertCode("check", "if (amount > 1000) throw new InvalidArgumentException(\"too much\");");
+
+    private static final PartitionKind KIND = PartitionKind.define("counter");
+    private static final TransactionFunction<Payment, Total> PAY_AT_SENDER = TransactionFunction.define(
+                    "pay", Payment.class, Total.class)
+            .homeIn(KIND, Payment::senderId)
+            .writes((_, _) -> Result.ok(new Total(0)));
+    private static final TransactionFunction<Payment, Total> PAY_AT_RECIPIENT = TransactionFunction.define(
+                    "pay", Payment.class, Total.class)
+            .homeIn(KIND, Payment::recipientId)
+            .writes((_, _) -> Result.ok(new Total(0)));
+    private static final Payment PAYMENT = new Payment(1, RECIPIENT_ID, RARE_AMOUNT);
+
+    /** The request at each index got the count index + 1. */
+    private final List<RequestId> requestIds = new ArrayList<>();
+
+    @TempDir
+    private Path directory;
+
+    @AutoClose
+    private TestCluster cluster;
+
+    @Test
+    void returnsFirstResultAfterHomeChangeRollbackAndRestart() throws IOException {
+        startCluster(3, AT_SENDER.buildJar(directory));
+        executeRequests(PAY_AT_SENDER);
+
+        deployJar(AT_RECIPIENT.buildJar(directory));
+        assertFirstResults();
+        executeRequests(PAY_AT_RECIPIENT);
+        assertFirstResults();
+
+        deployJar(AT_SENDER.buildJar(directory));
+        assertFirstResults();
+        executeRequests(PAY_AT_SENDER);
+
+        deployJar(LIMITED.buildJar(directory));
+        cluster.close();
+        cluster.startAllNodes();
+        assertFirstResults();
+    }
+
+    @Test
+    void returnsFirstResultWhateverOneNodesClockRecorded() throws IOException {
+        startCluster(1, CounterJar.BASE.buildJar(directory));
+        deployJar(AT_SENDER.buildJar(directory));
+        executeRequests(PAY_AT_SENDER);
+        deployJar(LIMITED.buildJar(directory));
+        cluster.close();
+
+        // This is how the history looks to a node whose clock is three days ahead.
+        long offsetMs = TimeUnit.DAYS.toMillis(3);
+        ApplicationFiles files =
+                new ApplicationFiles(cluster.getNodeDirectory(0).path().resolve("data/application"));
+        VersionHistory history = files.readHistory();
+        List<VersionHistory.Entry> entries = history.entries().stream()
+                .map(entry -> new VersionHistory.Entry(
+                        entry.version(), entry.lastUseMs() - offsetMs, entry.retainedUntilMs() - offsetMs))
+                .toList();
+        files.writeHistory(new VersionHistory(history.formatVersion(), entries, history.configured()));
+        cluster.startAllNodes();
+
+        assertFirstHttpResults();
+    }
+
+    @Test
+    void executesConcurrentAttemptsOnceWhileShardsRunDifferentJars() throws IOException {
+        startCluster(3, AT_SENDER.buildJar(directory));
+        cluster.stopNode(0);
+        Files.copy(
+                AT_RECIPIENT.buildJar(directory),
+                cluster.getNodeDirectory(0).path().resolve("application.jar"),
+                StandardCopyOption.REPLACE_EXISTING);
+        cluster.startAllNodes();
+        cluster.waitForStatus(_ -> findCounterLedBy(0) >= 0 && findCounterLedBy(1) >= 0);
+        Payment payment = new Payment(findCounterLedBy(1), findCounterLedBy(0), RARE_AMOUNT);
+        int requestCount = 100;
+
+        try (HotshardClient client = cluster.connectClient()) {
+            for (int count = 1; count <= requestCount; count++) {
+                RequestId requestId = RequestId.generate();
+                CompletableFuture<Long> first =
+                        CompletableFuture.supplyAsync(() -> pay(client, PAY_AT_SENDER, payment, requestId));
+                assertEquals(count, pay(client, PAY_AT_RECIPIENT, payment, requestId));
+                assertEquals(count, first.join());
+            }
+        }
+    }
+
+    @Test
+    void answersRetriesOfManyLargeJarsInBoundedHeap() throws IOException {
+        int resourceBytes = 30 << 20;
+        int versionCount = 12;
+        startCluster(1, AT_SENDER.buildJar(directory));
+        long initialBytes = measureLiveHeapBytes();
+
+        for (int index = 0; index < versionCount; index++) {
+            executeRequest(index % 2 == 0 ? PAY_AT_SENDER : PAY_AT_RECIPIENT, 0);
+            // Half of the versions hold their bytes in a static field, and half in the jar.
+            boolean isStatic = index % 4 < 2;
+            Path jarFile = (index % 2 == 0 ? AT_RECIPIENT : AT_SENDER)
+                    .replaceCode(
+                            "static final PartitionKind",
+                            "static final byte[] TABLE = new byte[%d]; static final PartitionKind"
+                                    .formatted(index + (isStatic ? resourceBytes : 0)))
+                    .buildJar(directory);
+            try (FileSystem jar = FileSystems.newFileSystem(jarFile)) {
+                Files.write(jar.getPath("table.bin"), new byte[isStatic ? 0 : resourceBytes]);
+            }
+            deployJar(jarFile);
+        }
+        long maxBytes = initialBytes + 7L * resourceBytes;
+        assertLiveHeapBelow(maxBytes);
+
+        cluster.close();
+        cluster.startAllNodes();
+        assertFirstResults();
+        assertLiveHeapBelow(maxBytes);
+    }
+
+    private void startCluster(int nodeCount, Path jarFile) throws IOException {
+        cluster = new TestCluster(directory.resolve("cluster"), nodeCount, Transport.LOOPBACK, Map.of(), jarFile);
+        cluster.startAllNodes();
+    }
+
+    private void deployJar(Path jarFile) throws IOException {
+        new Deployer(cluster.file, _ -> {}).deployJar(Files.readAllBytes(jarFile), true);
+    }
+
+    /** Uses IDs that are hours behind, current, and almost as far ahead as a shard accepts. */
+    private void executeRequests(TransactionFunction<Payment, Total> function) {
+        for (long offsetMs : new long[] {-TimeUnit.HOURS.toMillis(5), 0, 55_000}) {
+            executeRequest(function, offsetMs);
+        }
+    }
+
+    private void executeRequest(TransactionFunction<Payment, Total> function, long offsetMs) {
+        RequestId requestId = RequestId.derive(System.currentTimeMillis() + offsetMs, "payment " + requestIds.size());
+        requestIds.add(requestId);
+        try (HotshardClient client = cluster.connectClient()) {
+            assertEquals(requestIds.size(), pay(client, function, PAYMENT, requestId));
+        }
+    }
+
+    /** Retries from Java clients of both declarations, and over HTTP. */
+    private void assertFirstResults() throws IOException {
+        try (HotshardClient client = cluster.connectClient()) {
+            for (int index = 0; index < requestIds.size(); index++) {
+                RequestId requestId = requestIds.get(index);
+                assertEquals(index + 1, pay(client, PAY_AT_RECIPIENT, PAYMENT, requestId));
+                assertEquals(index + 1, pay(client, PAY_AT_SENDER, PAYMENT, requestId));
+            }
+        }
+        assertFirstHttpResults();
+    }
+
+    private void assertFirstHttpResults() throws IOException {
+        for (int index = 0; index < requestIds.size(); index++) {
+            assertEquals("{\"status\":\"OK\",\"count\":" + (index + 1) + "}", postPayment(requestIds.get(index)));
+        }
+    }
+
+    private static long pay(
+            HotshardClient client, TransactionFunction<Payment, Total> function, Payment payment, RequestId requestId) {
+        long deadlineNs = System.nanoTime() + TestCluster.TIMEOUT.toNanos();
+        while (true) {
+            try {
+                return client.call(function, payment, requestId).getValue().count();
+            } catch (HotshardException e) {
+                if (!e.getErrorCode().isRetryable() || System.nanoTime() - deadlineNs > 0) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private String postPayment(RequestId requestId) throws IOException {
+        return new NodeHttpClient(cluster.file, cluster.file.token(), TestCluster.TIMEOUT)
+                .sendPost(
+                        cluster.file.getNode(0),
+                        "/v1/functions/pay",
+                        Map.of("Idempotency-Key", requestId.toString()),
+                        Deployment.MAPPER.writeValueAsString(PAYMENT))
+                .getText();
+    }
+
+    /** Returns -1 if nodeId leads none of the first counters. */
+    private long findCounterLedBy(int nodeId) {
+        for (long id = 0; id < 20; id++) {
+            String partition = "counter:" + id;
+            if (Integer.valueOf(nodeId)
+                    .equals(assertDoesNotThrow(() -> cluster.admin.locatePartition(partition))
+                            .leaderNodeId())) {
+                return id;
+            }
+        }
+        return -1;
+    }
+
+    private static void assertLiveHeapBelow(long maxBytes) {
+        long liveBytes = measureLiveHeapBytes();
+        assertTrue(liveBytes < maxBytes, "liveBytes=" + liveBytes + " maxBytes=" + maxBytes);
+    }
+
+    private static long measureLiveHeapBytes() {
+        System.gc();
+        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    }
+}
