@@ -21,11 +21,11 @@ final class DeployedFixture extends Fixture {
         this.deployedJar = deployedJar;
     }
 
-    static Path buildJar(String source, Path directory) throws IOException {
+    static Path buildJar(String className, String source, Path directory) throws IOException {
         Path classes = directory.resolve("classes");
         Path services = Files.createDirectories(classes.resolve("META-INF/services"));
-        Files.writeString(services.resolve("io.hotshard.api.Application"), "Ledger\n");
-        runTool("javac", "-d", classes, Files.writeString(directory.resolve("Ledger.java"), source));
+        Files.writeString(services.resolve("io.hotshard.api.Application"), className + "\n");
+        runTool("javac", "-d", classes, Files.writeString(directory.resolve(className + ".java"), source));
         Path jarFile = directory.resolve("ledger.jar");
         runTool("jar", "--create", "--file", jarFile, "-C", classes, ".");
         return jarFile;

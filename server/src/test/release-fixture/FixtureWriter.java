@@ -15,8 +15,8 @@ public final class FixtureWriter {
 
         String source = Files.readString(Path.of("server/src/test/release-fixture/Ledger.java"));
         Path initialJar = DeployedFixture.buildJar(
-                source.replaceAll(".*// deployed\n", ""), workDirectory.resolve("initial-jar"));
-        Path deployedJar = DeployedFixture.buildJar(source, workDirectory.resolve("deployed-jar"));
+                "Ledger", source.replaceAll(".*// deployed\n", ""), workDirectory.resolve("initial-jar"));
+        Path deployedJar = DeployedFixture.buildJar("Ledger", source, workDirectory.resolve("deployed-jar"));
         try (ReleaseCluster cluster = new ReleaseCluster(
                 launcher, basePort, workDirectory.resolve("deployed"), "--application=" + initialJar)) {
             new DeployedFixture(cluster, deployedJar).writeArchive(outputDirectory.resolve("deployed.zip"));

@@ -5,6 +5,7 @@ import io.hotshard.client.ClusterFile;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.NodeHttpClient;
 import java.io.IOException;
+import java.net.HttpURLConnection;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -71,6 +72,10 @@ final class ReleaseCluster implements AutoCloseable {
                 "--directory=" + backupDirectory));
     }
 
+    void signalNode(int nodeId, String signalName) throws Exception {
+        runCommand(List.of("bash", "-c", "kill -" + signalName + " " + processes.get(nodeId).pid()));
+    }
+
     void killNodes() {
         processes.forEach(Process::destroyForcibly);
         processes.forEach(process -> process.onExit().join());
@@ -90,6 +95,17 @@ final class ReleaseCluster implements AutoCloseable {
         ObjectNode call = MAPPER.createObjectNode().put("function", function).put("requestId", requestId);
         call.set("arguments", MAPPER.readTree(arguments));
         return call.set("response", MAPPER.readTree(response));
+    }
+
+    /** Repeats the request while it times out, as large ones do on a slow disk. */
+    void callWithRetries(String function, String argumentsFormat, Object... values) throws IOException {
+        String arguments = argumentsFormat.replace('\'', '"').formatted(values);
+        Map<String, String> headers = Map.of("Idempotency-Key", RequestId.generate().toString());
+        NodeHttpClient.Response response;
+        do {
+            response = http.sendPostOnce(file.getNode(0), "/v1/functions/" + function, headers, arguments);
+        } while (response.statusCode() == HttpURLConnection.HTTP_GATEWAY_TIMEOUT);
+        response.requireOk();
     }
 
     @Override
