@@ -56,7 +56,7 @@ final class IncomingReturns {
         if (!lender.prefetchReturnedLoans(link, loanReturn)) {
             return true;
         }
-        if (!lender.tryApplyReturn(loanReturn)) {
+        if (!lender.handleReturn(loanReturn)) {
             return false;
         }
         if (loanReturn.entryNumber() > sequence.appliedEntryNumber) {

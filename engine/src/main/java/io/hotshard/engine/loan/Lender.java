@@ -205,7 +205,7 @@ final class Lender {
      * Returns false if it stopped because the open batch is oversized: a few bytes can delete a large row, whose value the
      * batch then holds. A repetition skips the rows that were applied.
      */
-    boolean tryApplyReturn(Return loanReturn) {
+    boolean handleReturn(Return loanReturn) {
         ReturnedRows returned = new ReturnedRows(loanReturn.rows());
         boolean hasEntry = returned.readNextEntry();
         while (hasEntry && links.canDeliverMessages()) {

@@ -44,10 +44,11 @@ class ReleasedLargeLoansTest {
 
     private static void waitForResponse(LocalCluster cluster, NodeHttpClient http, Call read) throws Exception {
         long deadlineNs = System.nanoTime() + TIMEOUT.toNanos();
-        JsonNode response;
-        while (!read.response().equals(response = sendRead(cluster, http, read))) {
+        JsonNode response = sendRead(cluster, http, read);
+        while (!read.response().equals(response)) {
             assertTrue(System.nanoTime() - deadlineNs < 0, read + " got response=" + response);
             Thread.sleep(100);
+            response = sendRead(cluster, http, read);
         }
     }
 
