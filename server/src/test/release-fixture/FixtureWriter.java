@@ -21,5 +21,14 @@ public final class FixtureWriter {
                 launcher, basePort, workDirectory.resolve("deployed"), "--application=" + initialJar)) {
             new DeployedFixture(cluster, deployedJar).writeArchive(outputDirectory.resolve("deployed.zip"));
         }
+
+        if (!ReleaseCluster.IS_FIRST_RELEASE) {
+            try (ReleaseCluster cluster = new ReleaseCluster(launcher, basePort, workDirectory.resolve("init"))) {
+                new WrongTimeFixture(cluster).writeInitArchive(outputDirectory.resolve("wrong-time-from-init.zip"));
+            }
+            try (ReleaseCluster cluster = new ReleaseCluster(launcher, basePort, workDirectory.resolve("move"))) {
+                new WrongTimeFixture(cluster).writeMoveArchive(outputDirectory.resolve("wrong-time-from-move.zip"));
+            }
+        }
     }
 }

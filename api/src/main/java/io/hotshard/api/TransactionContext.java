@@ -44,7 +44,10 @@ public interface TransactionContext {
 
     void prefetch(Table<?> table, long partitionId);
 
-    /** Returns the shard's logged time in milliseconds since the epoch. It never decreases. */
+    /**
+     * Returns the shard's logged time in milliseconds since the epoch. It decreases only if the clocks of all the shard's
+     * replicas are over 60 s behind it, as after the correction of a majority that was ahead.
+     */
     long getTimeMs();
 
     /**

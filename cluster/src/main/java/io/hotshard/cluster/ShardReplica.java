@@ -4,6 +4,7 @@ import io.hotshard.api.Catalog;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.cluster.backup.BackupMessage;
 import io.hotshard.cluster.backup.BackupService;
+import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.engine.ShardEngine;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.context.ClientConnection;
@@ -76,6 +77,8 @@ public final class ShardReplica implements AutoCloseable {
                 catalog,
                 options.clusterCreationTimeMs(),
                 options.resultRetentionMs(),
+                // The directory's time numbers its versions, and its callers derive their request IDs from it.
+                shardId != DirectoryShard.SHARD_ID,
                 options.maxQueuedBytes(),
                 options.batchIntervalUs() * 1_000L,
                 options.hotBorrowerRowsPerSecond(),

@@ -85,9 +85,10 @@ final class Leader {
         this.queue = queue;
         this.metadata = new ShardMetadata(
                 context.store().getRows(),
+                context.store().getResults(),
                 context.clusterCreationTimeMs(),
                 context.resultRetentionMs(),
-                clock.getMonotonicNs());
+                context.allowsTimeDecrease() ? replica::getMaxClockTimeMs : () -> Long.MAX_VALUE);
         this.pipeline = new CommitPipeline(
                 shardId,
                 replica,

@@ -238,7 +238,9 @@ public final class ShardEngine implements StateMachine {
         SystemSchema.checkVersion(context.store().getRows(), scratch);
         results.closeBatch(position.index());
         results.commitThrough(position.index());
-        results.expireBefore(ShardMetadata.readExpiryFloorMs(context.store().getRows(), scratch));
+        long expiryFloorMs = ShardMetadata.readExpiryFloorMs(context.store().getRows(), scratch);
+        results.lowerExpiryFloor(expiryFloorMs);
+        results.expireBefore(expiryFloorMs);
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.replication.Message.Append;
 import io.hotshard.replication.Message.AppendResponse;
 import io.hotshard.replication.Message.CheckpointChunk;
+import io.hotshard.replication.Message.ExpiryFloor;
 import io.hotshard.replication.Message.Header;
 import io.hotshard.replication.Message.PauseNotice;
 import io.hotshard.replication.Message.TransferProgress;
@@ -28,7 +29,7 @@ final class Follower implements Role {
     private long matchedIndex;
     private long acknowledgedIndex;
     private long reportedDirectoryId;
-    private long leaderExpiryFloorMs;
+    private ExpiryFloor leaderExpiryFloor = ExpiryFloor.NONE;
     private boolean responseDue;
     private @Nullable LogPosition rejectionHint;
     private @Nullable CheckpointReceiver checkpointReceiver;
@@ -200,12 +201,12 @@ final class Follower implements Role {
 
     /** Frees the space of a partly received checkpoint, whose transfer the leader has abandoned. */
     void handlePauseNotice(PauseNotice notice) {
-        leaderExpiryFloorMs = notice.expiryFloorMs();
+        leaderExpiryFloor = notice.expiryFloor();
         closeCheckpointReceiver();
     }
 
-    long getLeaderExpiryFloorMs() {
-        return leaderExpiryFloorMs;
+    long getLeaderExpiryFloorMs(long appliedIndex) {
+        return appliedIndex <= leaderExpiryFloor.lastIndex() ? leaderExpiryFloor.floorMs() : 0;
     }
 
     private void handleCheckpointCovered(LogPosition position) {

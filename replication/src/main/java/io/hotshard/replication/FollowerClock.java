@@ -19,7 +19,7 @@ final class FollowerClock {
     private long pendingRequestNs;
     private long reportedTimeMs = Quorum.NO_VALUE;
     private long requestNs;
-    private long responseNs;
+    private long responseNs = Long.MIN_VALUE;
 
     FollowerClock(long electionTimeoutNs) {
         maxReportAgeNs = MAX_AGE_ELECTION_TIMEOUTS * electionTimeoutNs;
@@ -50,6 +50,18 @@ final class FollowerClock {
     /** Returns Quorum.NO_VALUE without a recent report. */
     long getMaxTimeMs(long monotonicNs) {
         return advanceReport(Math.ceilDiv(monotonicNs - requestNs, NANOS_PER_MILLI), monotonicNs);
+    }
+
+    /** Returns the upper bound from the last report, however old it is, or Long.MAX_VALUE before the first. */
+    long extrapolateLastReport(long monotonicNs) {
+        return reportedTimeMs == Quorum.NO_VALUE
+                ? Long.MAX_VALUE
+                : reportedTimeMs + Math.ceilDiv(monotonicNs - requestNs, NANOS_PER_MILLI);
+    }
+
+    /** Returns when the last report arrived, or Long.MIN_VALUE. */
+    long getResponseNs() {
+        return responseNs;
     }
 
     private long advanceReport(long elapsedMs, long monotonicNs) {

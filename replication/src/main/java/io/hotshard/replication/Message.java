@@ -77,7 +77,12 @@ sealed interface Message {
     }
 
     /** Tells a follower with an exhausted disk that it is sent no data for now, and which results it can delete. */
-    record PauseNotice(Header header, long expiryFloorMs) implements Message {}
+    record PauseNotice(Header header, ExpiryFloor expiryFloor) implements Message {}
+
+    /** The floor of the results in the entries through lastIndex. A later entry can lower it. */
+    record ExpiryFloor(long floorMs, long lastIndex) {
+        static final ExpiryFloor NONE = new ExpiryFloor(0, 0);
+    }
 
     /** Tells a follower to stand for election without a pre-vote. */
     record TimeoutNow(Header header) implements Message {}

@@ -8,6 +8,7 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.replication.Message.Append;
 import io.hotshard.replication.Message.AppendResponse;
 import io.hotshard.replication.Message.CheckpointChunk;
+import io.hotshard.replication.Message.ExpiryFloor;
 import io.hotshard.replication.Message.Header;
 import io.hotshard.replication.Message.PauseNotice;
 import io.hotshard.replication.Message.Refusal;
@@ -90,7 +91,7 @@ final class MessageCodec {
             case APPEND_RESPONSE -> readAppendResponse(reader, header);
             case TIMEOUT_NOW -> new TimeoutNow(header);
             case TERM_NOTICE -> new TermNotice(header);
-            case PAUSE_NOTICE -> new PauseNotice(header, readCounter(reader));
+            case PAUSE_NOTICE -> new PauseNotice(header, new ExpiryFloor(readCounter(reader), readCounter(reader)));
             case REMOVAL_QUERY -> new RemovalQuery(header);
             case REMOVAL_NOTICE -> new RemovalNotice(header, readCounter(reader), readCounter(reader));
             case REFUSAL -> new Refusal(header, reader.readLong(), reader.readEnum(Refusal.Reason.values()));
@@ -196,7 +197,8 @@ final class MessageCodec {
 
     private static void writePauseNotice(ByteWriter writer, PauseNotice notice) {
         writer.writeByte(Kind.PAUSE_NOTICE.ordinal());
-        writer.writeLong(notice.expiryFloorMs());
+        writer.writeLong(notice.expiryFloor().floorMs());
+        writer.writeLong(notice.expiryFloor().lastIndex());
     }
 
     private static void writeRefusal(ByteWriter writer, Refusal refusal) {

@@ -9,13 +9,17 @@ import java.util.function.ToLongFunction;
  * certainly reached, so one wrong clock has no effect. See journal/shard-time.md.
  */
 final class QuorumClock {
+    /** After this long without a report, a voter no longer keeps the others from correcting the shard's time. */
+    private static final long REPORT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
+
     private final ReplicaContext context;
     private final Replicators replicators;
-    private long timeMs;
+    private final long startNs;
 
     QuorumClock(ReplicaContext context, Replicators replicators) {
         this.context = context;
         this.replicators = replicators;
+        this.startNs = context.clock.readMonotonicNs();
     }
 
     /** Call this before sending entries and heartbeats. */
@@ -38,8 +42,24 @@ final class QuorumClock {
         }
         long maxTimeMs =
                 computeQuorumTimeMs(ownTimeMs, follower -> follower.getClock().getMaxTimeMs(nowNs));
-        timeMs = Math.max(timeMs, ownTimeMs <= maxTimeMs ? Math.max(ownTimeMs, minTimeMs) : minTimeMs);
-        return timeMs;
+        return ownTimeMs <= maxTimeMs ? Math.max(ownTimeMs, minTimeMs) : minTimeMs;
+    }
+
+    /** See {@link Replica#getMaxClockTimeMs}. */
+    long readMaxTimeMs() {
+        long ownTimeMs = context.clock.getWallTimeMs();
+        long nowNs = context.clock.readMonotonicNs();
+        if (computeQuorumTimeMs(ownTimeMs, follower -> follower.getClock().getMaxTimeMs(nowNs)) == Quorum.NO_VALUE) {
+            return Long.MAX_VALUE;
+        }
+        long maxTimeMs = ownTimeMs;
+        for (Replicator replicator : replicators.getAll()) {
+            FollowerClock clock = replicator.getClock();
+            if (!replicator.isLearner() && nowNs - Math.max(startNs, clock.getResponseNs()) < REPORT_TIMEOUT_NS) {
+                maxTimeMs = Math.max(maxTimeMs, clock.extrapolateLastReport(nowNs));
+            }
+        }
+        return maxTimeMs;
     }
 
     /** Returns whether the reported clocks disagree, and a reachable follower has yet to report. */

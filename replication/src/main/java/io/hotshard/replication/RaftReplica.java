@@ -7,6 +7,7 @@ import io.hotshard.protocol.PeerNetwork;
 import io.hotshard.replication.Message.Append;
 import io.hotshard.replication.Message.AppendResponse;
 import io.hotshard.replication.Message.CheckpointChunk;
+import io.hotshard.replication.Message.ExpiryFloor;
 import io.hotshard.replication.Message.PauseNotice;
 import io.hotshard.replication.Message.RemovalNotice;
 import io.hotshard.replication.Message.RemovalQuery;
@@ -320,6 +321,11 @@ public final class RaftReplica implements Replica {
         return requireLeader().getQuorumClock().readTimeMs();
     }
 
+    @Override
+    public long getMaxClockTimeMs() {
+        return requireLeader().getQuorumClock().readMaxTimeMs();
+    }
+
     private Leader requireLeader() {
         if (role instanceof Leader leader) {
             return leader;
@@ -397,12 +403,15 @@ public final class RaftReplica implements Replica {
 
     @Override
     public void setExpiryFloorMs(long expiryFloorMs) {
-        context.setExpiryFloorMs(expiryFloorMs);
+        context.setExpiryFloor(
+                new ExpiryFloor(expiryFloorMs, getAppliedPosition().index()));
     }
 
     @Override
     public long getLeaderExpiryFloorMs() {
-        return role instanceof Follower follower ? follower.getLeaderExpiryFloorMs() : 0;
+        return role instanceof Follower follower
+                ? follower.getLeaderExpiryFloorMs(getAppliedPosition().index())
+                : 0;
     }
 
     @Override

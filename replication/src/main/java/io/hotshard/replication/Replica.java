@@ -55,9 +55,15 @@ public interface Replica {
 
     /**
      * Returns the wall time that a majority of the voters have reached by now. After a pause it is {@link #UNKNOWN_TIME}
-     * until they have reported again. Leader only.
+     * until they have reported again. It decreases if their clocks do. Leader only.
      */
     long getQuorumTimeMs();
+
+    /**
+     * Returns a wall time that no voter's clock has passed, or Long.MAX_VALUE if that is unknown. Voters that have long
+     * been unresponsive do not count, provided that the others are a majority. Leader only.
+     */
+    long getMaxClockTimeMs();
 
     /**
      * Starts handing leadership to nodeId, or to the best follower for -1. Returns false if no such follower is
@@ -129,7 +135,7 @@ public interface Replica {
     /** Sets the committed expiry floor of request results, which a leader sends to its paused followers. */
     void setExpiryFloorMs(long expiryFloorMs);
 
-    /** Returns the committed expiry floor that this term's leader has sent ahead of the log, or 0. */
+    /** Returns the committed expiry floor that this term's leader has sent ahead of the applied entries, or 0. */
     long getLeaderExpiryFloorMs();
 
     /** Returns a reachable voter that has reported a full disk to this leader, or Frames.NO_NODE. */

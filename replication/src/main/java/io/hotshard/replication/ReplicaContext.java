@@ -2,6 +2,7 @@ package io.hotshard.replication;
 
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.PeerNetwork;
+import io.hotshard.replication.Message.ExpiryFloor;
 import io.hotshard.replication.Message.Header;
 import io.hotshard.storage.checkpoint.CheckpointTransfer;
 import io.hotshard.storage.log.Log;
@@ -42,7 +43,7 @@ final class ReplicaContext {
     private long competingLoad;
     private boolean outOfMemory;
     private DiskState diskState = DiskState.AVAILABLE;
-    private long expiryFloorMs;
+    private ExpiryFloor expiryFloor = ExpiryFloor.NONE;
     private boolean installingCheckpoint;
     private long lastSequence;
 
@@ -238,12 +239,12 @@ final class ReplicaContext {
         return diskState;
     }
 
-    void setExpiryFloorMs(long expiryFloorMs) {
-        this.expiryFloorMs = expiryFloorMs;
+    void setExpiryFloor(ExpiryFloor expiryFloor) {
+        this.expiryFloor = expiryFloor;
     }
 
-    long getExpiryFloorMs() {
-        return expiryFloorMs;
+    ExpiryFloor getExpiryFloor() {
+        return expiryFloor;
     }
 
     void setCompetingLoad(long competingLoad) {

@@ -411,7 +411,7 @@ final class Replicator {
         Append heartbeat = createAppend(previous, List.of());
         context.sendMessage(nodeId, heartbeat);
         if (paused) {
-            context.sendMessage(nodeId, new PauseNotice(context.createHeader(), context.getExpiryFloorMs()));
+            context.sendMessage(nodeId, new PauseNotice(context.createHeader(), context.getExpiryFloor()));
         }
         heartbeatDue = false;
         sentSequence = heartbeat.sequence();

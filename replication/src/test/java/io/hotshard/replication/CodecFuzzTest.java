@@ -60,7 +60,7 @@ final class CodecFuzzTest {
                 new RemovalNotice(header, 6, 2),
                 new Refusal(header, 2, Refusal.Reason.SUPERSEDED),
                 new Message.RemovalQuery(header),
-                new Message.PauseNotice(header, 5),
+                new Message.PauseNotice(header, new Message.ExpiryFloor(5, 6)),
                 new TermNotice(header));
     }
 

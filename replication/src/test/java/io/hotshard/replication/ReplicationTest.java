@@ -213,7 +213,7 @@ final class ReplicationTest {
     }
 
     @Test
-    void takesTimeFromMajorityAndNeverGoesBack() {
+    void takesPresentTimeFromMajority() {
         leader.wallClockOffsetMs = 3_600_000;
         otherFollower.wallClockOffsetMs = -3_600_000;
         cluster.runForMs(100);
@@ -221,7 +221,19 @@ final class ReplicationTest {
         assertEquals((double) follower.getWallTimeMs() - 20, (double) timeMs, 21);
         follower.wallClockOffsetMs = -60_000;
         cluster.runForMs(100);
-        assertEquals(timeMs, leader.replica.getQuorumTimeMs());
+        assertEquals((double) follower.getWallTimeMs() - 20, (double) leader.replica.getQuorumTimeMs(), 21);
+        assertEquals(leader.getWallTimeMs(), leader.replica.getMaxClockTimeMs());
+    }
+
+    @Test
+    void appliesExpiryFloorOfPauseNoticeToNoLaterEntry() {
+        leader.replica.setExpiryFloorMs(1234);
+        follower.replica.setDiskState(DiskState.EXHAUSTED);
+        cluster.waitUntil(1000, () -> follower.replica.getLeaderExpiryFloorMs() == 1234);
+        follower.replica.setDiskState(DiskState.AVAILABLE);
+        cluster.commitBatches(1);
+        cluster.waitUntilConverged();
+        assertEquals(0, follower.replica.getLeaderExpiryFloorMs());
     }
 
     @Test

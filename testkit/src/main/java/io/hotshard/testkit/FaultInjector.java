@@ -28,7 +28,7 @@ final class FaultInjector {
     private final double maxGapMs;
     private final double minDurationMs;
 
-    /** Logged time follows a majority of clocks and never goes back, so only one clock may be far off. */
+    /** Logged time follows a majority of clocks, and the workloads rely on it, so only one clock may be far off. */
     private final SimulatedNode wrongClockNode;
 
     private final List<Runnable> pendingRepairs = new ArrayList<>();

@@ -48,6 +48,13 @@ final class CounterApplication implements Application {
     static final TransactionFunction<Command, Counts> GET_TIME =
             defineFunction("getTime").reads((context, _) -> returnCounts(Stream.of(context.getTimeMs())));
 
+    /** Increments like INCREMENT, and returns the time and the transaction ID. */
+    static final TransactionFunction<Command, Counts> INCREMENT_WITH_TIME = defineFunction("incrementWithTime")
+            .writes((context, command) -> {
+                incrementCounters(context, command);
+                return returnCounts(Stream.of(context.getTimeMs(), context.getTransactionId()));
+            });
+
     static final TransactionFunction<Command, Counts> INCREMENT =
             defineFunction("increment").writes(CounterApplication::incrementCounters);
 
@@ -93,6 +100,7 @@ final class CounterApplication implements Application {
                 SCAN,
                 GET_TIME,
                 INCREMENT,
+                INCREMENT_WITH_TIME,
                 REQUIRE_COUNTER,
                 INCREMENT_AND_THROW,
                 BUY,

@@ -65,10 +65,15 @@ final class Scenario implements AutoCloseable {
     }
 
     private Scenario(ShardOptions shardOptions, long heapBytes) {
+        this(shardOptions, heapBytes, 0);
+    }
+
+    private Scenario(ShardOptions shardOptions, long heapBytes, long wallOffsetMs) {
         cluster = new SimulatedCluster(
                 1,
                 new CounterApplication(),
                 new ClusterOptions(5, 3, 3, 1, 0.2, 0.2, shardOptions).withHeapBytes(heapBytes));
+        setWallOffsetMs(wallOffsetMs);
         network = new ScriptedNetwork(cluster);
         cluster.getNetwork().setFrameFilter(network);
         cluster.waitUntilHealthy(TIMEOUT_MS);
@@ -86,6 +91,12 @@ final class Scenario implements AutoCloseable {
 
     static Scenario startWithRetention(long resultRetentionMs, long minCheckpointIntervalBytes) {
         return new Scenario(resultRetentionMs, KIB * MIB, minCheckpointIntervalBytes);
+    }
+
+    /** The nodes' clocks differ by wallOffsetMs from the one that created the cluster. */
+    static Scenario startWithWallOffset(long resultRetentionMs, long wallOffsetMs) {
+        return new Scenario(
+                createShardOptions(resultRetentionMs, KIB * MIB, 4 * KIB), HeapBudget.DEFAULT_HEAP_BYTES, wallOffsetMs);
     }
 
     static Scenario startWithRowMemory(long maxRowMemoryBytes) {

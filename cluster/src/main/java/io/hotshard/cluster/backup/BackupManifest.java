@@ -4,6 +4,7 @@ import io.hotshard.api.codec.Codecs;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.engine.batch.ShardCounters;
+import io.hotshard.engine.batch.TimestampSet;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.files.DamagedFileException;
@@ -13,19 +14,22 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Describes a complete backup. It is written last, so a directory without one holds no backup.
  *
  * @param owners the shard whose files hold each range; its effects on other ranges are void
  * @param attachments files that the backup only stores
+ * @param expiredTimestamps those of the request IDs that must never execute; null in format 1
  */
 public record BackupManifest(
         long backupId,
         ShardCounters counters,
         List<ShardRange> owners,
         List<ShardFiles> shards,
-        List<FileEntry> attachments) {
+        List<FileEntry> attachments,
+        @Nullable TimestampSet expiredTimestamps) {
     private static final String FILE_NAME = "manifest";
     private static final String TEMPORARY_FILE_NAME = "manifest.tmp";
     private static final int MAX_BYTES = 64 << 20;

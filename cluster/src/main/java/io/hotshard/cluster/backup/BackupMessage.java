@@ -3,11 +3,13 @@ package io.hotshard.cluster.backup;
 import io.hotshard.cluster.tree.UnionCodec;
 import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.engine.batch.ShardCounters;
+import io.hotshard.engine.batch.TimestampSet;
 import io.hotshard.engine.move.Claim;
 import io.hotshard.engine.move.RestoreStatus;
 import io.hotshard.storage.log.LogEntry;
 import io.hotshard.storage.log.LogPosition;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A request of the backup or restore command to one replica, or its reply. */
 public sealed interface BackupMessage {
@@ -55,7 +57,8 @@ public sealed interface BackupMessage {
 
     record LoadChunk(long backupId, int sourceShardId, long sequence, byte[] batch) implements LeaderRequest {}
 
-    record FinishRestore(long backupId, ShardCounters counters) implements LeaderRequest {}
+    record FinishRestore(
+            long backupId, ShardCounters counters, @Nullable TimestampSet expiredTimestamps) implements LeaderRequest {}
 
     /** status has committed. */
     record RestoreReply(RestoreStatus status) implements BackupMessage {}

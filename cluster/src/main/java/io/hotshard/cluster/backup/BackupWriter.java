@@ -91,8 +91,13 @@ public final class BackupWriter implements AutoCloseable {
             appender.append(files, attachment.getValue(), attachment.getValue().length);
             attachments.add(new FileEntry(attachment.getKey(), appender.getDigest()));
         }
-        BackupManifest manifest =
-                new BackupManifest(backupId, cut.mergeCounters(), cut.findOwners(), shards, attachments);
+        BackupManifest manifest = new BackupManifest(
+                backupId,
+                cut.mergeCounters(),
+                cut.findOwners(),
+                shards,
+                attachments,
+                cut.mergeTimeBounds().expiredTimestamps());
         new Backup(files, manifest).verifyFiles(environment, progress);
         manifest.publishFile(files);
         return manifest;

@@ -4,6 +4,7 @@ import io.hotshard.cluster.backup.BackupMessage.Barrier;
 import io.hotshard.cluster.backup.BackupMessage.GetBarrier;
 import io.hotshard.engine.batch.ShardCounters;
 import io.hotshard.engine.batch.ShardMetadata;
+import io.hotshard.engine.batch.TimeBounds;
 import io.hotshard.engine.history.Histories;
 import io.hotshard.engine.history.HistoryPosition;
 import io.hotshard.engine.move.CutOwnership;
@@ -91,10 +92,19 @@ final class Cut {
     }
 
     ShardCounters mergeCounters() {
+        TimeBounds bounds = mergeTimeBounds();
         return copies.stream()
                 .map(copy -> ShardMetadata.readCounters(
                         copy.getImage().getSystemRows(), getBarrier(copy).idOriginMs()))
-                .reduce(ShardCounters::mergeWith)
+                .reduce(
+                        new ShardCounters(bounds.timeMs(), bounds.expiryFloorMs(), 0, Long.MAX_VALUE),
+                        ShardCounters::mergeWith);
+    }
+
+    TimeBounds mergeTimeBounds() {
+        return copies.stream()
+                .map(copy -> ShardMetadata.readTimeBounds(copy.getImage().getSystemRows()))
+                .reduce(TimeBounds::mergeWith)
                 .orElseThrow();
     }
 

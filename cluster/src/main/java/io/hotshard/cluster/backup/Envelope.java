@@ -16,7 +16,9 @@ import io.hotshard.storage.files.BlockChecksum;
  */
 final class Envelope {
     /** Also the version of {@link BatchFile}, and of the way in which {@link RestoreStream} divides it into chunks. */
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
+
+    private static final int FIRST_VERSION = 1;
 
     private Envelope() {}
 
@@ -34,7 +36,7 @@ final class Envelope {
         if (bytes.length < 2 * Integer.BYTES || reader.readInt() != computeChecksum(bytes, bytes.length)) {
             throw new MalformedDataException("checksum mismatch in " + dataName + " of sizeBytes=" + bytes.length);
         }
-        UnsupportedFormatException.checkVersion(dataName, reader.readInt(), VERSION, VERSION);
+        UnsupportedFormatException.checkVersion(dataName, reader.readInt(), FIRST_VERSION, VERSION);
         return codec.decode(reader);
     }
 

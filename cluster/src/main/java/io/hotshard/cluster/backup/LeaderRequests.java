@@ -76,7 +76,8 @@ final class LeaderRequests {
             case GetRestoreStatus _ -> {}
             case BeginRestore begin -> restore.beginRestore(begin.backupId());
             case CancelRestore cancel -> restore.cancelRestore(cancel.backupId());
-            case FinishRestore finish -> restore.finishRestore(finish.backupId(), finish.counters());
+            case FinishRestore finish ->
+                restore.finishRestore(finish.backupId(), finish.counters(), finish.expiredTimestamps());
         }
         return null;
     }

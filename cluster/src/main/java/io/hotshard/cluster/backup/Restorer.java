@@ -56,7 +56,8 @@ public final class Restorer {
                 preparation.run(backup);
                 loadShards(owners, progress);
             }
-            askAllShards(new FinishRestore(backupId, backup.getManifest().counters()));
+            BackupManifest manifest = backup.getManifest();
+            askAllShards(new FinishRestore(backupId, manifest.counters(), manifest.expiredTimestamps()));
         } catch (IOException e) {
             throw new IOException(e.getMessage() + "\nThe cluster stays unavailable until you repeat the restore.", e);
         }

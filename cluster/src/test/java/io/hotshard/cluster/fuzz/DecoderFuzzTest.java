@@ -12,6 +12,8 @@ import io.hotshard.api.Outcome;
 import io.hotshard.api.Priority;
 import io.hotshard.engine.LinkFrame;
 import io.hotshard.engine.batch.BatchFormat;
+import io.hotshard.engine.batch.TimeBounds;
+import io.hotshard.engine.batch.TimestampSet;
 import io.hotshard.engine.history.HistoryHeader;
 import io.hotshard.engine.history.HistoryPosition;
 import io.hotshard.engine.link.LinkHeader;
@@ -44,6 +46,7 @@ final class DecoderFuzzTest {
     private static final ShardRange RANGE = new ShardRange(-5, 5, 1);
 
     static List<LinkMessage> createLinkMessages() {
+        TimeBounds bounds = new TimeBounds(2, 3, new TimestampSet(List.of(new TimestampSet.Interval(1, 2))));
         RowKeys keys = new RowKeys(2);
         keys.addKey(7, 1, -2, 3);
         keys.addKey(7, 2, 0, 0);
@@ -64,9 +67,9 @@ final class DecoderFuzzTest {
                 new LoanMessage.Redirect(1, 2, 0b100, RANGE),
                 new MoveMessage.Begin(1, RANGE),
                 new MoveMessage.Chunk(1, 2, createBatch(), RANGE),
-                new MoveMessage.ClaimReport(1, true, false, List.of(new Claim(RANGE, 2)), 3, 4, 5, 6, 7, 8),
+                new MoveMessage.ClaimReport(1, true, false, List.of(new Claim(RANGE, 2)), 3, 4, 5, bounds, 7, 8),
                 new MoveMessage.Progress(1, 2),
-                new MoveMessage.Activate(1, 2, 3, 4, 5),
+                new MoveMessage.Activate(1, bounds, 4, 5),
                 new MoveMessage.Activated(1),
                 new MoveMessage.Query(1),
                 new MoveMessage.Abort(1));
@@ -81,7 +84,7 @@ final class DecoderFuzzTest {
             HistoryPosition position = new HistoryPosition(300, 7, 9000);
             new LinkHeader(
                             2,
-                            new HistoryHeader(position, position, HistoryPosition.NONE),
+                            new HistoryHeader(position, position, HistoryPosition.NONE, 11),
                             new StreamHeader(3, 9, 7, 5, 1),
                             false)
                     .encode(writer);

@@ -91,7 +91,7 @@ public final class CommitPipeline {
         this.streams = streams;
         this.heap = heap;
         this.pacer = new BatchPacer(replica::getCommitLatencyNs, minIntervalNs);
-        this.effects = new EffectWriter(store.getRows(), store.getResults());
+        this.effects = new EffectWriter(store.getRows(), store.getResults(), metadata::recordResult);
         this.openBatch = new Batch(shardId, store.getRows());
     }
 
@@ -227,7 +227,10 @@ public final class CommitPipeline {
             Batch batch = batchesInFlight.removeFirst();
             if (batch.logged) {
                 store.getResults().commitThrough(batch.requiredIndex);
-                store.getResults().expireBefore(batch.expiryFloorMs);
+                // A floor that has been lowered since would delete the results of later batches.
+                if (batch.expiryFloorMs <= metadata.getExpiryFloorMs()) {
+                    store.getResults().expireBefore(batch.expiryFloorMs);
+                }
                 committedLastId = batch.lastId;
             }
             statistics.recordRelease(batch.replies.getReplyCount(), batch.latencies, nowNs);

@@ -1,9 +1,11 @@
 package io.hotshard.engine.batch;
 
+import io.hotshard.api.RequestId;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.results.ResultStore;
 import io.hotshard.storage.rows.RowStore;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,13 +17,16 @@ public final class EffectWriter implements EffectSink {
 
     private final RowStore rows;
     private final ResultStore results;
+    private final LongConsumer resultListener;
     private final BatchFormat batch = new BatchFormat();
     private final HotPuts hotPuts = new HotPuts();
     private final Effect scratchPut = new Effect();
     private UndoLog undoLog;
     private @Nullable RangeCopy rangeCopy;
 
-    EffectWriter(RowStore rows, ResultStore results) {
+    /** resultListener receives the timestamp of each added result's request ID. */
+    EffectWriter(RowStore rows, ResultStore results, LongConsumer resultListener) {
+        this.resultListener = resultListener;
         this.rows = rows;
         this.results = results;
         this.undoLog = new UndoLog(rows);
@@ -138,6 +143,7 @@ public final class EffectWriter implements EffectSink {
     @Override
     public void addResult(
             long partitionHash, long requestIdHigh, long requestIdLow, byte[] result, int offset, int length) {
+        resultListener.accept(RequestId.getTimestampMs(requestIdHigh));
         results.add(partitionHash, requestIdHigh, requestIdLow, result, offset, length);
         batch.addResult(partitionHash, requestIdHigh, requestIdLow, result, offset, length);
         if (rangeCopy != null && rangeCopy.range().containsHash(partitionHash)) {

@@ -2,85 +2,94 @@ package io.hotshard.engine.batch;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.protocol.ShardRange;
 import io.hotshard.replication.Replica;
 import io.hotshard.storage.results.ResultStore;
 import io.hotshard.storage.rows.RowStore;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** A shard's time, expiry floor, ID counter and catalog version. Every logged batch ends with their current values. */
 public final class ShardMetadata {
     /** Other shards can have seen this many IDs above the committed counter, in early grants. */
     public static final long RESERVED_ID_COUNT = 4096;
 
-    private static final long NANOS_PER_MILLI = 1_000_000;
-    /** Limits how many stored results a wall clock that jumps ahead can expire. */
-    private static final int MAX_FLOOR_SPEED = 2;
+    /** A request ID that is further ahead of the time is not executed. */
+    public static final long MAX_ID_LEAD_MS = 60_000;
 
-    /** More IDs than an executor can allocate in a millisecond. At this rate, IDs stay below 2^53 for 69 years. */
-    private static final long MAX_IDS_PER_MILLI = 4096;
+    private static final long NANOS_PER_MILLI = 1_000_000;
 
     /** Bounds how long an idle shard keeps expired results, at the cost of one small batch per interval. */
     private static final long FLOOR_LOGGING_INTERVAL_MS = 10_000;
 
     private static final int CATALOG_VERSION_OFFSET = 3 * Long.BYTES;
 
-    /** The first key of the row that holds idOriginMs, which only the shards of a restored cluster have. */
-    private static final long ID_ORIGIN_KEY = 2;
-
-    private final long retentionMs;
     private final ByteWriter encoded = new ByteWriter();
-    private long timeMs;
-    private long expiryFloorMs;
-    private long lastId;
-    private long idOriginMs;
+    private final ShardTime time;
+    private final RequestExpiry expiry;
+    private final InheritedBounds inheritedBounds;
+    private final IdCounter ids;
+    private final long storedOriginMs;
     private long catalogVersion;
     private long loggedTimeMs;
     private long loggedFloorMs;
     private boolean loggingRequired;
-    private long floorUpdatedMs;
-    private boolean hasSkippedIds;
+    private long monotonicMs;
 
-    public ShardMetadata(RowStore rows, long clusterCreationTimeMs, long retentionMs, long nowNs) {
-        this.retentionMs = retentionMs;
-        idOriginMs = rows.get(SystemTables.PARTITION_HASH, SystemTables.METADATA, ID_ORIGIN_KEY, 0, encoded)
-                        == RowStore.ABSENT
-                ? clusterCreationTimeMs
-                : new ByteReader(encoded.getArray()).readLong();
-        encoded.clear();
-        if (rows.get(SystemTables.PARTITION_HASH, SystemTables.METADATA, 0, 0, encoded) == RowStore.ABSENT) {
-            expiryFloorMs = clusterCreationTimeMs - retentionMs;
-            timeMs = clusterCreationTimeMs;
-        } else {
-            ByteReader reader = new ByteReader(encoded.getArray(), 0, encoded.getLength());
-            expiryFloorMs = reader.readLong();
-            timeMs = reader.readLong();
-            lastId = reader.readLong();
-            catalogVersion = reader.readLong();
-        }
-        loggedTimeMs = timeMs;
-        loggedFloorMs = expiryFloorMs;
-        floorUpdatedMs = nowNs / NANOS_PER_MILLI;
+    /** @param maxClockTimeMs see {@link Replica#getMaxClockTimeMs} */
+    public ShardMetadata(
+            RowStore rows,
+            ResultStore results,
+            long clusterCreationTimeMs,
+            long retentionMs,
+            LongSupplier maxClockTimeMs) {
+        ShardCounters stored = readCounters(rows, clusterCreationTimeMs);
+        boolean isNewShard = MetadataRows.readRow(rows, MetadataRows.COUNTERS_KEY, encoded) == null;
+        loggedTimeMs = stored.timeMs();
+        loggedFloorMs = stored.expiryFloorMs();
+        storedOriginMs = stored.idOriginMs();
+        catalogVersion = readCatalogVersion(rows, encoded);
+        time = new ShardTime(loggedTimeMs, maxClockTimeMs);
+        expiry = new RequestExpiry(rows, results, time, loggedFloorMs, isNewShard, clusterCreationTimeMs, retentionMs);
+        inheritedBounds = new InheritedBounds(rows, time, expiry);
+        ids = new IdCounter(stored.lastId(), storedOriginMs);
     }
 
     /** Returns the expiry floor in rows, or Long.MIN_VALUE before the first batch. */
     public static long readExpiryFloorMs(RowStore rows, ByteWriter scratch) {
         scratch.clear();
-        return rows.get(SystemTables.PARTITION_HASH, SystemTables.METADATA, 0, 0, scratch) == RowStore.ABSENT
+        return rows.get(SystemTables.PARTITION_HASH, SystemTables.METADATA, MetadataRows.COUNTERS_KEY, 0, scratch)
+                        == RowStore.ABSENT
                 ? Long.MIN_VALUE
                 : new ByteReader(scratch.getArray()).readLong();
     }
 
     /** Returns the highest version of the application that has executed on rows. */
     public static long readCatalogVersion(RowStore rows, ByteWriter scratch) {
-        scratch.clear();
-        return rows.get(SystemTables.PARTITION_HASH, SystemTables.METADATA, 0, 0, scratch) == RowStore.ABSENT
+        return MetadataRows.readRow(rows, MetadataRows.COUNTERS_KEY, scratch) == null
                 ? 0
                 : new ByteReader(scratch.getArray(), CATALOG_VERSION_OFFSET, Long.BYTES).readLong();
     }
 
-    /** Returns the counters in rows, which must include a batch. */
+    /** Returns the counters in rows, which are 0 before the first batch. idOriginMs applies unless rows have a lower one. */
     public static ShardCounters readCounters(RowStore rows, long idOriginMs) {
-        ShardMetadata stored = new ShardMetadata(rows, idOriginMs, 0, 0);
-        return new ShardCounters(stored.timeMs, stored.expiryFloorMs, stored.lastId, stored.idOriginMs);
+        long originMs = Math.min(idOriginMs, IdCounter.readOriginMs(rows, idOriginMs));
+        ByteReader reader = MetadataRows.readRow(rows, MetadataRows.COUNTERS_KEY, new ByteWriter());
+        if (reader == null) {
+            return new ShardCounters(0, RequestExpiry.NO_FLOOR, 0, originMs);
+        }
+        long expiryFloorMs = reader.readLong();
+        long timeMs = reader.readLong();
+        return new ShardCounters(timeMs, expiryFloorMs, reader.readLong(), originMs);
+    }
+
+    /** Returns the bounds that hold for all partitions of a shard with these rows. */
+    public static TimeBounds readTimeBounds(RowStore rows) {
+        ShardCounters counters = readCounters(rows, 0);
+        TimestampSet expired = RequestExpiry.readExpiredTimestamps(rows, counters.expiryFloorMs());
+        return InheritedBounds.readEntries(rows).stream()
+                .map(InheritedBounds.Entry::bounds)
+                .reduce(new TimeBounds(counters.timeMs(), counters.expiryFloorMs(), expired), TimeBounds::mergeWith);
     }
 
     public static long readLastId(RowStore rows) {
@@ -104,56 +113,81 @@ public final class ShardMetadata {
      * whether it was restored from copies, and only the clocks keep running across a restore.
      */
     public void advanceTime(long quorumTimeMs, long nowNs) {
-        if (!hasSkippedIds && quorumTimeMs != Replica.UNKNOWN_TIME) {
-            hasSkippedIds = true;
-            raiseLastId((quorumTimeMs - idOriginMs) * MAX_IDS_PER_MILLI);
+        monotonicMs = nowNs / NANOS_PER_MILLI;
+        if (quorumTimeMs == Replica.UNKNOWN_TIME) {
+            return;
         }
-        timeMs = Math.max(timeMs, quorumTimeMs);
-        long nowMs = nowNs / NANOS_PER_MILLI;
-        long floorLimitMs = expiryFloorMs + MAX_FLOOR_SPEED * (nowMs - floorUpdatedMs);
-        expiryFloorMs = Math.clamp(timeMs - retentionMs, expiryFloorMs, floorLimitMs);
-        floorUpdatedMs = nowMs;
+        boolean isFirstTime = !time.hasQuorumTime();
+        time.advanceTime(quorumTimeMs, monotonicMs);
+        if (isFirstTime) {
+            ids.skipIds(quorumTimeMs);
+            expiry.startTerm(storedOriginMs, monotonicMs);
+        }
+        ids.adjustOrigin(quorumTimeMs);
+        expiry.advanceFloor(monotonicMs);
+        inheritedBounds.updateEntries();
+        // A backup must not copy the counters without these changes.
+        loggingRequired |= expiry.hasChanges() || ids.hasChanges();
+    }
+
+    /** Follows another shard's time if the difference is mere skew, so that the time does not go back on a lent row. */
+    public void observePeerTime(long peerTimeMs) {
+        time.observePeerTime(peerTimeMs, monotonicMs);
     }
 
     /** Returns the time for the engine's own use, on which no reply depends unless a batch is logged. */
     public long getTimeMs() {
-        return timeMs;
+        return time.getTimeMs();
     }
 
     /** Returns the time to a function. The open batch is then logged, so that no later leader sees an earlier time. */
-    public long observeTimeMs() {
-        loggingRequired |= timeMs != loggedTimeMs;
-        return timeMs;
+    public long observeTimeMs(long partitionHash) {
+        loggingRequired |= time.getTimeMs() != loggedTimeMs;
+        return inheritedBounds.getTimeMs(partitionHash);
     }
 
-    /** Returns the timestamp below which a request ID is never executed. */
+    /** Returns the timestamp below which no request ID is executed. It decreases only if it is ahead of all clocks. */
     public long getExpiryFloorMs() {
-        return expiryFloorMs;
+        return expiry.getFloorMs();
     }
 
-    /** Returns whether timestampMs is below the floor. That floor is then logged, so that every later leader agrees. */
-    public boolean observeExpiry(long timestampMs) {
-        boolean expired = timestampMs < expiryFloorMs;
-        loggingRequired |= expired && timestampMs >= loggedFloorMs;
-        return expired;
+    /** Returns whether timestampMs has expired in the partition. That is then logged, so that every later leader agrees. */
+    public boolean observeExpiry(long partitionHash, long timestampMs) {
+        if (expiry.isExpired(timestampMs)) {
+            expiry.recordRefusal(timestampMs);
+        } else if (!inheritedBounds.observeExpiry(partitionHash, timestampMs)) {
+            return false;
+        }
+        loggingRequired |= expiry.hasChanges() || inheritedBounds.hasChanges();
+        return true;
+    }
+
+    /** Returns whether a request ID with timestampMs is too far ahead to execute in the partition. */
+    public boolean isInFuture(long partitionHash, long timestampMs) {
+        return timestampMs > inheritedBounds.getTimeMs(partitionHash) + MAX_ID_LEAD_MS;
+    }
+
+    /** Returns at least the timestamp of every request ID that has a result, also from before a correction of the time. */
+    public long getMaxAdmittedTimestampMs() {
+        return Math.max(time.getTimeMs() + MAX_ID_LEAD_MS, expiry.getUsedEndMs() - 1);
     }
 
     public long getLastId() {
-        return lastId;
+        return ids.getLastId();
     }
 
     public void raiseLastId(long minLastId) {
-        lastId = Math.max(lastId, minLastId);
+        ids.raiseLastId(minLastId);
     }
 
     /** Returns false until {@link #advanceTime} has had a known time. An ID allocated earlier could repeat a lost one. */
     public boolean canAllocateIds() {
-        return hasSkippedIds;
+        return time.hasQuorumTime();
     }
 
     /** Returns the next ID for a transaction, a scheduled call or a loan. An ID that commits is never reused. */
     public long allocateId() {
-        return ++lastId;
+        return ids.allocateId();
     }
 
     /** Returns the next ID, for a use that may write no row: the open batch is logged regardless. */
@@ -162,32 +196,46 @@ public final class ShardMetadata {
         return allocateId();
     }
 
-    /** Catches up with the shard from which a range arrives, so that nothing goes backwards for its partitions. */
-    public void raiseTo(long otherTimeMs, long otherExpiryFloorMs, long otherLastId) {
-        timeMs = Math.max(timeMs, otherTimeMs);
-        expiryFloorMs = Math.max(expiryFloorMs, otherExpiryFloorMs);
-        raiseLastId(otherLastId);
-    }
-
-    /** Returns the creation time of this cluster, or of the first one from whose backup it descends. */
+    /** Returns the time from which the clock's lower bound for IDs counts. */
     public long getIdOriginMs() {
-        return idOriginMs;
+        return ids.getOriginMs();
     }
 
-    /** Skips, now and in every later term, the IDs that a cluster created at originMs can have allocated. */
-    public void lowerIdOrigin(long originMs, EffectWriter effects) {
-        if (originMs < idOriginMs) {
-            idOriginMs = originMs;
-            raiseLastId((timeMs - originMs) * MAX_IDS_PER_MILLI);
-            encoded.clear();
-            encoded.writeLong(originMs);
-            effects.putSystemRow(SystemTables.METADATA, ID_ORIGIN_KEY, 0, encoded);
-        }
+    /** Returns what the next owner of range must inherit. Requires {@link #canAllocateIds}. */
+    public TimeBounds getTimeBounds(ShardRange range) {
+        TimeBounds ownBounds = new TimeBounds(time.getTimeMs(), expiry.getFloorMs(), expiry.listExpiredTimestamps());
+        return inheritedBounds.mergeBounds(range, ownBounds);
+    }
+
+    /** Continues from the shard from which range arrives, so that nothing goes backwards for its partitions. */
+    public void inheritRange(ShardRange range, TimeBounds bounds, long otherLastId, long otherIdOriginMs) {
+        ids.continueAfterMove(otherLastId, otherIdOriginMs);
+        inheritBounds(range, bounds);
+    }
+
+    /**
+     * Continues from a backup, whose results must have been loaded.
+     *
+     * @param expiredTimestamps null for a backup of format 1, which has no record of them
+     */
+    public void inheritBackup(ShardRange range, ShardCounters counters, @Nullable TimestampSet expiredTimestamps) {
+        long floorMs = counters.expiryFloorMs();
+        TimestampSet expired = expiredTimestamps != null
+                ? expiredTimestamps
+                : expiry.estimateUsedTimestamps(floorMs, counters.idOriginMs()).selectBefore(floorMs);
+        ids.continueAfterRestore(counters, time.getQuorumTimeMs());
+        inheritBounds(range, new TimeBounds(counters.timeMs(), floorMs, expired));
+    }
+
+    /** Must be told of every result that the shard stores. */
+    void recordResult(long timestampMs) {
+        expiry.recordResult(timestampMs);
     }
 
     /** Returns whether the floor needs a batch of its own. Replicas delete results only below a committed floor. */
     boolean isFloorLoggingDue(ResultStore results) {
-        return expiryFloorMs - loggedFloorMs >= FLOOR_LOGGING_INTERVAL_MS && results.hasResultsFrom(loggedFloorMs);
+        return expiry.getFloorMs() - loggedFloorMs >= FLOOR_LOGGING_INTERVAL_MS
+                && results.hasResultsFrom(loggedFloorMs);
     }
 
     boolean needsLogging() {
@@ -195,15 +243,24 @@ public final class ShardMetadata {
     }
 
     void writeRow(EffectWriter effects) {
+        expiry.writeChanges(effects);
+        inheritedBounds.writeChanges(effects);
+        ids.writeChanges(effects);
+        loggedTimeMs = time.getTimeMs();
+        loggedFloorMs = expiry.getFloorMs();
+        loggingRequired = false;
         encoded.clear();
-        encoded.writeLong(expiryFloorMs);
-        encoded.writeLong(timeMs);
+        encoded.writeLong(loggedFloorMs);
+        encoded.writeLong(loggedTimeMs);
         // Each batch takes an ID, so that the counter identifies a position in the log.
         encoded.writeLong(allocateId());
         encoded.writeLong(catalogVersion);
-        effects.putSystemRow(SystemTables.METADATA, 0, 0, encoded);
-        loggedTimeMs = timeMs;
-        loggedFloorMs = expiryFloorMs;
-        loggingRequired = false;
+        effects.putSystemRow(SystemTables.METADATA, MetadataRows.COUNTERS_KEY, 0, encoded);
+    }
+
+    private void inheritBounds(ShardRange range, TimeBounds bounds) {
+        // A new shard's floor can lag by the cluster's age.
+        expiry.raiseFloor(bounds.expiryFloorMs());
+        inheritedBounds.addBounds(range, bounds);
     }
 }

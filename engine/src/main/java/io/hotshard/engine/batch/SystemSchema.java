@@ -14,17 +14,15 @@ public final class SystemSchema {
     /** A shard of this version has no version row. */
     private static final int FIRST_VERSION = 1;
 
-    private static final int VERSION = 2;
-
-    /** The row's first key in {@link SystemTables#METADATA}. */
-    private static final long ROW_KEY = 1;
+    private static final int VERSION = 3;
 
     private SystemSchema() {}
 
     /** Throws UnsupportedFormatException if a later version has written to rows. */
     public static void checkVersion(RowStore rows, ByteWriter scratch) {
         scratch.clear();
-        if (rows.get(SystemTables.PARTITION_HASH, SystemTables.METADATA, ROW_KEY, 0, scratch) != RowStore.ABSENT) {
+        if (rows.get(SystemTables.PARTITION_HASH, SystemTables.METADATA, MetadataRows.SCHEMA_VERSION_KEY, 0, scratch)
+                != RowStore.ABSENT) {
             int version = new ByteReader(scratch.getArray()).readInt();
             UnsupportedFormatException.checkVersion("the system schema", version, FIRST_VERSION, VERSION);
         }
@@ -34,6 +32,6 @@ public final class SystemSchema {
     static void writeVersion(EffectWriter effects) {
         ByteWriter value = new ByteWriter();
         value.writeInt(VERSION);
-        effects.putSystemRow(SystemTables.METADATA, ROW_KEY, 0, value);
+        effects.putSystemRow(SystemTables.METADATA, MetadataRows.SCHEMA_VERSION_KEY, 0, value);
     }
 }

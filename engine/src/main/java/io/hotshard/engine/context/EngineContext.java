@@ -10,7 +10,11 @@ import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** The identity, settings and collaborators of one replica's engine. */
+/**
+ * The identity, settings and collaborators of one replica's engine.
+ *
+ * @param allowsTimeDecrease whether a time or an expiry floor that wrong clocks have left returns to the present
+ */
 public record EngineContext(
         int nodeId,
         int shardId,
@@ -18,6 +22,7 @@ public record EngineContext(
         Catalog catalog,
         long clusterCreationTimeMs,
         long resultRetentionMs,
+        boolean allowsTimeDecrease,
         long maxQueuedBytes,
         long batchIntervalNs,
         int hotBorrowerRowsPerSecond,

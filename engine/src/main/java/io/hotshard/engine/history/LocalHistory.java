@@ -33,6 +33,14 @@ final class LocalHistory {
         return termStart.withLastId(pipeline.getCommittedLastId());
     }
 
+    long getTimeMs() {
+        return metadata.getTimeMs();
+    }
+
+    void observePeerTime(long peerTimeMs) {
+        metadata.observePeerTime(peerTimeMs);
+    }
+
     boolean isInCurrentTerm(HistoryPosition position) {
         return position.isInSameTerm(termStart);
     }

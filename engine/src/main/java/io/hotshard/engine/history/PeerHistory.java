@@ -76,7 +76,8 @@ public final class PeerHistory implements DependencyLog.Peer {
     }
 
     public HistoryHeader createHeader() {
-        return new HistoryHeader(localHistory.getCommittedPosition(), dependency, confirmedDependency);
+        return new HistoryHeader(
+                localHistory.getCommittedPosition(), dependency, confirmedDependency, localHistory.getTimeMs());
     }
 
     /** Checks a frame's header. If the frame is accepted and hasMessages, this shard depends on its position. */
@@ -94,6 +95,9 @@ public final class PeerHistory implements DependencyLog.Peer {
         }
         if (hasMessages && position.lastId() > dependency.lastId()) {
             setDependency(position);
+        }
+        if (hasMessages) {
+            localHistory.observePeerTime(header.timeMs());
         }
         hasAcceptedFrame = true;
         return Verdict.ACCEPT;

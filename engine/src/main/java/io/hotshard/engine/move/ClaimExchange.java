@@ -70,6 +70,10 @@ final class ClaimExchange {
     private void sendReport(int receiverShardId, long requestRoundId, boolean isReply) {
         Ownership ownership = context.ownership();
         ShardMetadata metadata = context.metadata();
+        if (!metadata.canAllocateIds()) {
+            // The bounds are unknown until the term has a time. The request will be repeated.
+            return;
+        }
         ClaimReport report = new ClaimReport(
                 requestRoundId,
                 isReply,
@@ -78,9 +82,9 @@ final class ClaimExchange {
                 source.getHandoffMoveId(),
                 ownership.isRecovering() ? MoveMessage.NO_MOVE : destination.getMoveId(receiverShardId),
                 ownership.getDirectory().getVersion(),
-                metadata.getTimeMs(),
-                metadata.getExpiryFloorMs(),
-                metadata.getLastId());
+                metadata.getTimeBounds(Ownership.ALL_HASHES),
+                metadata.getLastId(),
+                metadata.getIdOriginMs());
         context.links().broadcastAfterCommit(receiverShardId, report);
     }
 }

@@ -113,8 +113,7 @@ final class MoveDestination {
     void handleActivate(ShardLink link, Activate activate) {
         Incoming move = findIncoming(link, activate.moveId());
         if (move != null) {
-            context.metadata().raiseTo(activate.timeMs(), activate.expiryFloorMs(), activate.lastId());
-            context.metadata().lowerIdOrigin(activate.idOriginMs(), context.effects());
+            context.metadata().inheritRange(move.range(), activate.bounds(), activate.lastId(), activate.idOriginMs());
             context.ownership().addPartner(link.getShardId());
             context.ownership().storeClaim(new Claim(move.range().withShardId(links.getLocalShardId()), move.moveId()));
             endMove();

@@ -5,6 +5,7 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.Codecs;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.engine.batch.BatchFormat;
+import io.hotshard.engine.batch.TimeBounds;
 import io.hotshard.engine.link.LinkMessage;
 import io.hotshard.protocol.ShardRange;
 import java.util.List;
@@ -31,9 +32,8 @@ public sealed interface MoveMessage extends LinkMessage {
     /** Destination to source: the chunks below nextSequence are committed. */
     record Progress(long moveId, long nextSequence) implements MoveMessage {}
 
-    /** Source to destination: the range is yours; let none of your counters be behind these. */
-    record Activate(long moveId, long timeMs, long expiryFloorMs, long lastId, long idOriginMs)
-            implements MoveMessage {}
+    /** Source to destination: the range is yours; let nothing go backwards for it. */
+    record Activate(long moveId, TimeBounds bounds, long lastId, long idOriginMs) implements MoveMessage {}
 
     /** Destination to source: the range is served. */
     record Activated(long moveId) implements MoveMessage {}
@@ -59,9 +59,9 @@ public sealed interface MoveMessage extends LinkMessage {
             long handoffMoveId,
             long incomingMoveId,
             long directoryVersion,
-            long timeMs,
-            long expiryFloorMs,
-            long lastId)
+            TimeBounds bounds,
+            long lastId,
+            long idOriginMs)
             implements MoveMessage {}
 
     /** A message's type is FIRST_MOVE_TYPE plus its index. */

@@ -91,8 +91,7 @@ final class MoveSource {
                     links.getLink(handoff.range().shardId()),
                     new Activate(
                             handoff.moveId(),
-                            metadata.observeTimeMs(),
-                            metadata.getExpiryFloorMs(),
+                            metadata.getTimeBounds(handoff.range()),
                             metadata.allocateLoggedId(),
                             metadata.getIdOriginMs()));
         }

@@ -57,7 +57,7 @@ final class RangeRecovery {
         destination.fenceMoves(senderShardId, report.lastId());
         ownership.visitSupersededClaims(report.claims(), (local, remote) -> {
             if (remote.getShardId() == shardId) {
-                metadata.raiseTo(report.timeMs(), report.expiryFloorMs(), report.lastId());
+                metadata.inheritRange(remote.range(), report.bounds(), report.lastId(), report.idOriginMs());
                 ownership.addPartner(senderShardId);
                 ownership.storeClaim(remote);
             } else if (local.getShardId() != Frames.NO_SHARD) {

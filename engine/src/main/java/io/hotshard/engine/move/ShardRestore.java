@@ -3,6 +3,7 @@ package io.hotshard.engine.move;
 import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.engine.batch.ShardCounters;
 import io.hotshard.engine.batch.SystemTables;
+import io.hotshard.engine.batch.TimestampSet;
 import io.hotshard.engine.move.MoveTable.LoadedChunks;
 import io.hotshard.engine.move.MoveTable.Restore;
 import io.hotshard.engine.move.RestoreStatus.Phase;
@@ -79,10 +80,9 @@ public final class ShardRestore {
     }
 
     /** Starts serving. Every shard of the cluster must have committed all its chunks. */
-    public void finishRestore(long backupId, ShardCounters counters) {
+    public void finishRestore(long backupId, ShardCounters counters, @Nullable TimestampSet expiredTimestamps) {
         if (isLoading(backupId)) {
-            context.metadata().raiseTo(counters.timeMs(), counters.expiryFloorMs(), counters.lastId());
-            context.metadata().lowerIdOrigin(counters.idOriginMs(), context.effects());
+            context.metadata().inheritBackup(Ownership.ALL_HASHES, counters, expiredTimestamps);
             writeRestore(new Restore(backupId, true, true));
         }
     }

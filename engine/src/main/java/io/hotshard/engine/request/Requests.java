@@ -33,7 +33,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Requests {
     private static final int HEADER_BYTES = 1 + Integer.BYTES;
-    private static final long MAX_ID_LEAD_MS = 60_000;
     private static final int MAX_ATTACHED_RETRIES = 16;
     private static final int MAX_DISK_LOOKUPS = 4096;
     private static final int RETRY_DELAY_MS = 20;
@@ -72,7 +71,7 @@ public final class Requests {
 
     /** Returns true if call is its request's first attempt. Otherwise it has been answered, or will be. */
     public boolean admitCall(ClientCall call) {
-        if (!checkTimestamp(call)) {
+        if (!checkExpiry(call)) {
             return false;
         }
         ClientCall original = waitingCalls.findAttempt(call);
@@ -84,7 +83,8 @@ public final class Requests {
         switch (results.find(
                 call.requestHash, call.partitionHash, call.requestIdHigh, call.requestIdLow, storedResult)) {
             case ABSENT -> {
-                return true;
+                // An ID that executed before the time was corrected is in the future, and still has its result.
+                return checkLead(call);
             }
             case FOUND -> replyWithStored(call, storedResult.getArray(), storedResult.getLength());
             case MAYBE_ON_DISK -> startDiskLookup(call);
@@ -94,23 +94,12 @@ public final class Requests {
 
     /** Returns whether the request may execute now, and otherwise answers it. The floor advances while calls wait. */
     public boolean checkTimestamp(ClientCall call) {
-        long timestampMs = RequestId.getTimestampMs(call.requestIdHigh);
-        if (metadata.observeExpiry(timestampMs)) {
-            String message = "the request ID's timestampMs=" + timestampMs + " is below the expiry floor "
-                    + metadata.getExpiryFloorMs();
-            failCall(call, new CallError(ErrorCode.REQUEST_EXPIRED, Outcome.UNKNOWN, message));
-            return false;
-        }
-        if (timestampMs > metadata.getTimeMs() + MAX_ID_LEAD_MS) {
-            failCall(call, createFutureIdError(timestampMs));
-            return false;
-        }
-        return true;
+        return checkExpiry(call) && checkLead(call);
     }
 
     /** Returns what the shard has admitted so far, if it now runs catalogVersion. */
     public ShardProgress describeProgress(long catalogVersion) {
-        return new ShardProgress(catalogVersion, metadata.getTimeMs() + MAX_ID_LEAD_MS, metadata.getExpiryFloorMs());
+        return new ShardProgress(catalogVersion, metadata.getMaxAdmittedTimestampMs(), metadata.getExpiryFloorMs());
     }
 
     /** See {@link WaitingCalls#prefetchBucket}. */
@@ -192,12 +181,35 @@ public final class Requests {
         return new CallError(ErrorCode.OVERLOADED, Outcome.NOT_APPLIED, message, RETRY_DELAY_MS, Frames.NO_NODE, 0);
     }
 
+    private boolean checkExpiry(ClientCall call) {
+        long timestampMs = RequestId.getTimestampMs(call.requestIdHigh);
+        if (!metadata.observeExpiry(call.partitionHash, timestampMs)) {
+            return true;
+        }
+        long floorMs = metadata.getExpiryFloorMs();
+        String message = "the request ID's timestampMs=" + timestampMs
+                + (timestampMs < floorMs
+                        ? " is below the expiry floor " + floorMs
+                        : " was below the expiry floor of the partition's former shard, or before the clocks went back");
+        failCall(call, new CallError(ErrorCode.REQUEST_EXPIRED, Outcome.UNKNOWN, message));
+        return false;
+    }
+
+    private boolean checkLead(ClientCall call) {
+        long timestampMs = RequestId.getTimestampMs(call.requestIdHigh);
+        if (metadata.isInFuture(call.partitionHash, timestampMs)) {
+            failCall(call, createFutureIdError(timestampMs));
+            return false;
+        }
+        return true;
+    }
+
     /** Blames the ID only if the leader's own clock also finds it too far ahead. */
     private CallError createFutureIdError(long timestampMs) {
-        String message = "the request ID's timestampMs=" + timestampMs + " is more than " + MAX_ID_LEAD_MS
+        String message = "the request ID's timestampMs=" + timestampMs + " is more than " + ShardMetadata.MAX_ID_LEAD_MS
                 + " ms ahead of the shard's time " + metadata.getTimeMs();
         long leaderTimeMs = context.clock().getWallTimeMs();
-        if (timestampMs > leaderTimeMs + MAX_ID_LEAD_MS) {
+        if (timestampMs > leaderTimeMs + ShardMetadata.MAX_ID_LEAD_MS) {
             return new CallError(ErrorCode.INVALID_REQUEST_ID, Outcome.NOT_APPLIED, message);
         }
         message += ", but agrees with the clock of leader nodeId=" + context.nodeId() + ", which reads " + leaderTimeMs

@@ -52,6 +52,7 @@ public final class Scheduler implements ScheduledCallEncoder {
     private RetrySchedule retries = new RetrySchedule();
     private String lastFailure = "";
     private boolean isExecutingDueCall;
+    private long lastTimeMs;
 
     public Scheduler(
             int shardId,
@@ -103,6 +104,11 @@ public final class Scheduler implements ScheduledCallEncoder {
 
     /** Returns the monotonic time from which due calls may start, or Long.MAX_VALUE if none is due. */
     public long getNextStartNs() {
+        if (metadata.getTimeMs() < lastTimeMs) {
+            // Calls that were due, and their retries, are in the future again.
+            rewind();
+        }
+        lastTimeMs = metadata.getTimeMs();
         long nextDueMs = Math.min(cursor.getNextDueMs(), retries.getNextDueMs());
         return nextDueMs <= metadata.getTimeMs() ? pacer.getNextStartNs() : Long.MAX_VALUE;
     }

@@ -236,7 +236,7 @@ public final class Transaction extends AbstractTransactionContext {
 
     @Override
     public long getTimeMs() {
-        return metadata.observeTimeMs();
+        return metadata.observeTimeMs(homeHash);
     }
 
     @Override

@@ -23,7 +23,7 @@ final class EffectWriterTest {
     @AutoClose
     private final OffHeapRowStore rows = new OffHeapRowStore();
 
-    private final EffectWriter effects = new EffectWriter(rows, null);
+    private final EffectWriter effects = new EffectWriter(rows, null, _ -> {});
 
     @Test
     void batchReproducesChangesAndUndoLogRevertsThem() {

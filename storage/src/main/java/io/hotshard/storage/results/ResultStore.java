@@ -62,11 +62,19 @@ public interface ResultStore {
     /** Allows the removal of results whose request ID has a timestamp below the committed expiry floor. */
     void expireBefore(long floorMs);
 
-    /** Returns the highest floor that {@link #expireBefore} has received. */
+    /** Keeps the results from floorMs on, although {@link #expireBefore} has received a higher floor. */
+    void lowerExpiryFloor(long floorMs);
+
+    /** Returns the floor below which results can be removed. */
     long getExpiryFloorMs();
 
     /** Returns whether a stored result can have a request ID with a timestamp of at least timestampMs. */
-    boolean hasResultsFrom(long timestampMs);
+    default boolean hasResultsFrom(long timestampMs) {
+        return getMaxTimestampMs() >= timestampMs;
+    }
+
+    /** Returns at least the timestamp of every stored result's request ID. It is negative if there has been none. */
+    long getMaxTimestampMs();
 
     /** Returns whether over half of the memory budget waits for file writes; no batch should begin until it ends. */
     boolean isBacklogged();

@@ -223,13 +223,19 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
     }
 
     @Override
-    public boolean hasResultsFrom(long timestampMs) {
+    public void lowerExpiryFloor(long floorMs) {
+        expiryFloorMs = Math.clamp(floorMs, 0, expiryFloorMs);
+    }
+
+    @Override
+    public long getMaxTimestampMs() {
+        long maxTimestampMs = Math.max(sealedMaxTimestampMs, evictedResults.getMaxTimestampMs());
         for (Generation generation : openGenerations) {
-            if (generation != null && generation.getMaxTimestampMs() >= timestampMs) {
-                return true;
+            if (generation != null) {
+                maxTimestampMs = Math.max(maxTimestampMs, generation.getMaxTimestampMs());
             }
         }
-        return Math.max(sealedMaxTimestampMs, evictedResults.getMaxTimestampMs()) >= timestampMs;
+        return maxTimestampMs;
     }
 
     @Override

@@ -1,0 +1,189 @@
+package io.hotshard.engine.batch;
+
+import io.hotshard.storage.results.ResultStore;
+import io.hotshard.storage.rows.RowStore;
+
+/**
+ * Decides which request IDs a shard refuses as expired: those below its floor, and those with an expired timestamp.
+ * Results below the floor are deleted. If wrong clocks have moved the floor into the future, it returns, and the
+ * timestamps of those results become expired. See journal/bug-wrong-shard-time.md.
+ */
+final class RequestExpiry {
+    /** The floor of a shard that has never had a quorum's time. */
+    static final long NO_FLOOR = 0;
+
+    /** Limits how many stored results a wall clock that jumps ahead can expire. */
+    private static final int MAX_FLOOR_SPEED = 2;
+
+    /** Timestamps are recorded in intervals of this length, so a busy shard logs them about once per interval. */
+    private static final long RESOLUTION_MS = 1_000;
+
+    /** @param usedTimestamps those of all IDs that have ever had a result on this shard */
+    record Stored(TimestampSet usedTimestamps, TimestampSet expiredTimestamps) {
+        TimestampSet listExpiredTimestamps(long floorMs) {
+            return expiredTimestamps.mergeWith(usedTimestamps.selectBefore(floorMs));
+        }
+    }
+
+    private final ShardTime time;
+    private final ResultStore results;
+    private final long clusterCreationTimeMs;
+    private final long retentionMs;
+    private long floorMs;
+    private TimestampSet usedTimestamps = TimestampSet.EMPTY;
+    private TimestampSet expiredTimestamps = TimestampSet.EMPTY;
+    /** Whether the shard has batches of system schema 2 or earlier, and no estimate of their timestamps yet. */
+    private boolean needsEstimate;
+
+    private boolean hasChanges;
+    private long floorUpdatedMs;
+    /** The term's first quorum time minus the monotonic time, which later clock steps do not affect. */
+    private long termOffsetMs;
+    /** How far the next result can raise the floor at once. */
+    private long maxJumpFloorMs;
+
+    /** isNewShard is whether rows have no batch. */
+    RequestExpiry(
+            RowStore rows,
+            ResultStore results,
+            ShardTime time,
+            long floorMs,
+            boolean isNewShard,
+            long clusterCreationTimeMs,
+            long retentionMs) {
+        this.results = results;
+        this.time = time;
+        this.floorMs = floorMs;
+        this.clusterCreationTimeMs = clusterCreationTimeMs;
+        this.retentionMs = retentionMs;
+        Stored stored = MetadataRows.readRecord(rows, MetadataRows.EXPIRY_KEY, Stored.class);
+        if (stored != null) {
+            usedTimestamps = stored.usedTimestamps();
+            expiredTimestamps = stored.expiredTimestamps();
+        }
+        needsEstimate = stored == null && !isNewShard;
+        hasChanges = isNewShard;
+    }
+
+    /** Returns the timestamps that must stay expired on a shard with these rows and floorMs. */
+    static TimestampSet readExpiredTimestamps(RowStore rows, long floorMs) {
+        Stored stored = MetadataRows.readRecord(rows, MetadataRows.EXPIRY_KEY, Stored.class);
+        return stored == null ? TimestampSet.EMPTY.withInterval(0, floorMs) : stored.listExpiredTimestamps(floorMs);
+    }
+
+    /** Returns timestamps with the interval around timestampMs added, as far as that is below endMs. */
+    static TimestampSet addTimestamp(TimestampSet timestamps, long timestampMs, long endMs) {
+        long startMs = timestampMs - timestampMs % RESOLUTION_MS;
+        return timestamps.withInterval(startMs, Math.min(startMs + RESOLUTION_MS, endMs));
+    }
+
+    long getFloorMs() {
+        return floorMs;
+    }
+
+    /** Returns a time above the timestamp of every ID that has had a result. */
+    long getUsedEndMs() {
+        return usedTimestamps.getEndMs();
+    }
+
+    /** Returns the timestamps that must stay expired, wherever the floor goes. */
+    TimestampSet listExpiredTimestamps() {
+        return new Stored(usedTimestamps, expiredTimestamps).listExpiredTimestamps(floorMs);
+    }
+
+    /** Must follow the term's first quorum time. originMs is the shard's stored ID origin. */
+    void startTerm(long originMs, long monotonicMs) {
+        termOffsetMs = time.getQuorumTimeMs() - monotonicMs;
+        floorUpdatedMs = monotonicMs;
+        if (needsEstimate) {
+            needsEstimate = false;
+            usedTimestamps = usedTimestamps.mergeWith(estimateUsedTimestamps(floorMs, originMs));
+            hasChanges = true;
+        } else if (floorMs == NO_FLOOR) {
+            // Either clock alone could be ahead, and would expire the IDs of clients whose clocks are correct.
+            raiseFloor(Math.min(clusterCreationTimeMs, time.getQuorumTimeMs()) - retentionMs);
+        }
+    }
+
+    /**
+     * Returns the timestamps that can have had results under system schema 2 or earlier, which has no record of them.
+     * They can be further ahead than an ID may be only if the clients' clocks were wrong too. The signs of that are a
+     * stored result with such a timestamp, and a cluster whose first floor was in the future.
+     *
+     * @param originMs the creation time of the cluster that had oldFloorMs
+     */
+    TimestampSet estimateUsedTimestamps(long oldFloorMs, long originMs) {
+        long nowMs = time.getQuorumTimeMs();
+        long firstFloorMs = originMs - retentionMs;
+        // A floor that has never advanced has deleted no result.
+        long endMs = oldFloorMs == firstFloorMs ? nowMs : nowMs + ShardMetadata.MAX_ID_LEAD_MS;
+        long storedEndMs = results.getMaxTimestampMs() + 1;
+        long futureEndMs = firstFloorMs > nowMs ? Math.max(oldFloorMs, storedEndMs) : storedEndMs;
+        return TimestampSet.EMPTY.withInterval(0, endMs).withInterval(Math.max(nowMs, firstFloorMs), futureEndMs);
+    }
+
+    /** Must follow each reading of the quorum's time. */
+    void advanceFloor(long monotonicMs) {
+        long targetMs = time.getQuorumTimeMs() - retentionMs;
+        if (time.isWrongFloor(floorMs)) {
+            expiredTimestamps = listExpiredTimestamps();
+            hasChanges = true;
+            floorMs = Math.max(targetMs, NO_FLOOR);
+            results.lowerExpiryFloor(floorMs);
+        }
+        long floorLimitMs = floorMs + MAX_FLOOR_SPEED * (monotonicMs - floorUpdatedMs);
+        floorMs = Math.clamp(targetMs, floorMs, floorLimitMs);
+        floorUpdatedMs = monotonicMs;
+        maxJumpFloorMs = floorMs < targetMs && !results.hasResultsFrom(floorMs)
+                ? Math.min(targetMs, monotonicMs + termOffsetMs - retentionMs)
+                : NO_FLOOR;
+    }
+
+    /** Raises the floor to minFloorMs, as far as the quorum's time confirms that. */
+    void raiseFloor(long minFloorMs) {
+        floorMs = Math.max(floorMs, Math.min(minFloorMs, time.getQuorumTimeMs() - retentionMs));
+    }
+
+    /**
+     * Notes a new result. If it is the only one, a floor that lags catches up at once: that deletes nothing, and the
+     * ID's timestamp confirms the clocks.
+     */
+    void recordResult(long timestampMs) {
+        if (maxJumpFloorMs != NO_FLOOR) {
+            raiseFloor(Math.min(maxJumpFloorMs, timestampMs - retentionMs));
+            maxJumpFloorMs = NO_FLOOR;
+        }
+        if (!usedTimestamps.containsTimestamp(timestampMs)) {
+            usedTimestamps = addTimestamp(usedTimestamps, timestampMs, Long.MAX_VALUE);
+            hasChanges = true;
+        }
+    }
+
+    boolean isExpired(long timestampMs) {
+        return timestampMs < floorMs || expiredTimestamps.containsTimestamp(timestampMs);
+    }
+
+    /** Keeps an expired timestamp expired for good. */
+    void recordRefusal(long timestampMs) {
+        if (!expiredTimestamps.containsTimestamp(timestampMs)) {
+            addExpiredTimestamps(addTimestamp(TimestampSet.EMPTY, timestampMs, floorMs));
+        }
+    }
+
+    void addExpiredTimestamps(TimestampSet timestamps) {
+        expiredTimestamps = expiredTimestamps.mergeWith(timestamps);
+        hasChanges = true;
+    }
+
+    boolean hasChanges() {
+        return hasChanges && !needsEstimate;
+    }
+
+    void writeChanges(EffectWriter effects) {
+        if (hasChanges()) {
+            hasChanges = false;
+            Stored stored = new Stored(usedTimestamps, expiredTimestamps);
+            MetadataRows.writeRecord(effects, MetadataRows.EXPIRY_KEY, Stored.class, stored);
+        }
+    }
+}
