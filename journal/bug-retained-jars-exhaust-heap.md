@@ -10,11 +10,11 @@ first release with 40 deploys ended with `OutOfMemoryError` at its first start a
 **Fix.** A start loads only the running versions. `VersionCache` loads another when a request ID needs it, and unloads the
 oldest above 96 MiB. A replaced version drops its jar's content (`JarEntries`), and is charged what its initialization
 allocated plus eight times its class files, for metaspace and code. One load serves all waiting calls, so a call that
-needs more versions than fit sees them one after another.
+needs more versions than fit sees them one after another. `backup` likewise holds one part of a jar at a time.
 
 **Cost.** The first retry after a start waits for the load. If more versions were deployed within a minute than fit, new
 writes wait for loads until that minute has passed, and can get `OVERLOADED`. The charge is an estimate, since Java cannot
-measure what a class loader retains, and one version is kept even if it exceeds the limit.
+measure what a class loader retains, and one version is kept even if it exceeds the limit. Jars still stay on disk.
 
 **Tests.** `RetryAcrossVersionsTest.answersRetriesOfManyLargeJarsInBoundedHeap` exceeded its limit before.
 `VersionCacheTest` checks that the class loaders are collected.

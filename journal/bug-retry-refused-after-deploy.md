@@ -12,10 +12,6 @@ backup's versions only to the file's nodes, and ignored failures.
 the shards' time bounds or expires an entry; see [bug-retry-after-home-change.md](bug-retry-after-home-change.md). If a needed jar
 cannot be loaded, the call fails with a retryable error and `UNKNOWN`, and does not execute.
 
-`deploy` now samples only the running version. It had also compared the application that a restored cluster was created
-with, and every jar of an upgraded one, and so refused even the running jar. A repeated `restore` now deploys again unless
-all three steps of the first deploy completed.
-
 **Cost.** One more change of the deployment after each deploy, and one when versions expire. A deploy that collides with
 such a change repeats its step.
 

@@ -79,16 +79,17 @@ public final class BackupWriter implements AutoCloseable {
     }
 
     /** Writes the remaining files, reads all of them back, and then publishes the manifest. */
-    public BackupManifest finishBackup(Map<String, byte[]> attachmentsByName) throws IOException {
+    public BackupManifest finishBackup(Map<String, Attachment> attachmentsByName) throws IOException {
         cut.settleLoans();
         List<ShardFiles> shards = new ArrayList<>();
         for (ShardCopy copy : copiesByShardId.values()) {
             shards.add(copy.getImage().finishFiles());
         }
         List<FileEntry> attachments = new ArrayList<>();
-        for (Map.Entry<String, byte[]> attachment : attachmentsByName.entrySet()) {
+        for (Map.Entry<String, Attachment> attachment : attachmentsByName.entrySet()) {
             FileAppender appender = new FileAppender(attachment.getKey());
-            appender.append(files, attachment.getValue(), attachment.getValue().length);
+            byte[] content = attachment.getValue().readContent();
+            appender.append(files, content, content.length);
             attachments.add(new FileEntry(attachment.getKey(), appender.getDigest()));
         }
         BackupManifest manifest = new BackupManifest(

@@ -80,7 +80,7 @@ public record LoadedApplication(Application application, Catalog catalog) {
             try {
                 // An initializer that the limits of a call interrupted would leave its class unusable.
                 for (String name : loader.getReachableClassNames()) {
-                    Class.forName(name, true, loader);
+                    initializeClass(name, loader, name.equals(className));
                 }
                 Application application = loader.loadClass(className)
                         .asSubclass(Application.class)
@@ -95,6 +95,18 @@ public record LoadedApplication(Application application, Catalog catalog) {
         });
         loader.addInitializationBytes(ThreadBudget.getCurrentThreadAllocatedBytes() - allocatedBytes);
         return loaded;
+    }
+
+    /** A class that needs a missing one fails when a call uses it, as on any JVM. {@link #checkLibraries} reports it. */
+    private static void initializeClass(String name, ClassLoader loader, boolean isRequired)
+            throws ClassNotFoundException {
+        try {
+            Class.forName(name, true, loader);
+        } catch (NoClassDefFoundError e) {
+            if (isRequired) {
+                throw e;
+            }
+        }
     }
 
     /** ServiceLoader would need the jar as a file, and would also find the bundled application. */

@@ -2,6 +2,7 @@ package io.hotshard.server.deploy;
 
 import io.hotshard.api.Table;
 import io.hotshard.client.ClusterFile;
+import io.hotshard.cluster.backup.Attachment;
 import io.hotshard.cluster.backup.Backup;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.config.ConfigurationException;
@@ -99,13 +100,13 @@ public final class ApplicationArchive {
     }
 
     /** Returns the attachments for a backup of cluster. Call it after the cut, since a version can run on earlier data. */
-    public static Map<String, byte[]> fetchAttachments(ClusterFile cluster) throws IOException {
+    public static Map<String, Attachment> fetchAttachments(ClusterFile cluster) throws IOException {
         ApplicationPeers nodes = new ApplicationPeers(cluster);
         Contents contents = Contents.fetchContents(cluster, nodes);
-        Map<String, byte[]> attachments = new TreeMap<>();
-        attachments.put(CONTENTS_NAME, Deployment.MAPPER.writeValueAsBytes(contents));
+        Map<String, Attachment> attachments = new TreeMap<>();
+        attachments.put(CONTENTS_NAME, () -> Deployment.MAPPER.writeValueAsBytes(contents));
         for (String digest : contents.listPartDigests()) {
-            attachments.put(PART_PREFIX + digest, nodes.fetchPart(digest));
+            attachments.put(PART_PREFIX + digest, () -> nodes.fetchPart(digest));
         }
         return attachments;
     }

@@ -8,11 +8,15 @@ import io.hotshard.api.FunctionRefusedException;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.engine.transaction.FunctionRunner;
+import io.hotshard.protocol.CallError;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the argument constructor and home selector of a version that can have executed a request. */
+/** Runs the argument constructor and home selector of a version, and interprets their failures. */
 public final class ArgumentRunner {
     private ArgumentRunner() {}
 
@@ -33,7 +37,7 @@ public final class ArgumentRunner {
         } catch (RuntimeException | Error failure) {
             boolean isTransient = failure instanceof FunctionRefusedException refusal
                     ? refusal.getErrorCode().isRetryable()
-                    : failure instanceof OutOfMemoryError || monitor.permitsRetry(function);
+                    : isOutOfMemory(failure) || monitor.permitsRetry(function);
             if (isTransient) {
                 throw new HotshardException(
                         ErrorCode.OVERLOADED,
@@ -44,5 +48,19 @@ public final class ArgumentRunner {
         } finally {
             endExecution.accept(monitor);
         }
+    }
+
+    /** Converts what a constructor or a selector threw, as a shard does. It must precede the end of the execution. */
+    static HotshardException describeFailure(TransactionFunction<?, ?> function, Throwable failure) {
+        CallError error = FunctionRunner.describeFailure(function, failure, ErrorCode.INVALID_ARGUMENT);
+        return new HotshardException(
+                isOutOfMemory(failure) ? ErrorCode.OVERLOADED : error.code(), Outcome.NOT_APPLIED, error.message());
+    }
+
+    /** A constructor that is called by reflection has its Error wrapped twice. */
+    private static boolean isOutOfMemory(Throwable failure) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
+                .limit(3)
+                .anyMatch(OutOfMemoryError.class::isInstance);
     }
 }

@@ -52,6 +52,8 @@ final class JsonCall {
         catalog.getMonitor().beginExecution(function, Phase.ARGUMENTS);
         try {
             return encodeArguments(function);
+        } catch (RuntimeException | Error failure) {
+            throw ArgumentRunner.describeFailure(function, failure);
         } finally {
             catalog.getMonitor().endExecution();
         }

@@ -1,6 +1,7 @@
 package io.hotshard.server.cli;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,6 +14,7 @@ import io.hotshard.server.TestCluster;
 import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.application.CounterJar;
 import io.hotshard.server.config.Transport;
+import io.hotshard.server.deploy.ApplicationArchive;
 import io.hotshard.server.deploy.Deployer;
 import io.hotshard.ticketing.CreateEventRequest;
 import io.hotshard.ticketing.EventRequest;
@@ -21,10 +23,13 @@ import io.hotshard.ticketing.OrderRequest;
 import io.hotshard.ticketing.SeatRequest;
 import io.hotshard.ticketing.SectionSpec;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -134,6 +139,32 @@ final class BackupCommandTest {
                         http.sendPost(node, "/v1/functions/removed", headers, "{\"id\":1}")
                                 .getText());
             }
+        }
+    }
+
+    @Test
+    void completesInterruptedInstallationAndThenAcceptsRunningJar() throws Exception {
+        Path backup = directory.resolve("backup");
+        // Ticketing, which the target starts with, has a function of this name in another partition.
+        Path jarFile =
+                CounterJar.BASE.replaceCode("\"increment\"", "\"depositFunds\"").buildJar(directory);
+        try (TestCluster _ = startCluster("source", 1, Transport.PLAINTEXT, jarFile);
+                TestCluster target = startCluster("target", 1, Transport.PLAINTEXT, null)) {
+            runCommand(0, "source", "backup --directory " + backup);
+            ApplicationArchive archive = new ApplicationArchive(
+                    RestoreCommand.openBackup(backup, new ProgressPrinter(new PrintWriter(Writer.nullWriter()))));
+            assertThrows(
+                    CancellationException.class,
+                    () -> archive.installApplication(target.file, step -> {
+                        if (step.contains("front ends")) {
+                            throw new CancellationException();
+                        }
+                    }));
+
+            runCommand(0, "target", "restore --directory " + backup);
+
+            runCommand(0, "target", "call getCounter {\"id\":2}");
+            runCommand(0, "target", "deploy " + jarFile);
         }
     }
 

@@ -115,6 +115,24 @@ final class ApplicationChangeTest {
     }
 
     @Test
+    void deploysJarWhoseUnusedClassExtendsMissingClass() throws IOException {
+        startCluster(1);
+        Path jarFile = new CounterJar(
+                        ADDER.source() + "class Library {} class Adapter extends Library { static void run() {} }")
+                .addFunction("unused", "Adapter.run();")
+                .buildJar(directory);
+        try (FileSystem jar = FileSystems.newFileSystem(jarFile)) {
+            Files.delete(jar.getPath("Library.class"));
+        }
+        Deployer deployer = new Deployer(cluster.file, _ -> {});
+        assertRefused("Library, used by Adapter", () -> deployer.deployJar(Files.readAllBytes(jarFile), false));
+
+        deployer.deployJar(Files.readAllBytes(jarFile), false, true);
+
+        executeRequest(0, "{\"id\": 1, \"amount\": 1}");
+    }
+
+    @Test
     void refusesIncompatibleReplacementAndAcceptsOriginalAgain() throws IOException {
         startCluster(1);
         executeRequest(0, "{\"id\": 1, \"amount\": 5000}");

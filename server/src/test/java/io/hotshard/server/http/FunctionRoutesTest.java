@@ -44,10 +44,18 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
     private static final String REQUEST_ID = "01890a5d-ac96-774b-bcce-b302099a8057";
     private static final String ARGUMENTS = "{\"fanId\": \"7\", \"amountCents\": 5}";
 
+    private static final long FAILING_AMOUNT_CENTS = 666;
+
     public record Payment(long fanId, long amountCents, int @Nullable [] seats) {
         public Payment {
             if (amountCents <= 0) {
                 throw new InvalidArgumentException("amountCents=" + amountCents + " is not positive");
+            }
+            if (amountCents == FAILING_AMOUNT_CENTS) {
+                throw new ArithmeticException("constructor failed");
+            }
+            if (amountCents == FAILING_AMOUNT_CENTS + 1) {
+                throw new OutOfMemoryError("other calls have filled the heap");
             }
         }
     }
@@ -133,6 +141,8 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
             {"fanId": 1}                                      | amountCents is required
             {"fanId": 1, "amountCents": -5}                   | amountCents=-5
             {"fanId": 1, "amountCents": 9223372036854775808}  | amountCents must be
+            {"fanId": 1, "amountCents": 666}                  | constructor failed
+            {"fanId": -9223372036854775808, "amountCents": 1} | ArithmeticException
             {"fanId": 1, "amountCents": 1.5}                  | amountCents must be
             {"fanId": 1, "amountCents": 1, "seat": 1}         | seat is an unknown field
             {"fanId": 1, "amountCents": 1, "seats": [1, "x"]} | seats[1]
@@ -147,6 +157,12 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
     @ValueSource(strings = {"", "\"", "abc", "01890a5d-ac96-474b-bcce-b302099a8057"})
     void refusesInvalidRequestId(String headerValue) throws IOException {
         assertRefusal(400, ErrorCode.INVALID_REQUEST_ID, postFunction("pay", ARGUMENTS, headerValue));
+    }
+
+    @Test
+    void reportsOverloadIfConstructorRunsOutOfMemory() throws IOException {
+        assertRefusal(
+                429, ErrorCode.OVERLOADED, postFunction("pay", "{\"fanId\": 1, \"amountCents\": 667}", REQUEST_ID));
     }
 
     @Test
@@ -301,7 +317,7 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
 
     private static TransactionFunction.Builder<Payment, Receipt> defineFunction(String name) {
         return TransactionFunction.define(name, Payment.class, Receipt.class)
-                .homeIn(PartitionKind.define("fan"), Payment::fanId)
+                .homeIn(PartitionKind.define("fan"), payment -> Math.absExact(payment.fanId()))
                 .rejectWith(Rejection.class);
     }
 
