@@ -28,6 +28,7 @@ import picocli.CommandLine.Option;
         description = "Resumes shards that are unavailable or have lost history. Can lose acknowledged transactions.")
 final class RecoverCommand extends ClusterCommand {
     private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(5);
 
     @Option(
             names = "--shard",
@@ -41,7 +42,7 @@ final class RecoverCommand extends ClusterCommand {
     @Override
     public Integer call() throws IOException {
         AdminClient admin = new AdminClient(readClusterFile());
-        ClusterSurvey survey = admin.surveyCluster();
+        ClusterSurvey survey = surveyOpenReplicas(admin);
         if (survey.status().shards().isEmpty()) {
             throw new IOException("no node gave its status: "
                     + survey.status().nodes().getFirst().error());
@@ -69,6 +70,16 @@ final class RecoverCommand extends ClusterCommand {
                                             + " have leaders; see 'hotshard status'."));
         }
         return SUCCESS;
+    }
+
+    /** Gives the replicas of nodes that have just started some time to open. */
+    private static ClusterSurvey surveyOpenReplicas(AdminClient admin) throws IOException {
+        long deadlineNs = System.nanoTime() + OPEN_TIMEOUT.toNanos();
+        return admin.waitForSurvey(
+                survey -> System.nanoTime() - deadlineNs > 0
+                        || survey.reportsByNodeId().values().stream()
+                                .allMatch(report -> report.closedShards().isEmpty()),
+                ELECTION_TIMEOUT);
     }
 
     /** Prints the risks, and returns false unless they are accepted. */
