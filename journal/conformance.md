@@ -65,9 +65,7 @@ RFC 6585's statuses 429 and 431, RFC 3986's host grammar and the `Idempotency-Ke
 
 ## Known deviations
 
-- Java's IDs come from a fast generator with a 64-bit seed from `SecureRandom`, not from the cryptographic generator
-  that RFC 9562 recommends. `derive` fills the random bits with a hash. An ID grants nothing without the token.
-- Java and TypeScript derive different IDs from a key with an unpaired surrogate.
+- `derive` fills the random bits of a UUIDv7 with a hash. An ID grants nothing without the token.
 - An unknown method gets 404 or 405, and an unknown coding 400, where the RFCs recommend 501 (9110 9.1; 9112 6.1).
 - Against a MUST: preconditions such as `If-Match` are ignored (9110 13), since no resource has a validator. An empty list
   element in `Transfer-Encoding` is refused (5.6.1.2). An `https:` target is served on a plaintext port (7.4).

@@ -18,6 +18,9 @@ export function deriveRequestId(creationTimeMs: number, businessKey: string): st
   if (!Number.isInteger(creationTimeMs) || creationTimeMs < 0 || creationTimeMs > MAX_TIMESTAMP_MS) {
     throw new RangeError(`creationTimeMs=${creationTimeMs} is not an integer in 0..${MAX_TIMESTAMP_MS}`);
   }
+  if (/\p{Surrogate}/u.test(businessKey)) {
+    throw new RangeError("businessKey contains an unpaired surrogate");
+  }
   const digest = createHash("sha256").update(businessKey).digest();
   const bytes = Buffer.alloc(16);
   bytes.writeUIntBE(creationTimeMs, 0, 6);

@@ -27,6 +27,13 @@ test("keeps integers exact and tells them from doubles", () => {
   assert.equal(formatJson([2n ** 63n - 1n, 7, 2 ** 53, NaN]), '[9223372036854775807,7,9.007199254740992e+15,"NaN"]');
 });
 
+test("sends a value exactly or refuses it", () => {
+  assert.equal(formatJson([-0, 0, new Date(0)]), '[-0,0,"1970-01-01T00:00:00.000Z"]');
+  assert.throws(() => formatJson({ order: { until: new Date(NaN) } }), /field until is an invalid Date/);
+  assert.throws(() => deriveRequestId(0, "a\ud83d"), /unpaired surrogate/);
+  assert.ok(isRequestId(deriveRequestId(0, "a\ud83d\ude00")));
+});
+
 test("limits retries to a burst, then to a share of new calls and of time", () => {
   const budget = new RetryBudget();
   const countRetries = (nowMs: number): number => (budget.tryAcquireRetry(nowMs) ? 1 + countRetries(nowMs) : 0);

@@ -1,11 +1,10 @@
 package io.hotshard.api;
 
+import io.hotshard.api.codec.Utf8;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.security.SecureRandom;
-import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 
@@ -13,10 +12,6 @@ import java.util.random.RandomGenerator;
 public record RequestId(long highBits, long lowBits) {
     private static final long MAX_TIMESTAMP_MS = (1L << 48) - 1;
     private static final int TEXT_LENGTH = 36;
-
-    /** ThreadLocalRandom is seeded from the clocks, so two processes could generate the same IDs (RFC 9562, 6.9). */
-    private static final ThreadLocal<RandomGenerator> RANDOM =
-            ThreadLocal.withInitial(() -> new SplittableRandom(new SecureRandom().nextLong()));
 
     /** Returns the creation time in milliseconds since the epoch. */
     public static long getTimestampMs(long highBits) {
@@ -31,9 +26,14 @@ public record RequestId(long highBits, long lowBits) {
         return (highBits & 0xF000) == 0x7000 && lowBits >>> 62 == 0b10;
     }
 
-    /** Returns a new ID with the current time. IDs are unique, but must not be used as secrets. */
+    /** Returns a new ID with the current time, and with bits from a cryptographic generator (RFC 9562, 6.9). */
     public static RequestId generate() {
-        return create(System.currentTimeMillis(), RANDOM.get());
+        // After its version digit, a UUIDv4 has the layout of a UUIDv7.
+        UUID random = UUID.randomUUID();
+        return assembleId(
+                System.currentTimeMillis(),
+                (int) random.getMostSignificantBits(),
+                random.getLeastSignificantBits() << 2);
     }
 
     public static RequestId create(long timestampMs, RandomGenerator random) {
@@ -47,6 +47,9 @@ public record RequestId(long highBits, long lowBits) {
     public static RequestId derive(long creationTimeMs, String businessKey) {
         if (creationTimeMs < 0 || creationTimeMs > MAX_TIMESTAMP_MS) {
             throw createError("creationTimeMs=" + creationTimeMs + " is outside 0.." + MAX_TIMESTAMP_MS);
+        }
+        if (!Utf8.canEncode(businessKey)) {
+            throw createError("businessKey contains an unpaired surrogate");
         }
         try {
             ByteBuffer digest = ByteBuffer.wrap(

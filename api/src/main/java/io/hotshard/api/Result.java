@@ -52,9 +52,14 @@ public final class Result<V extends Record> {
         return (Result<W>) this;
     }
 
-    /** Returns "OK" or the name of the rejection. */
+    /** Returns "OK" or the {@link #formatStatus status} of the rejection. */
     public String getStatus() {
-        return rejection == null ? "OK" : rejection.name();
+        return rejection == null ? "OK" : formatStatus(rejection);
+    }
+
+    /** Returns the name of rejection. One that is named OK would read as success, so its status is "REJECTED:OK". */
+    public static String formatStatus(Enum<?> rejection) {
+        return rejection.name().equals("OK") ? "REJECTED:OK" : rejection.name();
     }
 
     @Override

@@ -8,11 +8,37 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Set;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RequestIdTest {
+    /** The output function of SplittableRandom is a bijection, so one ID would reveal its state and all later IDs. */
+    @Test
+    void generatesIdsThatNoEarlierIdPredicts() {
+        RequestId known = RequestId.generate();
+        RequestId next = RequestId.generate();
+        for (int droppedBits = 0; droppedBits < 4; droppedBits++) {
+            long state = undoShift(known.lowBits() << 2 | droppedBits, 31) * 0x319642b2d24d8ec3L;
+            state = undoShift(undoShift(state, 27) * 0x96de1b173f119089L, 30);
+            assertNotEquals(
+                    next.lowBits(),
+                    RequestId.create(0, new SplittableRandom(state)).lowBits());
+        }
+    }
+
+    private static long undoShift(long value, int distance) {
+        return value ^ (value >>> distance) ^ (value >>> (2 * distance));
+    }
+
+    @Test
+    void derivesNoIdFromAnUnpairedSurrogate() {
+        HotshardException error =
+                assertThrows(HotshardException.class, () -> RequestId.derive(0, "a" + Character.MIN_SURROGATE));
+        assertEquals(ErrorCode.INVALID_REQUEST_ID, error.getErrorCode());
+    }
+
     @Test
     void generatesDistinctVersion7Ids() {
         Set<RequestId> ids = new HashSet<>();

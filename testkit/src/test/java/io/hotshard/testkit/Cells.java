@@ -3,6 +3,7 @@ package io.hotshard.testkit;
 import static io.hotshard.testkit.CounterApplication.PARTITION;
 
 import io.hotshard.api.Key;
+import io.hotshard.api.Limits;
 import io.hotshard.api.PartitionId;
 import io.hotshard.api.Result;
 import io.hotshard.api.Table;
@@ -23,20 +24,25 @@ final class Cells {
     enum Operation {
         GET,
         INCREMENT,
-        /** Writes a label that changes when it is encoded, so that the cache cannot hold the row. */
+        /** Writes a label with which the cache cannot hold the row. */
         INCREMENT_UNCACHEABLE,
         DELETE,
         SCAN,
         REJECT,
         THROW,
         /** Reads key 0 of the partition that the step's key names. */
-        GET_FROM_PARTITION;
+        GET_FROM_PARTITION,
+        /** Writes a shorter label than INCREMENT does. */
+        INCREMENT_SHORT;
 
         /** Encodes this operation as an element of a command. */
         CounterId onKey(long key) {
             return new CounterId(ordinal(), key);
         }
     }
+
+    /** It fits in a row, but the cache's bound of four bytes for each such character does not. */
+    private static final String UNCACHEABLE_LABEL = "\u00e9".repeat(Limits.MAX_ROW_BYTES / 4);
 
     static final int SCAN_LIMIT = 3;
     static final Table<Cell> CELLS = Table.define(2, "cells", PARTITION, Cell.class);
@@ -54,8 +60,8 @@ final class Cells {
             switch (Operation.values()[(int) step.partitionId()]) {
                 case GET -> output.add(readCount(context, homeId, key));
                 case INCREMENT -> incrementCount(context, homeId, key, "label");
-                case INCREMENT_UNCACHEABLE ->
-                    incrementCount(context, homeId, key, String.valueOf(Character.MIN_SURROGATE));
+                case INCREMENT_UNCACHEABLE -> incrementCount(context, homeId, key, UNCACHEABLE_LABEL);
+                case INCREMENT_SHORT -> incrementCount(context, homeId, key, "?");
                 case DELETE -> context.delete(CELLS, homeId, key);
                 case SCAN ->
                     context.scan(CELLS, homeId, key, SCAN_LIMIT)

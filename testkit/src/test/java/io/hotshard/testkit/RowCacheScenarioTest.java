@@ -157,8 +157,7 @@ final class RowCacheScenarioTest {
     @Test
     void refusesGrowthOfCachedRowWithoutMemory() {
         try (Scenario limited = Scenario.startWithRowMemory(ROW_MEMORY_BYTES)) {
-            // This write stores a shorter label than INCREMENT does.
-            limited.sendCall(EDIT_CELLS, HOME, Operation.INCREMENT_UNCACHEABLE.onKey(0))
+            limited.sendCall(EDIT_CELLS, HOME, Operation.INCREMENT_SHORT.onKey(0))
                     .awaitResult();
             limited.sendPaddedCall(
                             CounterApplication.INCREMENT,

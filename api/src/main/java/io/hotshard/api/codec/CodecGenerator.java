@@ -62,7 +62,8 @@ final class CodecGenerator {
         this.schema = schema;
         this.keyComponents = keyComponents;
         this.recordName = Type.getInternalName(schema.recordType());
-        this.codecName = recordName.concat("Codec");
+        // Within a hidden class, its name hides any other class of that name. No Java source can declare this one.
+        this.codecName = recordName.concat("-Codec");
         this.superclass = superclass;
         String superclassName = Type.getInternalName(superclass);
         classWriter.visit(V17, ACC_PUBLIC | ACC_FINAL, codecName, null, superclassName, interfaceNames);

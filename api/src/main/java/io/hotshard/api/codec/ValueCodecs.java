@@ -1,5 +1,6 @@
 package io.hotshard.api.codec;
 
+import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.codec.GeneratedCodec.Mode;
 import io.hotshard.api.codec.RecordSchema.Component;
 import java.util.Arrays;
@@ -97,6 +98,9 @@ final class ValueCodecs {
     private static final class StringCodec implements Codec<String> {
         @Override
         public void encode(String text, ByteWriter writer) {
+            if (!Utf8.canEncode(text)) {
+                throw new InvalidArgumentException("a string contains an unpaired surrogate");
+            }
             writer.writeString(text);
         }
 
@@ -105,19 +109,16 @@ final class ValueCodecs {
             return reader.readString();
         }
 
-        /** UTF-8 replaces an unpaired surrogate. */
+        /** A string that cannot be encoded must fail in the function that writes it, so no cache may take it. */
         @Override
         public long measureMaxBytes(String text) {
             long byteCount = ByteWriter.MAX_VAR_LONG_BYTES;
             for (int index = 0; index < text.length(); ) {
                 int codePoint = text.codePointAt(index);
-                if (codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE) {
-                    return UNMEASURABLE;
-                }
                 byteCount += codePoint <= Byte.MAX_VALUE ? 1 : MAX_CODE_POINT_BYTES;
                 index += Character.charCount(codePoint);
             }
-            return byteCount;
+            return Utf8.canEncode(text) ? byteCount : UNMEASURABLE;
         }
     }
 

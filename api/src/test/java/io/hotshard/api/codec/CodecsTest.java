@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.Empty;
+import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.Key;
 import io.hotshard.api.OpaqueId;
 import io.hotshard.api.PartitionId;
@@ -76,6 +77,25 @@ class CodecsTest {
             null);
 
     record Shape(Color color, List<Point> points, @Nullable String name) {}
+
+    enum VideoCodec {
+        AV1
+    }
+
+    record Video(VideoCodec codec) {}
+
+    @Test
+    void encodesRecordWhoseComponentIsNamedLikeItsCodec() {
+        Video video = new Video(VideoCodec.AV1);
+        assertEquals(video, Codecs.getCodec(Video.class).decode(new ByteReader(encode(video))));
+    }
+
+    @Test
+    void refusesUnpairedSurrogate() {
+        for (String name : List.of("a" + Character.MIN_HIGH_SURROGATE, Character.MIN_LOW_SURROGATE + "a")) {
+            assertThrows(InvalidArgumentException.class, () -> encode(new Shape(Color.GREEN, List.of(), name)));
+        }
+    }
 
     @Test
     void roundTripsEveryComponentType() {

@@ -1,6 +1,7 @@
 package io.hotshard.engine.statistics;
 
 import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Result;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.protocol.ReplyFrame;
@@ -24,7 +25,7 @@ public final class ReplyCounter {
         return Stream.of(
                         Arrays.stream(ErrorCode.values()).map(ErrorCode::name),
                         Stream.of("OK"),
-                        function.getRejections().stream().map(Enum::name))
+                        function.getRejections().stream().map(Result::formatStatus))
                 .flatMap(names -> names)
                 .toList();
     }

@@ -2,10 +2,14 @@ package io.hotshard.protocol.json;
 
 import io.hotshard.api.codec.RecordSchema;
 import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Cached reflective access to a record's canonical constructor and accessors. */
+/** Cached reflective access to a record's canonical constructor and fields. An accessor can return another value. */
 final class RecordAccess {
     private static final ClassValue<RecordAccess> INSTANCES = new ClassValue<>() {
         @Override
@@ -16,6 +20,7 @@ final class RecordAccess {
 
     private final RecordSchema schema;
     private final Constructor<?> constructor;
+    private final Map<String, Field> fieldsByName = new HashMap<>();
 
     private RecordAccess(RecordSchema schema) {
         this.schema = schema;
@@ -25,8 +30,9 @@ final class RecordAccess {
             throw new IllegalStateException(schema.recordType().getName() + " has no canonical constructor", e);
         }
         constructor.setAccessible(true);
-        for (RecordSchema.Component component : schema.components()) {
-            component.declaration().getAccessor().setAccessible(true);
+        for (Field field : schema.recordType().getDeclaredFields()) {
+            field.setAccessible(true);
+            fieldsByName.put(field.getName(), field);
         }
     }
 
@@ -50,7 +56,7 @@ final class RecordAccess {
     @Nullable
     Object getValue(Object record, RecordSchema.Component component) {
         try {
-            return component.declaration().getAccessor().invoke(record);
+            return Objects.requireNonNull(fieldsByName.get(component.getName())).get(record);
         } catch (ReflectiveOperationException e) {
             throw unwrapFailure(e);
         }

@@ -87,7 +87,7 @@ public final class RecordJson {
         Enum<?> rejection = ResultCodec.readRejection(result, function.getRejections());
         return formatJson(output -> {
             output.writeStartObject();
-            output.writeStringField(STATUS_FIELD, rejection == null ? OK_STATUS : rejection.name());
+            output.writeStringField(STATUS_FIELD, rejection == null ? OK_STATUS : Result.formatStatus(rejection));
             new ResultTranscoder(result, output).copyComponents(function.getValueType());
             output.writeEndObject();
         });
@@ -104,7 +104,7 @@ public final class RecordJson {
             return Result.ok(fromTree(function.getValueType(), fields.without(STATUS_FIELD)));
         }
         for (Enum<?> rejection : function.getRejections()) {
-            if (rejection.name().equals(status)) {
+            if (Result.formatStatus(rejection).equals(status)) {
                 return Result.reject(rejection);
             }
         }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
 import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.codec.RecordSchema;
+import io.hotshard.api.codec.Utf8;
 import io.hotshard.api.codec.ValueType;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -144,17 +145,15 @@ final class RecordReader {
         requireType(
                 parser.currentToken().isNumeric() && Double.isFinite(parser.getDoubleValue()),
                 "a 64-bit floating-point number");
-        return parser.getDoubleValue();
+        // The parser takes "-0" for the integer 0, which has no sign.
+        return parser.getText().equals("-0") ? -0.0 : parser.getDoubleValue();
     }
 
     private String readString() throws IOException {
         requireType(parser.hasToken(JsonToken.VALUE_STRING), "a string");
         String text = parser.getText();
-        // UTF-8 cannot represent an unpaired surrogate, so the binary encoding would change the string.
-        for (int index = 0; index < text.length(); index += Character.charCount(text.codePointAt(index))) {
-            if (Character.getType(text.codePointAt(index)) == Character.SURROGATE) {
-                throw new InvalidArgumentException(getPath() + " contains an unpaired surrogate");
-            }
+        if (!Utf8.canEncode(text)) {
+            throw new InvalidArgumentException(getPath() + " contains an unpaired surrogate");
         }
         return text;
     }

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import io.hotshard.api.Empty;
 import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.OpaqueId;
 import io.hotshard.api.PartitionKind;
@@ -13,6 +15,7 @@ import io.hotshard.api.Result;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -47,6 +50,46 @@ class RecordJsonTest {
             long @Nullable [] longs,
             @Nullable List<Item> items,
             @OpaqueId @Nullable Long token) {}
+
+    record Account(String iban) {
+        @Override
+        public String iban() {
+            return "****";
+        }
+    }
+
+    enum Answer {
+        OK
+    }
+
+    @Test
+    void writesFieldsAndNotWhatAccessorsReturn() {
+        assertEquals(
+                "{\"iban\":\"DE89\"}",
+                new String(RecordJson.formatRecord(new Account("DE89")), StandardCharsets.UTF_8));
+    }
+
+    @Test
+    void keepsTheSignOfZeroOnlyInADouble() {
+        Sample sample = RecordJson.parseRecord(Sample.class, "{\"id\":-0,\"ratio\":-0}");
+        assertEquals(0, sample.id());
+        assertEquals(Double.valueOf(-0.0), sample.ratio());
+    }
+
+    @Test
+    void distinguishesRejectionNamedOkFromSuccess() {
+        TransactionFunction<Empty, Empty> function = TransactionFunction.define("ask", Empty.class, Empty.class)
+                .homeIn(PartitionKind.define("question"), empty -> 0)
+                .rejectWith(Answer.class)
+                .reads((context, empty) -> Result.ok());
+        Result<Empty> rejection = Result.reject(Answer.OK);
+        byte[] json = RecordJson.formatResult(function, new ByteReader(new byte[] {1}));
+        assertEquals("{\"status\":\"REJECTED:OK\"}", new String(json, StandardCharsets.UTF_8));
+        assertEquals(
+                rejection,
+                RecordJson.resultFromTree(
+                        function, JsonNodeFactory.instance.objectNode().put("status", rejection.getStatus())));
+    }
 
     @Test
     void roundTripsEveryComponentType() {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Result;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.RecordSchema;
 import io.hotshard.api.codec.ValueType;
@@ -80,7 +81,12 @@ final class OpenApiDocument {
         ObjectNode result = NODES.objectNode();
         result.putArray("oneOf")
                 .add(value)
-                .add(addRequiredProperty(createSchema("object"), "status", describeEnum(function.getRejections())));
+                .add(addRequiredProperty(
+                        createSchema("object"),
+                        "status",
+                        describeEnum(function.getRejections().stream()
+                                .map(Result::formatStatus)
+                                .toList())));
         return result;
     }
 
