@@ -3,6 +3,7 @@ package io.hotshard.server.admin;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.protocol.NodeIdentity;
 import java.io.ByteArrayInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -111,7 +112,7 @@ public final class NodeHttpClient {
     }
 
     private HttpURLConnection openConnection(ClusterFile.Node node, String path) throws IOException {
-        URL url = URI.create(node.httpUrl() + path).toURL();
+        URL url = URI.create(node.httpUrl().replaceFirst("/$", "") + path).toURL();
         List<String> protocols = socketFactory == null ? List.of("http", "https") : List.of("https");
         if (!protocols.contains(url.getProtocol())) {
             throw new IOException("httpUrl=" + node.httpUrl() + " must start with " + String.join(" or ", protocols));
@@ -131,6 +132,12 @@ public final class NodeHttpClient {
     private static Response readResponse(HttpURLConnection connection) throws IOException {
         int statusCode = readStatusCode(connection);
         boolean failed = statusCode >= HttpURLConnection.HTTP_BAD_REQUEST;
+        // HttpURLConnection takes the end of the stream for the end of the headers, and of a body without a length.
+        if (!failed
+                && connection.getContentLengthLong() < 0
+                && connection.getHeaderField("Transfer-Encoding") == null) {
+            throw new EOFException("the response of " + connection.getURL() + " ends within its headers");
+        }
         try (InputStream input = failed ? connection.getErrorStream() : connection.getInputStream()) {
             Response response = new Response(statusCode, input == null ? new byte[0] : input.readAllBytes());
             // The intended node was not reached, so this is a failure to connect.

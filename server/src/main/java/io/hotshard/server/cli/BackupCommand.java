@@ -4,12 +4,9 @@ import io.hotshard.client.ClusterFile;
 import io.hotshard.cluster.backup.BackupManifest;
 import io.hotshard.cluster.backup.BackupOptions;
 import io.hotshard.cluster.backup.BackupWriter;
+import io.hotshard.server.backup.BackupDirectory;
 import io.hotshard.server.backup.HttpBackupEnvironment;
-import io.hotshard.server.config.ConfigurationException;
-import io.hotshard.server.config.PrivateFiles;
 import io.hotshard.server.deploy.ApplicationArchive;
-import io.hotshard.storage.disk.FileSystem;
-import io.hotshard.storage.disk.LocalFileSystem;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -31,24 +28,19 @@ final class BackupCommand extends ClusterCommand {
     @Override
     public Integer call() throws IOException {
         ClusterFile cluster = readClusterFile();
-        FileSystem files = openEmptyDirectory();
         ProgressPrinter progress = new ProgressPrinter(getErrorOutput());
         long backupId = new SecureRandom().nextLong();
-        try (BackupWriter writer = new BackupWriter(
-                new HttpBackupEnvironment(cluster), files, backupId, BackupOptions.DEFAULT, progress)) {
+        try (BackupDirectory target = BackupDirectory.lockEmptyDirectory(directory);
+                BackupWriter writer = new BackupWriter(
+                        new HttpBackupEnvironment(cluster),
+                        target.files(),
+                        backupId,
+                        BackupOptions.DEFAULT,
+                        progress)) {
             writer.copyShards();
             BackupManifest manifest = writer.finishBackup(ApplicationArchive.fetchAttachments(cluster));
             getOutput().println("Backed up " + progress.summarizeBackup(manifest) + ".");
         }
         return SUCCESS;
-    }
-
-    private FileSystem openEmptyDirectory() throws IOException {
-        PrivateFiles.createDirectories(directory);
-        FileSystem files = new LocalFileSystem(directory);
-        if (!files.listFiles().isEmpty()) {
-            throw new ConfigurationException(directory + " is not empty; give each backup a directory of its own");
-        }
-        return files;
     }
 }

@@ -72,6 +72,9 @@ final class CallCommand extends ClusterCommand {
     private int printResponse(Response response, RequestId requestId, boolean hasUnansweredAttempt) {
         if (response.isOk()) {
             getOutput().println(response.getText());
+            if (getOutput().checkError()) {
+                getErrorOutput().println("The call has a result; fetch it again with --request-id " + requestId);
+            }
             return SUCCESS;
         }
         if (response.statusCode() == HttpURLConnection.HTTP_UNAUTHORIZED) {

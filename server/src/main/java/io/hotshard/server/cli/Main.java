@@ -3,8 +3,12 @@ package io.hotshard.server.cli;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.server.config.ConfigurationException;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystemException;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,7 +49,9 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        System.exit(createCommandLine(arguments).execute(arguments));
+        // Unlike a writer over System.out, this one can tell that its output was lost.
+        PrintWriter output = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8);
+        System.exit(createCommandLine(arguments).setOut(output).execute(arguments));
     }
 
     static CommandLine createCommandLine(String... arguments) {
@@ -82,7 +88,13 @@ public final class Main {
                                 + arguments.get(index));
             }
         }
-        return new CommandLine.RunLast().execute(parseResult);
+        int exitCode = new CommandLine.RunLast().execute(parseResult);
+        CommandLine commandLine = parseResult.commandSpec().commandLine();
+        if (commandLine.getOut().checkError() || System.out.checkError()) {
+            int failureCode = printFailure(commandLine, "the standard output could not be written");
+            return exitCode == CommandLine.ExitCode.OK ? failureCode : exitCode;
+        }
+        return exitCode;
     }
 
     /** Prints an expected failure as one message. A defect keeps its stack trace. */

@@ -27,6 +27,33 @@ final class LauncherTest {
     Path directory;
 
     @Test
+    void writesJvmWarningsToTheErrorOutput() throws Exception {
+        createRelease();
+        // The JVM warns of a young generation that is larger than the heap.
+        String output = runScript("""
+                HOTSHARD_OPTS='-Xmx64m -Xmn128m' bin/hotshard --version >output 2>errors
+                grep -q warning errors
+                cat output
+                """);
+        assertTrue(output.matches("Hotshard \\S+\n"), output);
+    }
+
+    @Test
+    void failsIfItsOutputCannotBeWritten() throws Exception {
+        createRelease();
+        try (TestCluster _ =
+                new TestCluster(directory.resolve("cluster"), 1, Transport.LOOPBACK, Map.of()).startAllNodes()) {
+            String output = runScript("""
+                    export HOTSHARD_CLUSTER=cluster/cluster.json
+                    bin/hotshard status --json >/dev/full || echo "status=$?"
+                    bin/hotshard call depositFunds '{"fanId": 1, "amountCents": 1}' >/dev/full || echo "call=$?"
+                    """);
+            assertTrue(output.contains("status=1") && output.contains("call=1"), output);
+            assertTrue(output.contains("--request-id"), output);
+        }
+    }
+
+    @Test
     void usesUtf8ForArgumentsPathsAndOutputInAsciiLocale() throws Exception {
         createRelease();
         try (TestCluster _ =
