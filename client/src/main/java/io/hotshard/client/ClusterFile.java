@@ -58,6 +58,11 @@ public record ClusterFile(
 
     public ClusterFile {
         nodes = List.copyOf(nodes);
+        // The JDK's error for such a header would print the token.
+        if ((token + adminToken).chars().anyMatch(Character::isISOControl)) {
+            throw new IllegalArgumentException(
+                    "token and adminToken must have no line break or other control character");
+        }
         if (nodes.isEmpty()) {
             throw new IllegalArgumentException("nodes must be an array of at least one node");
         }

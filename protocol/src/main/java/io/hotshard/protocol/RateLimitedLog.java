@@ -43,16 +43,11 @@ public final class RateLimitedLog {
             return false;
         }
         nextLineNs = nowNs + INTERVAL_NS;
-        String line =
-                title + ": omittedLineCount=" + omittedCount.sumThenReset() + " " + escapeLineBreaks(details.get());
+        String line = title + ": omittedLineCount=" + omittedCount.sumThenReset() + " "
+                + LogText.escapeControlCharacters(details.get());
         if (!isThreadMuted()) {
             logger.accept(line);
         }
         return true;
-    }
-
-    /** An error message can quote a caller's text, which must not look like another log line. */
-    private static String escapeLineBreaks(String text) {
-        return text.replace("\n", "\\n").replace("\r", "\\r");
     }
 }

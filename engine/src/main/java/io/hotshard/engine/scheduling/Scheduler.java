@@ -1,7 +1,11 @@
 package io.hotshard.engine.scheduling;
 
 import io.hotshard.api.Catalog;
+import io.hotshard.api.ErrorCode;
 import io.hotshard.api.FunctionMonitor.Phase;
+import io.hotshard.api.HotshardException;
+import io.hotshard.api.Limits;
+import io.hotshard.api.Outcome;
 import io.hotshard.api.ScheduledCall;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
@@ -15,6 +19,7 @@ import io.hotshard.engine.statistics.CallStatistics;
 import io.hotshard.engine.transaction.FunctionRunner;
 import io.hotshard.engine.transaction.ScheduledCallEncoder;
 import io.hotshard.protocol.Clock;
+import io.hotshard.protocol.LogText;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -74,7 +79,15 @@ public final class Scheduler implements ScheduledCallEncoder {
             long timeMs, long partitionHash, TransactionFunction<A, ?> function, A arguments, ByteWriter output) {
         output.writeLong(partitionHash);
         output.writeInt(function.getId());
+        int argumentOffset = output.getLength();
         function.getArgumentCodec().encode(arguments, output);
+        if (output.getLength() - argumentOffset > Limits.MAX_ARGUMENT_BYTES) {
+            throw new HotshardException(
+                    ErrorCode.TOO_LARGE,
+                    Outcome.NOT_APPLIED,
+                    "the arguments of scheduled function " + function + " exceed " + Limits.MAX_ARGUMENT_BYTES
+                            + " bytes");
+        }
         long dueMs = Math.max(timeMs, metadata.getTimeMs());
         ScheduledCall key = new ScheduledCall(dueMs, allocateCallId());
         cursor.includeKey(key);
@@ -166,11 +179,11 @@ public final class Scheduler implements ScheduledCallEncoder {
 
     public void recordFailure(ScheduledCall key, String message) {
         retries.recordFailure(metadata.getTimeMs());
-        lastFailure = message;
+        lastFailure = LogText.escapeControlCharacters(message);
         // Logs at powers of two, so that a mass failure does not stall the executor.
         long failureCount = statistics.countFailedScheduledCall();
         if (Long.bitCount(failureCount) == 1) {
-            LOGGER.warn("{} failed and will be retried, failureCount={}: {}", key, failureCount, message);
+            LOGGER.warn("{} failed and will be retried, failureCount={}: {}", key, failureCount, lastFailure);
         }
     }
 

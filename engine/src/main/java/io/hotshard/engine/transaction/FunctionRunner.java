@@ -14,9 +14,8 @@ import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.call.FunctionCall;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Clock;
+import io.hotshard.protocol.LogText;
 import io.hotshard.protocol.ReplyFrame;
-import java.io.PrintWriter;
-import java.io.StringWriter;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -130,15 +129,9 @@ public final class FunctionRunner {
         long nowNs = clock.getMonotonicNs();
         if (nowNs >= nextLogNs) {
             nextLogNs = nowNs + MIN_LOG_INTERVAL_NS;
-            String stackTrace = formatSafely(thrown, () -> formatStackTrace(thrown), MAX_STACK_TRACE_CHARS);
+            String stackTrace = formatSafely(thrown, () -> LogText.formatStackTrace(thrown), MAX_STACK_TRACE_CHARS);
             LOGGER.warn("function={} failed, failureCount={}: {}", call.function, failureCount, stackTrace);
         }
-    }
-
-    private static String formatStackTrace(Throwable thrown) {
-        StringWriter text = new StringWriter();
-        thrown.printStackTrace(new PrintWriter(text));
-        return text.toString().stripTrailing();
     }
 
     /** The methods of an application's exception are application code too, so they can throw. */

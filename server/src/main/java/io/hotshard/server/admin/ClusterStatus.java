@@ -101,9 +101,19 @@ public record ClusterStatus(
 
         /** Returns this shard with newProblem, of the given severity, ahead of any other. */
         ShardSummary withProblem(Health severity, String newProblem) {
+            return replaceProblem(
+                    health.selectWorse(severity), problem == null ? newProblem : newProblem + "; " + problem);
+        }
+
+        /** Returns the summary for the application token. */
+        public ShardSummary omitApplicationError() {
+            return problem == null ? this : replaceProblem(health, Verdict.omitApplicationError(problem));
+        }
+
+        private ShardSummary replaceProblem(Health newHealth, String newProblem) {
             return new ShardSummary(
                     shardId,
-                    health.selectWorse(severity),
+                    newHealth,
                     leaderNodeId,
                     term,
                     rowCount,
@@ -111,7 +121,7 @@ public record ClusterStatus(
                     replicas,
                     voterSets,
                     neededNodeIds,
-                    problem == null ? newProblem : newProblem + "; " + problem);
+                    newProblem);
         }
 
         /** Returns the node IDs of the replicas that meet condition. */

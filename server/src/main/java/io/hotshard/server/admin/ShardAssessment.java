@@ -105,8 +105,7 @@ final class ShardAssessment {
         FailingCalls calls = status.engine().failingScheduledCalls();
         if (calls.callCount() > 0) {
             summary = summary.withProblem(
-                    Health.WARNING,
-                    "failed scheduled calls that await a retry: " + calls.callCount() + " (" + calls.lastError() + ")");
+                    Health.WARNING, Verdict.FAILING_CALLS + calls.callCount() + " (" + calls.lastError() + ")");
         }
         for (ReplicaSummary replica : replicas.reversed()) {
             if (!replica.verified() || !replica.caughtUp()) {

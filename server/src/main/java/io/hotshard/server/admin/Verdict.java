@@ -16,6 +16,22 @@ import java.util.stream.Stream;
 public record Verdict(Health health, String summary, List<String> problems) {
     static final Verdict UNKNOWN = new Verdict(Health.UNAVAILABLE, "no node gave its status", List.of());
 
+    /** Starts a shard's last problem. The number of calls follows, and then the last error in parentheses. */
+    static final String FAILING_CALLS = "failed scheduled calls that await a retry: ";
+
+    /** Returns the verdict for the application token. */
+    public Verdict omitApplicationErrors() {
+        return new Verdict(
+                health,
+                summary,
+                problems.stream().map(Verdict::omitApplicationError).toList());
+    }
+
+    /** The error of another caller's scheduled call can quote its arguments or rows. */
+    static String omitApplicationError(String problem) {
+        return problem.replaceFirst("(?s)(" + FAILING_CALLS + "[0-9]+) .*", "$1; see 'hotshard status'");
+    }
+
     /** shards includes the directory. */
     static Verdict judgeCluster(List<ShardSummary> shards, List<String> quarantines) {
         Health shardHealth = shards.stream().map(ShardSummary::health).reduce(Health.HEALTHY, Health::selectWorse);

@@ -108,7 +108,8 @@ public final class ConfigFiles {
         if (error instanceof MismatchedInputException mismatch && mismatch.getTargetType() != null) {
             return mismatch.getPath().isEmpty() ? ROOT_PROBLEM : "must be " + describeType(mismatch.getTargetType());
         }
-        return error.getOriginalMessage();
+        // The parser's other messages quote the input, which can be a secret.
+        return error.getOriginalMessage().startsWith("Duplicate field") ? error.getOriginalMessage() : "invalid JSON";
     }
 
     private static String describeType(Class<?> type) {

@@ -17,11 +17,13 @@ public record Credentials(String applicationToken, String adminToken, String nod
         long validCount = Stream.of(applicationToken, adminToken, nodeSecret)
                 .filter(secret ->
                         secret != null && secret.length() >= MIN_SECRET_LENGTH && secret.length() <= MAX_SECRET_LENGTH)
+                .filter(secret -> secret.chars().noneMatch(Character::isISOControl))
                 .distinct()
                 .count();
         if (validCount != 3) {
             throw new ConfigurationException("applicationToken, adminToken and nodeSecret must be three different"
-                    + " strings of " + MIN_SECRET_LENGTH + " to " + MAX_SECRET_LENGTH + " characters");
+                    + " strings of " + MIN_SECRET_LENGTH + " to " + MAX_SECRET_LENGTH
+                    + " characters, without a control character");
         }
     }
 

@@ -74,7 +74,7 @@ final class SnapshotBuilder {
                 servingNodeId,
                 selectOtherNodeUrls(status),
                 hasBaseline ? counts.createTraffic() : null,
-                abridgeVerdict(status.verdict()),
+                abridgeVerdict(status.verdict().omitApplicationErrors()),
                 summarizeMaintenance(status),
                 status.hotPartitions(),
                 createNodeCells(status, counts),
@@ -82,7 +82,7 @@ final class SnapshotBuilder {
                 shards.stream()
                         .sorted(WORST_FIRST)
                         .limit(MAX_WORST_SHARDS)
-                        .map(shard -> status.shards().get(shard.shardId()))
+                        .map(shard -> status.shards().get(shard.shardId()).omitApplicationError())
                         .toList());
     }
 

@@ -10,8 +10,8 @@ import java.time.Duration;
 /** Serves a router on HTTP/1.1 connections. */
 public final class HttpPipeline {
     static final int MAX_BODY_BYTES = 1024 * 1024;
-    /** A chunk of a restore can end in a request result of the largest size. */
-    private static final int MAX_RESTORE_BODY_BYTES = MAX_BODY_BYTES + Limits.MAX_RESULT_BYTES;
+    /** A chunk of a restore can end in a scheduled call of an earlier release, which only the write set limited. */
+    private static final int MAX_RESTORE_BODY_BYTES = MAX_BODY_BYTES + Limits.MAX_WRITE_SET_BYTES;
 
     /** The time that a peer has to send a complete request, or to read a response. */
     static final Duration IDLE_TIMEOUT = Duration.ofSeconds(60);

@@ -1,6 +1,7 @@
 package io.hotshard.server.config;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -44,6 +45,22 @@ public final class ConfigurationTest {
 
     @TempDir
     Path directory;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"x%s", "\"%s\\n\""})
+    void printsNoSecretThatWasEditedWrongly(String template) throws IOException {
+        String secret = writeCluster("localhost").adminToken();
+        NodeDirectory node = NodeDirectory.locateInCluster(directory, 0);
+        Path clusterFile = directory.resolve("cluster.json");
+        for (Path file : List.of(node.getConfigFile(), clusterFile)) {
+            Files.writeString(file, Files.readString(file).replace('"' + secret + '"', template.replace("%s", secret)));
+        }
+        for (Exception error : List.of(
+                assertThrows(ConfigurationException.class, node::readConfig),
+                assertThrows(IOException.class, () -> ClusterFile.readFile(clusterFile)))) {
+            assertFalse(error.getMessage().contains(secret), error.getMessage());
+        }
+    }
 
     @Test
     void failedWriteLeavesNoTemporaryFile() throws IOException {

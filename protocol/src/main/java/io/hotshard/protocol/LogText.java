@@ -1,0 +1,42 @@
+package io.hotshard.protocol;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+
+/** Makes text that can quote a caller safe for a log and a terminal: it starts no line and no control sequence. */
+public final class LogText {
+    private LogText() {}
+
+    public static String escapeControlCharacters(String text) {
+        StringBuilder escaped = new StringBuilder(text.length());
+        for (int index = 0; index < text.length(); index++) {
+            char character = text.charAt(index);
+            int type = Character.getType(character);
+            if (character == '\n') {
+                escaped.append("\\n");
+            } else if (character == '\r') {
+                escaped.append("\\r");
+            } else if (character != '\t'
+                    && (type == Character.CONTROL
+                            || type == Character.LINE_SEPARATOR
+                            || type == Character.PARAGRAPH_SEPARATOR)) {
+                escaped.append(String.format("\\u%04x", (int) character));
+            } else {
+                escaped.append(character);
+            }
+        }
+        return escaped.toString();
+    }
+
+    /** Returns one line for each frame and each cause. */
+    public static String formatStackTrace(Throwable thrown) {
+        StringWriter text = new StringWriter();
+        thrown.printStackTrace(new PrintWriter(text) {
+            @Override
+            public void println(Object line) {
+                println(escapeControlCharacters(String.valueOf(line)));
+            }
+        });
+        return text.toString().stripTrailing();
+    }
+}
