@@ -235,6 +235,7 @@ final class Leader {
                 ? !wasTransferring && loans.closeLendingEpochs()
                 : pipeline.getCloseDeadlineNs() <= nowNs) {
             executor.flushWrites();
+            moves.sendFullChunk();
             histories.logDependencies();
             pipeline.closeBatch(nowNs);
         }

@@ -3,13 +3,18 @@ package io.hotshard.transport;
 import io.hotshard.api.Priority;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.protocol.StreamStatus;
+import java.util.ArrayDeque;
 import java.util.Arrays;
 
 /** What a receiver keeps of one sender: its position, its credits, and the replies that await the next answer. */
 final class InboundStream<C extends StreamConnection> {
     private static final int MAX_RETAINED_REPLY_BYTES = 32 * 1024;
+    /** Leaves space in a frame for the replies of one more batch. */
+    private static final int FULL_FRAME_BYTES = Frames.MAX_NODE_FRAME_BYTES / 8;
+
     private static final long MAX_READ_PAUSE_NS = 1_000_000_000;
 
     /** Each unacknowledged burst lengthens the sender's interval, so only a few calls may wait for their replies. */
@@ -34,6 +39,9 @@ final class InboundStream<C extends StreamConnection> {
     private final CreditWindow normalWindow = new CreditWindow();
     /** The next answer, whose header is written last. */
     private ByteWriter replies = createAnswer();
+
+    /** The frames of the next answer that precede replies. */
+    private final ArrayDeque<ByteWriter> fullFrames = new ArrayDeque<>(0);
 
     private long lastAnswerNs;
     private int lastSequence;
@@ -93,6 +101,14 @@ final class InboundStream<C extends StreamConnection> {
         return replies;
     }
 
+    void addEncodedReplies(byte[] encodedReplies, int offset, int length) {
+        if (replies.getLength() >= FULL_FRAME_BYTES) {
+            fullFrames.add(replies);
+            replies = createAnswer();
+        }
+        replies.writeBytes(encodedReplies, offset, length);
+    }
+
     CreditWindow getWindow(Priority priority) {
         return priority == Priority.HIGH ? highWindow : normalWindow;
     }
@@ -136,14 +152,22 @@ final class InboundStream<C extends StreamConnection> {
         int minCredit = Math.min(status.highCredit(), status.normalCredit());
         maxUnawaitedCallCount =
                 status.busy() || status.overloaded() ? 0 : Math.min(MAX_UNAWAITED_CALL_COUNT, minCredit / 2);
-        int length = replies.getLength();
-        replies.clear();
-        ReplyFrame.writeHeader(replies, shardId, status);
-        byte[] frame = Arrays.copyOf(replies.getArray(), length);
-        if (replies.getArray().length > Math.max(MAX_RETAINED_REPLY_BYTES, 4 * length)) {
+        while (!fullFrames.isEmpty()) {
+            connection.sendFrame(takeFrame(fullFrames.removeFirst(), shardId, status));
+        }
+        byte[] frame = takeFrame(replies, shardId, status);
+        if (replies.getArray().length > Math.max(MAX_RETAINED_REPLY_BYTES, 4 * frame.length)) {
             replies = createAnswer();
         }
         connection.sendFrame(frame);
+    }
+
+    /** Leaves only the header in answer. */
+    private static byte[] takeFrame(ByteWriter answer, int shardId, StreamStatus status) {
+        int length = answer.getLength();
+        answer.clear();
+        ReplyFrame.writeHeader(answer, shardId, status);
+        return Arrays.copyOf(answer.getArray(), length);
     }
 
     private static ByteWriter createAnswer() {

@@ -135,7 +135,7 @@ public final class StreamReceiver<C extends StreamConnection> {
     /** Does the same for any number of replies in the encoding of a {@link ReplyFrame}. */
     public void addEncodedReplies(C connection, byte[] replies, int offset, int length) {
         InboundStream<C> stream = ensureStream(connection, lastSweepNs);
-        stream.getReplies().writeBytes(replies, offset, length);
+        stream.addEncodedReplies(replies, offset, length);
         answers.scheduleNow(stream);
     }
 

@@ -5,19 +5,23 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Limits;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.Priority;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.protocol.StreamStatus;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -94,6 +98,36 @@ final class StreamReceiverTest {
         assertEquals(pendingCallIds.cardinality(), queue.getQueuedCallCount());
         queue.refuseAll(new CallError(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, "deposed"), nowNs);
         assertTrue(pendingCallIds.isEmpty() && queue.isEmpty());
+    }
+
+    @Test
+    void splitsRepliesOfManyBatchesIntoFramesWithinTheLimit() {
+        List<Integer> callIds = new ArrayList<>();
+        StreamConnection recorder = new StreamConnection() {
+            @Override
+            public void sendFrame(byte[] frame) {
+                assertTrue(frame.length <= Frames.MAX_NODE_FRAME_BYTES, "frameBytes=" + frame.length);
+                for (ReplyFrame replies = new ReplyFrame(frame); replies.hasNextReply(); ) {
+                    replies.readNextReply();
+                    callIds.add(replies.getCallId());
+                }
+            }
+
+            @Override
+            public boolean isWritable() {
+                return true;
+            }
+        };
+        StreamReceiver<StreamConnection> receiver = new StreamReceiver<>(0, MAX_QUEUED_BYTES, functionId -> false);
+        byte[] reply = new byte[Limits.MAX_RESULT_BYTES];
+        for (int callId = 0; callId < 40; callId++) {
+            ByteWriter encodedReply = new ByteWriter();
+            ReplyFrame.writeReply(encodedReply, callId, reply, 0, reply.length);
+            receiver.addEncodedReplies(recorder, encodedReply.getArray(), 0, encodedReply.getLength());
+        }
+        receiver.poll(MS);
+
+        assertEquals(IntStream.range(0, 40).boxed().toList(), callIds);
     }
 
     @Test

@@ -97,6 +97,15 @@ final class MoveSource {
         }
     }
 
+    void sendFullChunk() {
+        if (copy != null) {
+            copy.sendFullChunk();
+            if (copy.hasOverflowed()) {
+                abortCopy();
+            }
+        }
+    }
+
     void rebuildStream(ShardLink link) {
         if (isDestination(link)) {
             isActivationSent = false;

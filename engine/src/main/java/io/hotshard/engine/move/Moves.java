@@ -113,6 +113,11 @@ public final class Moves {
         }
     }
 
+    /** Must precede the end of each batch, because no step runs while the batches are full. */
+    public void sendFullChunk() {
+        source.sendFullChunk();
+    }
+
     /** Releases what a copy holds, when the leader steps down. */
     public void close() {
         source.stopCopy();

@@ -1,11 +1,14 @@
 package io.hotshard.engine.move;
 
+import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.engine.batch.EffectWriter;
+import io.hotshard.engine.link.LazyMessage;
 import io.hotshard.engine.link.ShardLink;
 import io.hotshard.engine.link.ShardLinks;
 import io.hotshard.engine.move.MoveMessage.Begin;
 import io.hotshard.engine.move.MoveMessage.Chunk;
+import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.results.ResultScan;
 import io.hotshard.storage.results.ResultStore;
@@ -19,6 +22,24 @@ import org.jspecify.annotations.Nullable;
 final class RangeCopy {
     private static final long MAX_SCAN_AHEAD_BYTES = 1024 * 1024;
     private static final long MAX_UNACKNOWLEDGED_BYTES = 64 * 1024 * 1024;
+
+    /** Above the changes of one batch, unless it rewrites a hot row, and within a frame and a batch of the destination. */
+    private static final int MAX_CHUNK_BYTES = Frames.MAX_NODE_FRAME_BYTES / 2;
+
+    private static final int FULL_CHUNK_BYTES = 256 * 1024;
+
+    /** Spares the link a copy of the effects. */
+    private record LazyChunk(Chunk chunk) implements LazyMessage {
+        @Override
+        public int getContentBytes() {
+            return chunk.effects().length + MAX_HEADER_BYTES;
+        }
+
+        @Override
+        public void encode(ByteWriter writer) {
+            chunk.encode(writer);
+        }
+    }
 
     /** A destination ignores Begin while it is busy with another range. */
     private static final long BEGIN_RETRY_INTERVAL_NS = 100_000_000;
@@ -83,13 +104,25 @@ final class RangeCopy {
         }
     }
 
+    /** Sends what has accumulated, if that is much. The last change must have ended a call. */
+    void sendFullChunk() {
+        if (stream.getLength() >= FULL_CHUNK_BYTES) {
+            sendChunk();
+        }
+    }
+
     /** Sends the destination's new leader the chunks that may not have committed. */
     void resendChunks() {
-        unacknowledgedChunks.forEach(chunk -> links.sendAfterCommit(link, chunk));
+        unacknowledgedChunks.forEach(chunk -> links.sendAfterCommit(link, new LazyChunk(chunk)));
     }
 
     boolean hasFailed(long nowNs) {
-        return nowNs - lastProgressNs > PROGRESS_TIMEOUT_NS || unacknowledgedBytes > MAX_UNACKNOWLEDGED_BYTES;
+        return nowNs - lastProgressNs > PROGRESS_TIMEOUT_NS || hasOverflowed();
+    }
+
+    /** Returns whether the range changes faster than it can be copied. */
+    boolean hasOverflowed() {
+        return unacknowledgedBytes > MAX_UNACKNOWLEDGED_BYTES || stream.getLength() > MAX_CHUNK_BYTES;
     }
 
     /** Returns whether only recent changes are on their way. */
@@ -128,11 +161,11 @@ final class RangeCopy {
     }
 
     private void sendChunk() {
-        if (!stream.isEmpty()) {
+        if (!stream.isEmpty() && !hasOverflowed()) {
             Chunk chunk = new Chunk(moveId, nextSequence++, stream.takeBatch(), rowScan.getUnscannedRange());
             unacknowledgedChunks.add(chunk);
             unacknowledgedBytes += chunk.effects().length;
-            links.sendAfterCommit(link, chunk);
+            links.sendAfterCommit(link, new LazyChunk(chunk));
         }
     }
 }
