@@ -8,7 +8,7 @@ final class FollowerClock {
     private static final long NANOS_PER_MILLI = 1_000_000;
     private static final long NO_SEQUENCE = Long.MAX_VALUE;
 
-    /** Limits the error from a wrong monotonic clock. A leader without a quorum steps down before reports expire. */
+    /** Limits the error from a wrong monotonic clock. */
     private static final int MAX_AGE_ELECTION_TIMEOUTS = 3;
 
     private final long maxReportAgeNs;
@@ -20,6 +20,9 @@ final class FollowerClock {
     private long reportedTimeMs = Quorum.NO_VALUE;
     private long requestNs;
     private long responseNs = Long.MIN_VALUE;
+    private long lastRoundTripNs;
+    /** The shorter of the last two round trips, since a pause of the leader lengthens only one. */
+    private long roundTripNs;
 
     FollowerClock(long electionTimeoutNs) {
         maxReportAgeNs = MAX_AGE_ELECTION_TIMEOUTS * electionTimeoutNs;
@@ -39,6 +42,8 @@ final class FollowerClock {
             reportedTimeMs = wallTimeMs;
             requestNs = pendingRequestNs;
             responseNs = monotonicNs;
+            roundTripNs = Math.min(lastRoundTripNs, responseNs - requestNs);
+            lastRoundTripNs = responseNs - requestNs;
         }
     }
 
@@ -65,7 +70,9 @@ final class FollowerClock {
     }
 
     private long advanceReport(long elapsedMs, long monotonicNs) {
-        boolean isRecent = reportedTimeMs != Quorum.NO_VALUE && monotonicNs - requestNs <= maxReportAgeNs;
+        // A report is one round trip old when it arrives, and the next arrives one round trip later.
+        boolean isRecent =
+                reportedTimeMs != Quorum.NO_VALUE && monotonicNs - requestNs <= maxReportAgeNs + 2 * roundTripNs;
         return isRecent ? reportedTimeMs + elapsedMs : Quorum.NO_VALUE;
     }
 }

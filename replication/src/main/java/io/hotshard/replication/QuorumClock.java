@@ -12,9 +12,13 @@ final class QuorumClock {
     /** After this long without a report, a voter no longer keeps the others from correcting the shard's time. */
     private static final long REPORT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
+    private static final long NO_DEADLINE = Long.MAX_VALUE;
+
     private final ReplicaContext context;
     private final Replicators replicators;
     private final long startNs;
+    /** When the present wait for a decisive report ends, or NO_DEADLINE. */
+    private long waitDeadlineNs = NO_DEADLINE;
 
     QuorumClock(ReplicaContext context, Replicators replicators) {
         this.context = context;
@@ -37,7 +41,11 @@ final class QuorumClock {
         long nowNs = context.clock.readMonotonicNs();
         long minTimeMs =
                 computeQuorumTimeMs(ownTimeMs, follower -> follower.getClock().getMinTimeMs(nowNs));
-        if (minTimeMs == Quorum.NO_VALUE || awaitsDecisiveReport(ownTimeMs, minTimeMs, nowNs)) {
+        if (minTimeMs == Quorum.NO_VALUE) {
+            waitDeadlineNs = NO_DEADLINE;
+            return Replica.UNKNOWN_TIME;
+        }
+        if (awaitsDecisiveReport(ownTimeMs, minTimeMs, nowNs)) {
             return Replica.UNKNOWN_TIME;
         }
         long maxTimeMs =
@@ -62,13 +70,18 @@ final class QuorumClock {
         return maxTimeMs;
     }
 
-    /** Returns whether the reported clocks disagree, and a reachable follower has yet to report. */
+    /**
+     * Returns whether the reported clocks disagree, and a reachable follower has yet to report. The wait lasts at most an
+     * election timeout, so that one slow follower does not stop the shard.
+     */
     private boolean awaitsDecisiveReport(long ownTimeMs, long minTimeMs, long nowNs) {
         long possibleTimeMs = computeQuorumTimeMs(ownTimeMs, follower -> {
             long reportedTimeMs = follower.getClock().getMinTimeMs(nowNs);
             return reportedTimeMs == Quorum.NO_VALUE && follower.isReachable() ? Long.MAX_VALUE : reportedTimeMs;
         });
-        return possibleTimeMs > minTimeMs + TimeUnit.NANOSECONDS.toMillis(context.heartbeatIntervalNs);
+        boolean isUndecided = possibleTimeMs > minTimeMs + TimeUnit.NANOSECONDS.toMillis(context.heartbeatIntervalNs);
+        waitDeadlineNs = isUndecided ? Math.min(waitDeadlineNs, nowNs + context.electionTimeoutNs) : NO_DEADLINE;
+        return isUndecided && nowNs < waitDeadlineNs;
     }
 
     /** A clock is not part of the data directory, so unverified voters count. */

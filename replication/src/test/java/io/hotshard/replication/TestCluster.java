@@ -12,6 +12,7 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -48,6 +49,7 @@ final class TestCluster {
     double lossProbability;
     double duplicationProbability;
     double delayProbability;
+    ToLongFunction<Packet> addedDelayMs = _ -> 0;
     long learnerBytesPerSecond = 1 << 20;
     long maxRetainedLogBytes = DEFAULT_RETAINED_LOG_BYTES;
 
@@ -142,7 +144,9 @@ final class TestCluster {
         do {
             // Delays are log-uniform up to 2 s, so that frames are reordered both slightly and across restarts.
             long extraNs = random.nextDouble() < delayProbability ? random.nextLong(1L << random.nextInt(18, 32)) : 0;
-            scheduleEvent(NETWORK_DELAY_NS + extraNs, () -> deliverOnNetwork(packet, networkId));
+            scheduleEvent(
+                    NETWORK_DELAY_NS + addedDelayMs.applyAsLong(packet) * MILLISECOND_NS + extraNs,
+                    () -> deliverOnNetwork(packet, networkId));
         } while (random.nextDouble() < duplicationProbability);
     }
 
