@@ -32,7 +32,7 @@ public final class Functions {
 
     public static final TransactionFunction<TransferFundsRequest, Empty> TRANSFER_FUNDS = define(
                     "transferFunds", TransferFundsRequest.class, Empty.class)
-            .homeIn(FAN, TransferFundsRequest::getHomeFanId)
+            .homeIn(FAN, TransferFundsRequest::fromFanId)
             .writes(Wallets::transferFunds);
 
     public static final TransactionFunction<SeatRequest, Purchase> PURCHASE_SEATS = define(

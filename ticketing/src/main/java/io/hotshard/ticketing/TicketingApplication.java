@@ -32,12 +32,13 @@ import static io.hotshard.ticketing.Tables.WALLETS;
 
 import io.hotshard.api.Application;
 import io.hotshard.api.Call;
+import io.hotshard.api.RevisedApplication;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
 import java.util.List;
 
 /** A ticket seller: events with numbered seats, and fans who pay for them from wallets. */
-public final class TicketingApplication implements Application {
+public final class TicketingApplication implements RevisedApplication {
     @Override
     public List<Table<?>> getTables() {
         return List.of(
@@ -67,6 +68,11 @@ public final class TicketingApplication implements Application {
                 LOAD_PAST_FANS,
                 EXPIRE_HOLD,
                 CONTINUE_CANCELLATION);
+    }
+
+    @Override
+    public Application getPreviousRevision() {
+        return new RecipientHomeRevision();
     }
 
     @Override

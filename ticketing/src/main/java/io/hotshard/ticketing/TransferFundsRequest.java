@@ -8,7 +8,7 @@ public record TransferFundsRequest(
         long toFanId,
         long amountCents,
         @Nullable Home home) {
-    /** The wallet on whose shard the transfer runs. The busier wallet is the faster choice. */
+    /** Has no effect: a transfer runs on the sender's shard, where a retry finds it. Stored results depend on the field. */
     public enum Home {
         SENDER,
         RECIPIENT
@@ -20,9 +20,5 @@ public record TransferFundsRequest(
 
     public TransferFundsRequest(long fromFanId, long toFanId, long amountCents) {
         this(fromFanId, toFanId, amountCents, null);
-    }
-
-    long getHomeFanId() {
-        return home == Home.RECIPIENT ? toFanId : fromFanId;
     }
 }

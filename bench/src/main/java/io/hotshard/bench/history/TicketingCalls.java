@@ -129,8 +129,7 @@ public final class TicketingCalls {
         return directory.findShardId(
                 call.eventIndex != CallRecord.NONE
                         ? Tables.EVENT.hashPartition(dataset.getEventId(call.eventIndex))
-                        : Tables.FAN.hashPartition(
-                                dataset.getFanId(call.homeAtRecipient ? call.recipientIndex : call.fanIndex)));
+                        : Tables.FAN.hashPartition(dataset.getFanId(call.fanIndex)));
     }
 
     public int findWalletShardId(CallRecord call, Directory directory) {

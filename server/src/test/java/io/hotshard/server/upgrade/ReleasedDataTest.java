@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.hotshard.api.RequestId;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.server.TestCluster;
@@ -51,6 +52,7 @@ class ReleasedDataTest {
                 waitUntilEqual(read.response(), () -> sendCall(read));
             }
             assertPlacement(released);
+            assertTransfersPayOnce(released.retries());
             assertResponses(released.retries());
             assertResponses(released.reads());
             List<Call> writes = executeWrites(released.writes());
@@ -85,12 +87,35 @@ class ReleasedDataTest {
             for (Call read : released.scheduledReads()) {
                 waitUntilEqual(read.response(), () -> sendCall(read));
             }
+            assertTransfersPayOnce(released.retries());
             assertResponses(released.retries());
             assertResponses(released.reads());
             executeWrites(released.writes());
             assertResponses(released.readsAfterWrites());
         } finally {
             cluster.close();
+        }
+    }
+
+    /**
+     * The release stored a transfer's result at the wallet that its home named. These transfers form a ring, so only the
+     * balance directly after a retry shows a second payment.
+     */
+    private void assertTransfersPayOnce(List<Call> calls) throws IOException {
+        for (Call call : calls) {
+            if (call.arguments().has("home")) {
+                JsonNode sender = ReleasedCluster.MAPPER
+                        .createObjectNode()
+                        .set("fanId", call.arguments().get("fromFanId"));
+                Call read = new Call("getWallet", null, sender, null);
+                JsonNode expectedWallet = sendCall(read);
+                assertEquals(call.response(), sendCall(call));
+                ObjectNode arguments = call.arguments().deepCopy();
+                arguments.put("home", arguments.get("home").asText().equals("SENDER") ? "RECIPIENT" : "SENDER");
+                JsonNode response = sendCall(new Call(call.function(), call.requestId(), arguments, null));
+                assertEquals("REQUEST_ID_CONFLICT", response.path("error").asText(), response::toString);
+                assertEquals(expectedWallet, sendCall(read), call::toString);
+            }
         }
     }
 
