@@ -46,6 +46,9 @@ final class Leader {
     /** This many calls are decoded before the first executes, so that their cache misses overlap. */
     private static final int GROUP_SIZE = 64;
 
+    /** A group also ends at this many bytes of arguments, which decoding can multiply by 30. */
+    private static final int GROUP_ARGUMENT_BYTES = 256 * 1024;
+
     private static final long TIMER_INTERVAL_NS = 10_000_000;
 
     private final int shardId;
@@ -68,6 +71,7 @@ final class Leader {
     private long nextTimerNs;
     private boolean hasCurrentTime;
     private boolean isExportRound;
+    private int groupArgumentBytes;
     /** Whether the target of a transfer may have started its election, which another batch would make it lose. */
     private boolean wasTransferring;
 
@@ -318,7 +322,8 @@ final class Leader {
     }
 
     private void decodeGroup(long nowNs) {
-        for (int count = 0; count < GROUP_SIZE && !queue.isEmpty() && !executor.hasOverrun(); ) {
+        groupArgumentBytes = 0;
+        for (int count = 0; count < GROUP_SIZE && !queue.isEmpty() && canExtendGroup(); ) {
             count += queue.serveQuantum(CALLS_PER_QUANTUM, nowNs, callHandler);
         }
         executor.prefetchDecodedCalls();
@@ -326,6 +331,11 @@ final class Leader {
 
     private boolean startCall(ClientConnection connection, CallFrame frame, long arrivalNs) {
         executor.decodeCall(connection, frame, arrivalNs);
-        return !executor.hasOverrun();
+        groupArgumentBytes += frame.getArgumentLength();
+        return canExtendGroup();
+    }
+
+    private boolean canExtendGroup() {
+        return groupArgumentBytes < GROUP_ARGUMENT_BYTES && !executor.hasOverrun();
     }
 }

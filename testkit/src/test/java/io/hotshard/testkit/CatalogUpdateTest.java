@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.hotshard.api.Application;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.Empty;
+import io.hotshard.api.ErrorCode;
 import io.hotshard.api.FunctionMonitor;
 import io.hotshard.api.PartitionId;
 import io.hotshard.api.PartitionKind;
@@ -85,7 +86,7 @@ final class CatalogUpdateTest {
     }
 
     @Test
-    void endsParkedCallUnderItsOwnVersion() {
+    void refusesParkedCallWhoseFunctionWasRemoved() {
         Target target = createRemoteTarget();
         ReplicaHost leader = getShard(target.homeId()).findLeader();
         Supplier<CallOutcome<Empty>> call = requests.submitCall(INCREMENT, target, requests.createRequestId(INCREMENT));
@@ -94,8 +95,8 @@ final class CatalogUpdateTest {
             cluster.runFor(1);
         }
         updateAllReplicas(NEW, 1);
-        assertEquals(Result.ok(), call.get().requireResult());
-        assertEquals(List.of(new NewRow(1, 1, "")), requests.exportTable(NEW_ROWS));
+        assertEquals(ErrorCode.UNKNOWN_FUNCTION, call.get().error().getErrorCode());
+        assertEquals(List.of(), requests.exportTable(NEW_ROWS));
     }
 
     @Test

@@ -10,6 +10,9 @@ public abstract sealed class Call extends RowWaiter permits FunctionCall, Export
     /** The ownership epoch in which the call started. */
     public int ownershipEpoch;
 
+    /** What the call has charged to the heap budget while it is parked. */
+    public int parkedHeapBytes;
+
     /** Returns everyone who waits for the reply. */
     public abstract List<Caller> getCallers();
 }

@@ -4,11 +4,16 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Priority;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.VersionComparator;
+import io.hotshard.api.codec.ByteReader;
+import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.statistics.CallTrace;
 import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.Frames;
+import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
@@ -19,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class ClientCall extends FunctionCall {
     /** The call as it was sent, for {@link VersionComparator#findResult}. */
     public record Comparison(int functionId, byte[] arguments) {}
+
+    /** Decoding can multiply the size by 30, so longer arguments wait encoded. */
+    private static final int MAX_RETAINED_ARGUMENT_BYTES = 64;
 
     public ClientConnection connection;
     public int callId;
@@ -49,10 +57,19 @@ public final class ClientCall extends FunctionCall {
     /** The index in the table of waiting calls. */
     public int waitingSlot;
 
+    private int functionId;
+    /** The frame, or a copy of the arguments once the attempt has waited. */
+    private byte[] argumentArray;
+
+    private int argumentOffset;
+
     /** Starts the attempt that is frame's current call. */
     public void readHeader(ClientConnection connection, CallFrame frame, long arrivalNs) {
         this.connection = connection;
         this.callId = frame.getCallId();
+        this.functionId = frame.getFunctionId();
+        this.argumentArray = frame.getArray();
+        this.argumentOffset = frame.getArgumentOffset();
         this.arrivalNs = arrivalNs;
         this.transactionId = 0;
         this.comparison = null;
@@ -67,6 +84,34 @@ public final class ClientCall extends FunctionCall {
         bindFunction(catalog, function, arguments, argumentBytes);
         hintedPartitionHash = hashHintedPartition(function, arguments);
         hintedTableId = NO_TABLE;
+    }
+
+    /** Makes the call hold neither its frame nor large decoded arguments. */
+    public void compactArguments() {
+        argumentArray = copyArguments();
+        argumentOffset = 0;
+        if (argumentBytes > MAX_RETAINED_ARGUMENT_BYTES && isValid()) {
+            arguments = null;
+        }
+    }
+
+    public ByteReader wrapArguments(ByteReader reader) {
+        return reader.wrap(argumentArray, argumentOffset, argumentBytes);
+    }
+
+    /** Returns a frame whose current call is this one, as caller sent it except for its timeout. */
+    public CallFrame createFrame(Caller caller) {
+        ByteWriter writer = new ByteWriter();
+        CallFrame.writeHeader(writer, Frames.NO_SHARD, Priority.NORMAL, 0);
+        CallFrame.writeCall(
+                writer, caller.callId(), functionId, partitionHash, requestIdHigh, requestIdLow, copyArguments());
+        CallFrame frame = new CallFrame(writer.toByteArray());
+        frame.readNextCall();
+        return frame;
+    }
+
+    private byte[] copyArguments() {
+        return Arrays.copyOfRange(argumentArray, argumentOffset, argumentOffset + argumentBytes);
     }
 
     @Override

@@ -5,22 +5,25 @@ import io.hotshard.api.ScheduledCall;
 import io.hotshard.api.TransactionFunction;
 import java.util.List;
 
-/** A scheduled call whose time has come. */
+/** A scheduled call whose time has come. Its arguments stay in its row, and are decoded for each execution. */
 public final class DueCall extends FunctionCall {
     public final ScheduledCall key;
     /** See {@link DueCallPacer}. */
     public final boolean hasPermit;
 
-    public DueCall(
-            ScheduledCall key,
-            boolean hasPermit,
-            Catalog catalog,
-            TransactionFunction<?, ?> function,
-            Record arguments,
-            int argumentBytes) {
-        bindFunction(catalog, function, arguments, argumentBytes);
+    /** Whether the executor has taken the call from its queue before. */
+    public boolean isDequeued;
+
+    public DueCall(ScheduledCall key, boolean hasPermit, long partitionHash) {
         this.key = key;
         this.hasPermit = hasPermit;
+        this.partitionHash = partitionHash;
+    }
+
+    /** Runs the function's home selector, which is application code. */
+    public void bindArguments(
+            Catalog catalog, TransactionFunction<?, ?> function, Record arguments, int argumentBytes) {
+        bindFunction(catalog, function, arguments, argumentBytes);
     }
 
     /** A scheduled call cannot be refused, so it counts against no shard's limit. */

@@ -2,17 +2,21 @@ package io.hotshard.engine.call;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.api.TransactionFunction;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** A function with its decoded arguments. */
+/** A function with its arguments. No execution gets the argument object of another, which may have changed it. */
 @SuppressWarnings("NullAway.Init")
 public abstract sealed class FunctionCall extends Call permits ClientCall, DueCall {
     public static final int NO_TABLE = 0;
 
-    /** The version that decoded the call. A call that is parked during a deploy ends under it. */
+    /** The version that last decoded the call. */
     public Catalog catalog;
 
     public TransactionFunction<?, ?> function;
-    public Record arguments;
+    /** Null while the call waits with only their encoding. */
+    public @Nullable Record arguments;
+
     public long partitionHash;
     public int argumentBytes;
     /** 0 until the function asks for it. It is kept across executions. */
@@ -39,7 +43,11 @@ public abstract sealed class FunctionCall extends Call permits ClientCall, DueCa
         this.argumentBytes = argumentBytes;
     }
 
-    /** Returns roughly how much heap the call holds while it is parked. */
+    public final Record requireArguments() {
+        return Objects.requireNonNull(arguments);
+    }
+
+    /** Returns what the call counts for while it is parked, which is at least about the heap that it holds. */
     public final int getParkedBytes() {
         return PARKED_OVERHEAD_BYTES + argumentBytes;
     }

@@ -79,7 +79,7 @@ final class AccessPredictor {
     @Nullable
     RowKeys predictLendableRows(ClientCall call) {
         LoanPredictor predictor = getLoanPredictor(call);
-        if (!predictor.isConfident(call.partitionHash) || call.catalog != catalog) {
+        if (!predictor.isConfident(call.partitionHash)) {
             return null;
         }
         if (predictor.usesTransactionId()) {
@@ -93,7 +93,7 @@ final class AccessPredictor {
         if (call.hasLoanPredictor && transaction.getLendableAccesses().isEmpty()) {
             getLoanPredictor(call).recordCallWithoutRows(call.partitionHash);
         }
-        if (--callsUntilSample < 0 && call.catalog == catalog) {
+        if (--callsUntilSample < 0) {
             sampleExecution(call, transaction);
         }
     }
@@ -139,7 +139,7 @@ final class AccessPredictor {
     }
 
     private Operands readOperands(ClientCall call) {
-        operands.readCall(call.function, call.arguments, call.transactionId);
+        operands.readCall(call.function, call.requireArguments(), call.transactionId);
         return operands;
     }
 }

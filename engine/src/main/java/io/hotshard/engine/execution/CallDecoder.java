@@ -113,6 +113,22 @@ final class CallDecoder {
         }
     }
 
+    /** Repeats the decoding and the selectors for a call that has waited. Returns false if they now have another outcome. */
+    boolean tryRestoreArguments(ClientCall call) {
+        long partitionHash = call.partitionHash;
+        try {
+            call.catalog.getMonitor().beginExecution(call.function, Phase.ARGUMENTS);
+            Record arguments = call.function.getArgumentCodec().decode(call.wrapArguments(argumentReader));
+            call.bindArguments(call.catalog, call.function, arguments, call.argumentBytes);
+            return call.partitionHash == partitionHash;
+        } catch (Throwable _) {
+            return false;
+        } finally {
+            call.partitionHash = partitionHash;
+            runner.endExecution(call.catalog.getMonitor());
+        }
+    }
+
     private boolean refuseArguments(
             Catalog catalog, ClientCall call, CallFrame frame, TransactionFunction<?, ?> function, CallError error) {
         return function.isReadOnly()

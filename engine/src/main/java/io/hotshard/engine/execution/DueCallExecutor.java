@@ -1,5 +1,6 @@
 package io.hotshard.engine.execution;
 
+import io.hotshard.api.Catalog;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.call.DueCall;
@@ -41,10 +42,11 @@ final class DueCallExecutor {
         this.statistics = statistics;
     }
 
-    void executeCall(DueCall call) {
-        if (ownership.isServed(call.partitionHash) && scheduler.isPending(call.key)) {
+    void executeCall(DueCall call, Catalog catalog) {
+        if (scheduler.tryDecodeCall(call, catalog) && ownership.isServed(call.partitionHash)) {
             Requests.clearResult(result);
             Status status = runner.runFunction(call, transaction, result);
+            call.arguments = null;
             if (transaction.getLendableAccesses().hasMissingRows()) {
                 parkedCalls.parkCall(call, transaction.getLendableAccesses().getKeys());
                 return;

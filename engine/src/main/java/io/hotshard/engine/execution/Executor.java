@@ -49,6 +49,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Executor {
     private static final int REDIRECT_DELAY_MS = 1;
+    /** Further due calls stay in their rows, since commits can be slower than the pace. */
+    private static final int MAX_QUEUED_DUE_CALLS = 1024;
 
     private final FunctionRunner runner;
     private final CallPrefetcher prefetcher;
@@ -77,6 +79,7 @@ public final class Executor {
     private Catalog catalog;
     private AccessPredictor predictor;
     private int observedEpoch;
+    private int queuedDueCallCount;
 
     // These are constant during a slice.
     private @Nullable String logRefusal;
@@ -109,7 +112,7 @@ public final class Executor {
                 new Scheduler(context.shardId(), context.clock(), runner, pipeline.getEffects(), metadata, statistics);
         this.homes = new HomePartitionCache(ownership);
         this.slowCalls = new SlowCallDetector(requests, loans);
-        this.parkedCalls = new ParkedCalls(loans);
+        this.parkedCalls = new ParkedCalls(loans, context.heap());
         this.versionLookups = new VersionLookups(requests, parkedCalls::removeCall);
         this.rowCache = new RowCache(pipeline.getEffects());
         this.transaction = new Transaction(rows, metadata, loans, scheduler, rowCache);
@@ -121,7 +124,7 @@ public final class Executor {
                 context, pipeline, rowCache, ownership, loans, parkedCalls, requests, this::createRedirect);
     }
 
-    /** Applies to the calls that start from now on. */
+    /** Applies to every execution from now on, also of the calls that are decoded or parked. */
     public void updateCatalog(Catalog newCatalog) {
         catalog = newCatalog;
         predictor = new AccessPredictor(newCatalog, metadata::allocateId);
@@ -193,6 +196,10 @@ public final class Executor {
     public void startDecodedCall() {
         ClientCall call = decodedCalls.takeCall();
         call.startNs = statistics.getTimeNs();
+        if (call.catalog != catalog) {
+            restartCall(call);
+            return;
+        }
         if (call.isValid()) {
             statistics.sampleCall(call.function, call.partitionHash);
         }
@@ -254,6 +261,14 @@ public final class Executor {
     }
 
     private void continueCall(Call call, long nowNs) {
+        if (call instanceof ClientCall clientCall && clientCall.catalog != catalog) {
+            restartCall(clientCall);
+            return;
+        }
+        if (call instanceof DueCall dueCall && !dueCall.isDequeued) {
+            dueCall.isDequeued = true;
+            queuedDueCallCount--;
+        }
         if (call.ownershipEpoch != ownership.getEpoch()) {
             // A range has moved meanwhile, so the call's pins may be void, and its request may have run elsewhere.
             parkedCalls.removeCall(call);
@@ -276,21 +291,25 @@ public final class Executor {
                     parkedCalls.removeCall(call);
                 }
             }
-            case DueCall dueCall -> scheduler.executePaced(dueCall, dueCalls::executeCall);
+            case DueCall dueCall -> scheduler.executePaced(dueCall, due -> dueCalls.executeCall(due, catalog));
             case ExportCall exportCall -> exports.resumeCall(exportCall);
         }
     }
 
     /** Returns when {@link #queueDueCalls} should next run, or Long.MAX_VALUE if other events will prompt it. */
     public long getDueCallStartNs() {
-        return parkedCalls.hasCapacityForDueCalls() && !writeLimits.isDiskFull()
+        return queuedDueCallCount < MAX_QUEUED_DUE_CALLS
+                        && parkedCalls.hasCapacityForDueCalls()
+                        && !writeLimits.isDiskFull()
                 ? scheduler.getNextStartNs()
                 : Long.MAX_VALUE;
     }
 
     /** Queues up to maxCallCount scheduled calls whose time has come, for {@link #resumeCall}. */
     public void queueDueCalls(int maxCallCount) {
-        scheduler.takeDueCalls(catalog, maxCallCount, ownership::isServed).forEach(waiters::wakeCall);
+        List<DueCall> calls = scheduler.takeDueCalls(maxCallCount, ownership::isServed);
+        queuedDueCallCount += calls.size();
+        calls.forEach(waiters::wakeCall);
     }
 
     public FailingCalls getFailingScheduledCalls() {
@@ -327,6 +346,21 @@ public final class Executor {
                 ? requests.describeProgress(catalog.getVersion()).encodeReply()
                 : createRedirect(partitionHash).encodeReply();
         requests.sendReply(caller, reply, 0, reply.length);
+    }
+
+    /** Replaces call with a new one for each of its callers, as if they had just arrived. */
+    private void restartCall(ClientCall call) {
+        parkedCalls.removeCall(call);
+        requests.withdrawCall(call);
+        for (Caller caller : call.getCallers()) {
+            ClientCall newCall = new ClientCall();
+            if (decoder.decodeCall(newCall, catalog, caller.connection(), call.createFrame(caller), call.arrivalNs)) {
+                newCall.startNs = call.startNs;
+                newCall.abandonedNs = call.abandonedNs;
+                requests.hashRequest(newCall);
+                dispatchClientCall(newCall);
+            }
+        }
     }
 
     private void dispatchClientCall(ClientCall call) {
@@ -370,6 +404,10 @@ public final class Executor {
             return;
         }
         if (call.hasLoanPredictor && !call.waiting && tryParkBeforeExecution(call)) {
+            return;
+        }
+        if (call.arguments == null && !decoder.tryRestoreArguments(call)) {
+            restartCall(call);
             return;
         }
         Requests.startResult(result, homes.getResultEpoch(call.partitionHash), call.fingerprint);
@@ -421,6 +459,8 @@ public final class Executor {
         ColdAccesses accesses = transaction.getColdAccesses();
         call.setHintedRow(accesses.homeTableId, accesses.homeFirstKey, accesses.homeSecondKey);
         requests.markWaiting(call);
+        // The function may have changed them.
+        call.arguments = null;
         parkedCalls.parkCall(call, transaction.getLendableAccesses().getKeys());
     }
 

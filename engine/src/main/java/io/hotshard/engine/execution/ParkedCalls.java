@@ -5,6 +5,9 @@ import io.hotshard.engine.call.Call;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.call.DueCall;
 import io.hotshard.engine.call.ExportCall;
+import io.hotshard.engine.heap.HeapAccount;
+import io.hotshard.engine.heap.HeapAccounts;
+import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.engine.loan.Loans;
 import io.hotshard.engine.loan.RowKeys;
 import io.hotshard.engine.transaction.LendableAccesses;
@@ -19,13 +22,21 @@ final class ParkedCalls {
     /** Scheduled calls cannot be refused. Above this, those that are due stay in their rows. */
     private static final long MAX_DUE_CALL_BYTES = 16 * 1024 * 1024;
 
+    /** What a borrower and an owner each keep for a requested row, without its value. */
+    private static final int KEY_HEAP_BYTES = 300;
+    /** While the node has no capacity, the calls for each shard may still use one of this many parts of the reservation. */
+    private static final int RESERVATION_PART_COUNT = 16;
+
     private final Loans loans;
+    private final HeapAccount heap;
+    private final HeapAccount dueCallHeap;
     private final Set<ExportCall> exportCalls = new LinkedHashSet<>();
     private int callCount;
     private long parkedBytes;
-    private long dueCallBytes;
 
-    ParkedCalls(Loans loans) {
+    ParkedCalls(Loans loans, HeapAccounts accounts) {
+        this.heap = accounts.openAccount(HeapPool.WAITING_CALLS);
+        this.dueCallHeap = accounts.openAccount(HeapPool.WAITING_CALLS);
         this.loans = loans;
     }
 
@@ -39,18 +50,20 @@ final class ParkedCalls {
 
     /** Returns a shard for which call would wait and is not allowed to. A parked call keeps the share that it has. */
     OptionalInt findShardWithoutCapacity(ClientCall call, LendableAccesses accesses) {
-        if (parkedBytes < MAX_BYTES_PER_SHARD) {
+        boolean hasHeap = heap.hasCapacity();
+        if (hasHeap && parkedBytes < MAX_BYTES_PER_SHARD) {
             return OptionalInt.empty();
         }
+        long maxShardBytes = hasHeap ? MAX_BYTES_PER_SHARD : computeReservedShardBytes(call, accesses.getKeys());
         return accesses.streamAwaitedShardIds()
                 .filter(shardId -> call.isParked()
-                        ? shardId != loans.getAwaitedShardId(call) && isShardFull(shardId)
-                        : parkedBytes >= MAX_BYTES || isShardFull(shardId))
+                        ? shardId != loans.getAwaitedShardId(call) && isShardFull(shardId, maxShardBytes)
+                        : parkedBytes >= MAX_BYTES || isShardFull(shardId, maxShardBytes))
                 .findFirst();
     }
 
     boolean hasCapacityForDueCalls() {
-        return dueCallBytes < MAX_DUE_CALL_BYTES;
+        return dueCallHeap.getUsedBytes() < MAX_DUE_CALL_BYTES && dueCallHeap.hasCapacity();
     }
 
     /** Parks call until the lent row with this key is here. */
@@ -66,15 +79,17 @@ final class ParkedCalls {
         if (!call.isParked()) {
             countCall(call, 1);
         }
+        chargeHeap(call, measureHeapBytes(call, keys));
         loans.requestRows(call, keys);
     }
 
     /** Parks a call that has not executed yet until the rows of keys are here, unless many calls wait already. */
     boolean tryParkForPredictedRows(ClientCall call, RowKeys keys) {
-        if (parkedBytes >= MAX_BYTES_PER_SHARD || !loans.tryRequestPredictedRows(call, keys)) {
+        if (parkedBytes >= MAX_BYTES_PER_SHARD || !heap.hasCapacity() || !loans.tryRequestPredictedRows(call, keys)) {
             return false;
         }
         countCall(call, 1);
+        chargeHeap(call, measureHeapBytes(call, keys));
         return true;
     }
 
@@ -83,21 +98,35 @@ final class ParkedCalls {
         if (call.isParked()) {
             loans.releaseRows(call);
             countCall(call, -1);
+            chargeHeap(call, 0);
             if (call instanceof ExportCall) {
                 exportCalls.remove(call);
             }
         }
     }
 
-    private boolean isShardFull(int shardId) {
-        return loans.countChargedBytes(shardId) >= MAX_BYTES_PER_SHARD;
+    /** Converts one shard's part of the reservation to the charged bytes of calls like call. */
+    private long computeReservedShardBytes(ClientCall call, RowKeys keys) {
+        long partBytes = heap.getReservedBytes() / RESERVATION_PART_COUNT;
+        return Math.clamp(partBytes * call.getChargedBytes() / measureHeapBytes(call, keys), 1, MAX_BYTES_PER_SHARD);
+    }
+
+    private static int measureHeapBytes(Call call, RowKeys keys) {
+        int callBytes = call instanceof DueCall dueCall ? dueCall.getParkedBytes() : call.getChargedBytes();
+        return callBytes + keys.getKeyCount() * KEY_HEAP_BYTES;
+    }
+
+    private void chargeHeap(Call call, int heapBytes) {
+        (call instanceof DueCall ? dueCallHeap : heap).addBytes(heapBytes - call.parkedHeapBytes);
+        call.parkedHeapBytes = heapBytes;
+    }
+
+    private boolean isShardFull(int shardId, long maxShardBytes) {
+        return loans.countChargedBytes(shardId) >= maxShardBytes;
     }
 
     private void countCall(Call call, int increment) {
         callCount += increment;
         parkedBytes += (long) increment * call.getChargedBytes();
-        if (call instanceof DueCall dueCall) {
-            dueCallBytes += (long) increment * dueCall.getParkedBytes();
-        }
     }
 }

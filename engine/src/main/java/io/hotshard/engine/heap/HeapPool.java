@@ -8,7 +8,7 @@ public enum HeapPool {
     /** The effects, replies and undo logs of uncommitted batches. */
     BATCHES(6),
     /** Calls that have left the queue, and wait for rows or for the disk. */
-    WAITING_CALLS(6),
+    WAITING_CALLS(10),
     /** Pages of exports, from their execution until their connection has sent them. */
     EXPORTS(3),
     /** Requests for pages that wait for their execution. */

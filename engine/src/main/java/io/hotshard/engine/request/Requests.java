@@ -11,6 +11,7 @@ import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.call.Caller;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.context.EngineContext;
+import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.engine.statistics.CallStatistics;
 import io.hotshard.engine.statistics.PendingLatencies;
 import io.hotshard.protocol.CallError;
@@ -19,7 +20,6 @@ import io.hotshard.protocol.RateLimitedLog;
 import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.protocol.ShardProgress;
 import io.hotshard.storage.results.ResultStore;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,11 +34,8 @@ import org.slf4j.LoggerFactory;
 public final class Requests {
     private static final int HEADER_BYTES = 1 + Integer.BYTES;
     private static final int MAX_ATTACHED_RETRIES = 16;
-    private static final int MAX_DISK_LOOKUPS = 4096;
     private static final int RETRY_DELAY_MS = 20;
     private static final int CLOCK_RETRY_DELAY_MS = 250;
-
-    private record DiskLookup(ClientCall call, byte[] storedResult) {}
 
     private final EngineContext context;
     private final ResultStore results;
@@ -47,16 +44,16 @@ public final class Requests {
     private final CallStatistics statistics;
     private final WaitingCalls waitingCalls = new WaitingCalls();
 
-    private final ArrayDeque<DiskLookup> completedLookups = new ArrayDeque<>();
+    private final DiskLookups diskLookups;
     private final ByteWriter storedResult = new ByteWriter();
     private final RateLimitedLog failedCallLog =
             new RateLimitedLog(LoggerFactory.getLogger(Requests.class)::warn, "Failed call");
-    private int diskLookupCount;
     private long readCallCount;
 
     public Requests(EngineContext context, CommitPipeline pipeline, ShardMetadata metadata, CallStatistics statistics) {
         this.context = context;
         this.results = context.store().getResults();
+        this.diskLookups = new DiskLookups(results, context.heap().openAccount(HeapPool.WAITING_CALLS));
         this.pipeline = pipeline;
         this.metadata = metadata;
         this.statistics = statistics;
@@ -111,19 +108,26 @@ public final class Requests {
     public void markWaiting(ClientCall call) {
         if (!call.waiting) {
             call.waiting = true;
+            call.compactArguments();
             waitingCalls.addCall(call);
         }
     }
 
+    /** Unlists call without answering it, because new calls take over its callers. */
+    public void withdrawCall(ClientCall call) {
+        if (call.waiting) {
+            waitingCalls.removeCall(call);
+        }
+    }
+
     public boolean hasCompletedLookups() {
-        return !completedLookups.isEmpty();
+        return diskLookups.hasCompletions();
     }
 
     /** Handles the oldest completed disk lookup. Returns its call if that is its request's first attempt. */
     @Nullable
     public ClientCall finishDiskLookup() {
-        DiskLookup lookup = completedLookups.removeFirst();
-        diskLookupCount--;
+        DiskLookups.Completion lookup = diskLookups.takeCompletion();
         if (lookup.storedResult().length == 0) {
             return lookup.call();
         }
@@ -285,16 +289,11 @@ public final class Requests {
     }
 
     private void startDiskLookup(ClientCall call) {
-        if (diskLookupCount == MAX_DISK_LOOKUPS) {
-            failCall(call, createOverloadError(MAX_DISK_LOOKUPS + " old request IDs are being looked up on disk"));
+        if (!diskLookups.hasCapacity()) {
+            failCall(call, createOverloadError("too many old request IDs are being looked up on disk"));
             return;
         }
         markWaiting(call);
-        diskLookupCount++;
-        results.findOnDisk(
-                call.partitionHash,
-                call.requestIdHigh,
-                call.requestIdLow,
-                result -> completedLookups.add(new DiskLookup(call, result)));
+        diskLookups.addCall(call);
     }
 }

@@ -3,7 +3,6 @@ package io.hotshard.engine.scheduling;
 import io.hotshard.api.ScheduledCall;
 import io.hotshard.engine.batch.SystemTables;
 import io.hotshard.storage.rows.RowStore;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -40,15 +39,16 @@ final class DueCallCursor {
         }
     }
 
-    Map<ScheduledCall, byte[]> readDueRows(RowStore rows, long shardTimeMs, int maxRowCount) {
-        Map<ScheduledCall, byte[]> dueRows = new LinkedHashMap<>();
+    /** Returns the hash of the home partition of each call. */
+    Map<ScheduledCall, Long> readDueRows(RowStore rows, long shardTimeMs, int maxRowCount) {
+        Map<ScheduledCall, Long> dueRows = new LinkedHashMap<>();
         nextDueMs = Long.MAX_VALUE;
         rows.scanPartition(
                 SystemTables.PARTITION_HASH,
                 SystemTables.SCHEDULED_CALLS,
                 position.timeMs(),
                 position.callId(),
-                (_, _, timeMs, callId, value, length) -> {
+                (_, _, timeMs, callId, value, _) -> {
                     ScheduledCall key = new ScheduledCall(timeMs, callId);
                     if (KEY_ORDER.compare(key, endKey) >= 0) {
                         return false;
@@ -57,7 +57,7 @@ final class DueCallCursor {
                         nextDueMs = timeMs;
                         return false;
                     }
-                    dueRows.put(key, Arrays.copyOf(value, length));
+                    dueRows.put(key, SystemTables.readHomeHash(value, 0));
                     position = new ScheduledCall(timeMs, callId + 1);
                     return true;
                 });

@@ -48,7 +48,7 @@ final class RetrySchedule {
     }
 
     /** Continues the current pass, or starts one that ends before endKey. */
-    Map<ScheduledCall, byte[]> readDueRows(RowStore rows, ScheduledCall endKey, long shardTimeMs, int maxRowCount) {
+    Map<ScheduledCall, Long> readDueRows(RowStore rows, ScheduledCall endKey, long shardTimeMs, int maxRowCount) {
         if (getNextDueMs() > shardTimeMs) {
             return Map.of();
         }
@@ -59,7 +59,7 @@ final class RetrySchedule {
             nextPassMs = Long.MAX_VALUE;
             backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS);
         }
-        Map<ScheduledCall, byte[]> dueRows = pass.readDueRows(rows, shardTimeMs, maxRowCount);
+        Map<ScheduledCall, Long> dueRows = pass.readDueRows(rows, shardTimeMs, maxRowCount);
         if (pass.getNextDueMs() == Long.MAX_VALUE) {
             pass = null;
         }

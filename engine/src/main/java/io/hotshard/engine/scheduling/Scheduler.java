@@ -127,24 +127,17 @@ public final class Scheduler implements ScheduledCallEncoder {
     }
 
     /** Returns calls that the caller must end with {@link #endCall}. First attempts precede retries. */
-    public List<DueCall> takeDueCalls(Catalog catalog, int maxCallCount, LongPredicate isServed) {
+    public List<DueCall> takeDueCalls(int maxCallCount, LongPredicate isServed) {
         long nowNs = clock.getMonotonicNs();
         long timeMs = metadata.getTimeMs();
         int callCount = pacer.countStartableCalls(maxCallCount, nowNs);
         ScheduledCall firstUnreadKey = cursor.getPosition();
-        Map<ScheduledCall, byte[]> dueRows = cursor.readDueRows(effects.getRows(), timeMs, callCount);
+        Map<ScheduledCall, Long> dueRows = cursor.readDueRows(effects.getRows(), timeMs, callCount);
         dueRows.putAll(retries.readDueRows(effects.getRows(), firstUnreadKey, timeMs, callCount - dueRows.size()));
         List<DueCall> calls = new ArrayList<>();
-        dueRows.forEach((key, row) -> {
-            try {
-                if (isServed.test(SystemTables.readHomeHash(row, 0)) && !startedKeys.contains(key)) {
-                    calls.add(decodeCall(catalog, key, new ByteReader(row), pacer.chargeStart(nowNs)));
-                    startedKeys.add(key);
-                }
-            } catch (Throwable thrown) {
-                recordFailure(key, "the call cannot be decoded: " + FunctionRunner.describeThrowable(thrown));
-            } finally {
-                runner.endExecution(catalog.getMonitor());
+        dueRows.forEach((key, homeHash) -> {
+            if (isServed.test(homeHash) && startedKeys.add(key)) {
+                calls.add(new DueCall(key, pacer.chargeStart(nowNs), homeHash));
             }
         });
         return calls;
@@ -161,12 +154,24 @@ public final class Scheduler implements ScheduledCallEncoder {
         }
     }
 
-    /** Returns false once a function has cancelled the call. */
-    public boolean isPending(ScheduledCall key) {
-        scratch.clear();
+    /** Decodes the row of call under catalog. Returns false if a function has cancelled it, or if it has failed here. */
+    public boolean tryDecodeCall(DueCall call, Catalog catalog) {
+        ScheduledCall key = call.key;
+        scratch.clearAndTrim(Limits.MAX_ARGUMENT_BYTES);
         int length = effects.getRows()
                 .get(SystemTables.PARTITION_HASH, SystemTables.SCHEDULED_CALLS, key.timeMs(), key.callId(), scratch);
-        return length != RowStore.ABSENT;
+        if (length == RowStore.ABSENT) {
+            return false;
+        }
+        try {
+            decodeCall(call, catalog, new ByteReader(scratch.getArray(), 0, length));
+            return true;
+        } catch (Throwable thrown) {
+            recordFailure(key, "the call cannot be decoded: " + FunctionRunner.describeThrowable(thrown));
+            return false;
+        } finally {
+            runner.endExecution(catalog.getMonitor());
+        }
     }
 
     public void completeCall(ScheduledCall key) {
@@ -192,16 +197,15 @@ public final class Scheduler implements ScheduledCallEncoder {
         return new FailingCalls(callCount, callCount == 0 ? "" : lastFailure);
     }
 
-    private DueCall decodeCall(Catalog catalog, ScheduledCall key, ByteReader row, boolean hasPermit) {
+    private static void decodeCall(DueCall call, Catalog catalog, ByteReader row) {
         row.skipBytes(Long.BYTES);
         int functionId = row.readInt();
         TransactionFunction<?, ?> function = catalog.findFunction(functionId);
         if (function == null) {
             throw new MalformedDataException("the application has no function with functionId=" + functionId);
         }
-        int argumentBytes = row.getRemainingBytes();
         catalog.getMonitor().beginExecution(function, Phase.ARGUMENTS);
-        Record arguments = function.getArgumentCodec().decode(row);
-        return new DueCall(key, hasPermit, catalog, function, arguments, argumentBytes);
+        int argumentBytes = row.getRemainingBytes();
+        call.bindArguments(catalog, function, function.getArgumentCodec().decode(row), argumentBytes);
     }
 }

@@ -64,7 +64,7 @@ public final class FunctionRunner {
             return refuseCall(call, refusal, output);
         }
         try {
-            Status status = encodeResult(call.function, call.arguments, transaction, output);
+            Status status = encodeResult(call.function, call.requireArguments(), transaction, output);
             monitor.checkLimits();
             if (output.getLength() - replyOffset > Limits.MAX_RESULT_BYTES) {
                 throw AccessSet.createLimitError("the result exceeds " + Limits.MAX_RESULT_BYTES + " bytes");
