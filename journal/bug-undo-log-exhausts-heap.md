@@ -27,4 +27,5 @@ call failing for ever.
 that could not commit postponed its checkpoint, which `CommitScenarioTest` noticed. The blocks were counted as rows before
 the change that replaced them, so leaving them out lets memory exceed its limit by at most the effects in flight.
 
-**Tests.** `EffectWriterTest.replacesLargeRowsWithoutCopyingThem`.
+**Tests.** `EffectWriterTest.replacesLargeRowsWithoutCopyingThem`; `ReleasedLargeDeletionTest`, on directories that
+`a1e7bf5d` left with such a scheduled call.

@@ -76,6 +76,16 @@ final class ReleaseCluster implements AutoCloseable {
         runCommand(List.of("bash", "-c", "kill -" + signalName + " " + processes.get(nodeId).pid()));
     }
 
+    void waitForExits(int nodeCount) throws Exception {
+        long deadlineNs = System.nanoTime() + TIMEOUT.toNanos();
+        while (processes.stream().filter(process -> !process.isAlive()).count() < nodeCount) {
+            if (System.nanoTime() - deadlineNs > 0) {
+                throw new IOException("fewer than nodeCount=" + nodeCount + " nodes have exited");
+            }
+            Thread.sleep(100);
+        }
+    }
+
     void killNodes() {
         processes.forEach(Process::destroyForcibly);
         processes.forEach(process -> process.onExit().join());

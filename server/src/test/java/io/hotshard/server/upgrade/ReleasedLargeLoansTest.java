@@ -1,19 +1,8 @@
 package io.hotshard.server.upgrade;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
-import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import io.hotshard.client.ClusterFile;
-import io.hotshard.server.admin.NodeHttpClient;
-import io.hotshard.server.local.LocalCluster;
-import io.hotshard.server.upgrade.ReleasedCluster.Call;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,49 +11,12 @@ import org.junit.jupiter.api.io.TempDir;
  * their borrower's outbox, and scheduled calls of a third shard borrow them all.
  */
 class ReleasedLargeLoansTest {
-    private static final Duration TIMEOUT = Duration.ofMinutes(10);
-
     @Test
     void returnsLargeOutboxAndRunsScheduledCallsThatBorrowItsRows(@TempDir Path directory) throws Exception {
         ReleasedCluster released = ReleasedCluster.unpackArchive("a1e7bf5d/large-loans", directory);
         assertEquals(120, released.reads().size());
-        try (LocalCluster cluster = LocalCluster.openCluster(directory)) {
-            ClusterFile file = cluster.getClusterFile();
-            NodeHttpClient http = new NodeHttpClient(file, file.token(), Duration.ofMinutes(1));
-            cluster.startAllNodes();
-
-            // The tally counts each intact row once.
-            waitForResponse(cluster, http, released.scheduledReads().getFirst());
-            for (Call read : released.reads()) {
-                waitForResponse(cluster, http, read);
-            }
-            assertAllNodesRun(cluster);
-        }
-    }
-
-    private static void waitForResponse(LocalCluster cluster, NodeHttpClient http, Call read) throws Exception {
-        long deadlineNs = System.nanoTime() + TIMEOUT.toNanos();
-        JsonNode response = sendRead(cluster, http, read);
-        while (!read.response().equals(response)) {
-            assertTrue(System.nanoTime() - deadlineNs < 0, read + " got response=" + response);
-            Thread.sleep(100);
-            response = sendRead(cluster, http, read);
-        }
-    }
-
-    private static JsonNode sendRead(LocalCluster cluster, NodeHttpClient http, Call read) throws IOException {
-        assertAllNodesRun(cluster);
-        ClusterFile.Node node = cluster.getClusterFile().getNode(0);
-        String path = "/v1/functions/" + read.function();
-        return ReleasedCluster.MAPPER.readTree(
-                http.sendPost(node, path, Map.of(), read.arguments().toString()).body());
-    }
-
-    private static void assertAllNodesRun(LocalCluster cluster) throws IOException {
-        for (int nodeId : cluster.getNodeIds()) {
-            String log = Files.readString(cluster.getLogFile(nodeId));
-            assertFalse(log.contains("OutOfMemoryError"), log);
-            assertTrue(cluster.findProcess(nodeId).isPresent(), log);
-        }
+        // The tally counts each intact row once.
+        assertEquals(1, released.scheduledReads().size());
+        ReleasedProcesses.checkReads(released, directory);
     }
 }
