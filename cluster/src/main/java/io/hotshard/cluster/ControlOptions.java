@@ -9,6 +9,7 @@ package io.hotshard.cluster;
  * @param hotCallsPerSecond the rate from which a partition is hot
  * @param isolationDelayMs how long a partition is hot before it is isolated on nodes no better than its own; the reverse waits three times as long
  * @param rowMemoryBytes this node's memory for the rows of all its replicas
+ * @param minUsableDiskBytes the disk space that this node's replicas leave unused
  */
 public record ControlOptions(
         long pollIntervalMs,
@@ -16,9 +17,21 @@ public record ControlOptions(
         long balanceDelayMs,
         long hotCallsPerSecond,
         long isolationDelayMs,
-        long rowMemoryBytes) {
+        long rowMemoryBytes,
+        long minUsableDiskBytes) {
     /** The message round trips that a one-core server affords. */
     public static final long DEFAULT_HOT_CALLS_PER_SECOND = 3_000;
+
+    /** Describes a node that reserves no disk space. */
+    public ControlOptions(
+            long pollIntervalMs,
+            long repairDelayMs,
+            long balanceDelayMs,
+            long hotCallsPerSecond,
+            long isolationDelayMs,
+            long rowMemoryBytes) {
+        this(pollIntervalMs, repairDelayMs, balanceDelayMs, hotCallsPerSecond, isolationDelayMs, rowMemoryBytes, 0);
+    }
 
     public static ControlOptions createDefault(long rowMemoryBytes) {
         return new ControlOptions(1_000, 20_000, 5_000, DEFAULT_HOT_CALLS_PER_SECOND, 45_000, rowMemoryBytes);

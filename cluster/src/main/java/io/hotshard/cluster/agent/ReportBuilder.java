@@ -31,11 +31,13 @@ final class ReportBuilder {
     private final SortedMap<Integer, Sample> samplesByShardId = new TreeMap<>();
     private NodeReport report;
     private int busyPercent;
-    private long usableDiskBytes;
+    /** Until the first measurement, the disk must not count as full. */
+    private long usableDiskBytes = Long.MAX_VALUE;
 
     ReportBuilder(int nodeId, long incarnation, ControlOptions options) {
         this.options = options;
-        report = new NodeReport(nodeId, incarnation, 0, options.rowMemoryBytes(), 0, 0, List.of(), List.of());
+        report = new NodeReport(
+                nodeId, incarnation, 0, options.rowMemoryBytes(), usableDiskBytes, 0, List.of(), List.of());
     }
 
     void addBusyPercent(int measuredPercent) {
@@ -43,7 +45,8 @@ final class ReportBuilder {
     }
 
     void addUsableDiskBytes(long measuredBytes) {
-        usableDiskBytes = suppressNoise(usableDiskBytes, measuredBytes, MIN_BYTES_CHANGE);
+        long spareBytes = Math.max(0, measuredBytes - options.minUsableDiskBytes());
+        usableDiskBytes = suppressNoise(usableDiskBytes, spareBytes, MIN_BYTES_CHANGE);
     }
 
     void addStatus(ShardStatus status, long nowMs) {

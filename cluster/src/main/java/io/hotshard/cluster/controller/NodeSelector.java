@@ -101,13 +101,23 @@ final class NodeSelector {
         return report != null && rowBytes[nodeId] + additionalBytes <= MAX_MEMORY_FRACTION * report.rowMemoryBytes();
     }
 
+    /** Returns whether a live node has no room for even one checkpoint of shard. */
+    static boolean isDiskFull(ClusterView view, int nodeId, ShardRecord shard) {
+        NodeReport report = view.findReport(nodeId);
+        return report != null
+                && report.usableDiskBytes() <= view.getLoad(shard.shardId()).rowBytes();
+    }
+
     static int getReplicationFactor(ClusterState state) {
         return state.getShard(0).getVoterNodeIds().size();
     }
 
     private boolean canHost(NodeRecord node, ShardRecord shard) {
         int nodeId = node.nodeId();
-        if (!node.isActive() || !view.isLive(nodeId) || (node.reserved() && !shard.dedicated())) {
+        if (!node.isActive()
+                || !view.isLive(nodeId)
+                || (node.reserved() && !shard.dedicated())
+                || isDiskFull(view, nodeId, shard)) {
             return false;
         }
         // A node that has yet to delete a former replica could delete it after it has become a voter again.

@@ -4,6 +4,7 @@ import io.hotshard.cluster.Placement;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.tree.LeaderReport;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ final class RepairPolicy implements Policy {
     private record ReplicaId(int shardId, int nodeId) {}
 
     private final Stopwatches<ReplicaId> unreachableTimes = new Stopwatches<>();
+    private final Stopwatches<Integer> changeTimes = new Stopwatches<>();
 
     @Override
     public void planChanges(ClusterView view, Plan plan) {
@@ -40,25 +42,38 @@ final class RepairPolicy implements Policy {
         }
         Set<Integer> saleNodeIds = SaleNodes.selectNodeIds(plan.getState());
         for (ShardRecord shard : plan.getState().getShards()) {
-            if (shard.replicas().isStable()) {
-                shard.getVoterNodeIds().stream()
-                        .filter(nodeId -> !plan.getState().getNode(nodeId).isActive()
-                                || (shard.isIsolatedAutomatically() && saleNodeIds.contains(nodeId)))
-                        .findFirst()
-                        .ifPresent(nodeId -> replaceVoter(view, plan, shard, nodeId));
-            }
+            findUnsuitableVoter(view, plan.getState(), shard, saleNodeIds)
+                    .ifPresent(nodeId -> replaceVoter(view, plan, shard, nodeId));
         }
         growDirectory(view, plan);
     }
 
-    /** Nodes whose replicas have all been rebuilt do not count, however many there are. */
+    /** A change in progress is redirected too, since it cannot finish while its learner is dead or has no room. */
+    private Optional<Integer> findUnsuitableVoter(
+            ClusterView view, ClusterState state, ShardRecord shard, Set<Integer> saleNodeIds) {
+        ReplicaSet.Phase phase = shard.replicas().phase();
+        boolean isOverdue =
+                changeTimes.observeCondition(shard.shardId(), phase == ReplicaSet.Phase.CHANGING, view.getTimeMs())
+                        >= view.getOptions().repairDelayMs();
+        boolean avoidsSales = phase == ReplicaSet.Phase.STABLE && shard.isIsolatedAutomatically();
+        return shard.getVoterNodeIds().reversed().stream()
+                .filter(nodeId -> isOverdue && NodeSelector.isDiskFull(view, nodeId, shard))
+                .findFirst()
+                .or(() -> shard.getVoterNodeIds().stream()
+                        .filter(nodeId -> phase != ReplicaSet.Phase.INITIAL
+                                && (!state.getNode(nodeId).isActive() || (avoidsSales && saleNodeIds.contains(nodeId))))
+                        .findFirst());
+    }
+
+    /** Leaving nodes do not count, and neither do those whose replicas have all been rebuilt, however many there are. */
     private static boolean isOutage(ClusterView view, ClusterState state) {
         List<Integer> hostNodeIds = state.getShards().stream()
                 .flatMap(shard -> shard.getVoterNodeIds().stream())
                 .distinct()
                 .toList();
-        long unresponsiveCount =
-                hostNodeIds.stream().filter(nodeId -> !view.isLive(nodeId)).count();
+        long unresponsiveCount = hostNodeIds.stream()
+                .filter(nodeId -> !view.isLive(nodeId) && state.getNode(nodeId).isActive())
+                .count();
         return unresponsiveCount > Math.max(1, MAX_UNRESPONSIVE_FRACTION * hostNodeIds.size());
     }
 

@@ -7,6 +7,7 @@ import java.util.List;
  *
  * @param incarnation a random number that identifies the node's process
  * @param sequence grows with each change, so that no report equals an earlier one
+ * @param usableDiskBytes the free space beyond minUsableDiskBytes
  * @param busyPercent the approximate utilization of the node's processors
  * @param shardIds the shards of which the node has a replica
  */

@@ -1,6 +1,7 @@
 package io.hotshard.cluster.controller;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -75,6 +76,53 @@ class PolicyTest {
         assertEquals(
                 Set.of(lostNodeId, firstDestination),
                 Set.copyOf(model.state.getShard(0).replicas().leavingNodeIds()));
+    }
+
+    @Test
+    void redirectsAChangeWhoseDestinationIsBeingRemoved() {
+        PolicyModel model = startStalledRepair();
+        int destinationId = model.state.getShard(0).getVoterNodeIds().getLast();
+        model.applyCommand(new Command.RemoveNode(destinationId));
+        model.runFor(5);
+        assertFalse(model.state.getShard(0).getVoterNodeIds().contains(destinationId));
+    }
+
+    @Test
+    void redirectsAChangeWhoseDestinationHasNoDiskSpace() {
+        PolicyModel model = startStalledRepair();
+        int destinationId = model.state.getShard(0).getVoterNodeIds().getLast();
+        model.usableDiskBytesByNodeId.put(destinationId, 0L);
+        model.runFor(25);
+        assertFalse(model.state.getShard(0).getVoterNodeIds().contains(destinationId));
+        model.completesChanges = true;
+        model.runFor(5);
+        assertUnchanged(model);
+    }
+
+    @Test
+    void repairsOntoNoFullDiskHoweverSmallTheShard() {
+        PolicyModel model = PolicyModel.createCluster(5, 1);
+        List<Integer> voterNodeIds = model.state.getShard(0).getVoterNodeIds();
+        int fullNodeId = IntStream.range(0, 5)
+                .filter(id -> !voterNodeIds.contains(id))
+                .findFirst()
+                .orElseThrow();
+        model.usableDiskBytesByNodeId.put(fullNodeId, 0L);
+        model.deadNodeIds.add(voterNodeIds.getLast());
+        model.runFor(30);
+        List<Integer> repairedNodeIds = model.state.getShard(0).getVoterNodeIds();
+        assertFalse(
+                repairedNodeIds.contains(fullNodeId) || repairedNodeIds.contains(voterNodeIds.getLast()),
+                repairedNodeIds::toString);
+    }
+
+    private static PolicyModel startStalledRepair() {
+        PolicyModel model = PolicyModel.createCluster(12, 1);
+        model.deadNodeIds.add(model.state.getShard(0).getVoterNodeIds().getLast());
+        model.completesChanges = false;
+        model.runFor(25);
+        assertTrue(model.state.getShard(0).hasOperation());
+        return model;
     }
 
     @Test

@@ -85,7 +85,8 @@ public record NodeConfig(
                 getSetting(Setting.BALANCE_DELAY_MS),
                 getSetting(Setting.HOT_CALLS_PER_SECOND),
                 getSetting(Setting.ISOLATION_DELAY_MS),
-                getSetting(Setting.ROW_MEMORY_BYTES));
+                getSetting(Setting.ROW_MEMORY_BYTES),
+                getSetting(Setting.MIN_USABLE_DISK_BYTES));
     }
 
     /** Returns the host to bind, or null for all interfaces. */
