@@ -12,7 +12,9 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.net.InetSocketAddress;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -29,6 +31,12 @@ final class PeerDialer {
     /** A dial ends in one of these. onConnected also receives the processId that answered. */
     record Callbacks(ObjLongConsumer<Connection> onConnected, Consumer<String> onFailure) {}
 
+    /** Returns all addresses of a host. It blocks. */
+    @FunctionalInterface
+    interface HostResolver {
+        InetAddress[] resolveHost(String host) throws UnknownHostException;
+    }
+
     private record Dial(int nodeId, NodeAddress address, boolean probe, Callbacks callbacks) {}
 
     /** Below the kernel's first SYN retransmission, so that a healed partition is noticed sooner. */
@@ -38,11 +46,14 @@ final class PeerDialer {
     private final @Nullable NodeTls tls;
     private final NodeLoop loop;
     private final LocalProcess process;
+    private final HostResolver hostResolver;
     private final Bootstrap bootstrap;
     /** Name resolution blocks. */
     private final ExecutorService resolver = Executors.newCachedThreadPool(new DefaultThreadFactory("resolver", true));
 
-    PeerDialer(NodeConfig config, @Nullable NodeTls tls, NodeLoop loop, LocalProcess process) {
+    PeerDialer(
+            NodeConfig config, @Nullable NodeTls tls, NodeLoop loop, LocalProcess process, HostResolver hostResolver) {
+        this.hostResolver = hostResolver;
         this.config = config;
         this.tls = tls;
         this.loop = loop;
@@ -76,9 +87,8 @@ final class PeerDialer {
     }
 
     private void startDial(Dial dial) {
-        NodeAddress address = dial.address();
         if (!isStopped()) {
-            CompletableFuture.supplyAsync(() -> new InetSocketAddress(address.host(), address.port()), resolver)
+            CompletableFuture.supplyAsync(() -> resolveHost(dial.address().host()), resolver)
                     .thenAcceptAsync(resolved -> connectSocket(dial, resolved), loop)
                     .exceptionallyAsync(failure -> failDial(dial, failure), loop);
         }
@@ -91,13 +101,24 @@ final class PeerDialer {
         return null;
     }
 
-    private void connectSocket(Dial dial, InetSocketAddress resolved) {
-        if (resolved.isUnresolved()) {
+    private List<InetAddress> resolveHost(String host) {
+        try {
+            return List.of(hostResolver.resolveHost(host));
+        } catch (UnknownHostException _) {
+            return List.of();
+        }
+    }
+
+    /** Tries the addresses in order, since a node can listen on only some of them. */
+    private void connectSocket(Dial dial, List<InetAddress> resolved) {
+        if (resolved.isEmpty()) {
             dial.callbacks().onFailure().accept("host " + dial.address().host() + " cannot be resolved");
             return;
         }
-        ChannelFuture connecting =
-                bootstrap.clone().handler(new ChannelInboundHandlerAdapter()).connect(resolved);
+        ChannelFuture connecting = bootstrap
+                .clone()
+                .handler(new ChannelInboundHandlerAdapter())
+                .connect(resolved.getFirst(), dial.address().port());
         connecting.addListener(_ -> {
             if (connecting.isSuccess()) {
                 try {
@@ -106,6 +127,8 @@ final class PeerDialer {
                     connecting.channel().close();
                     failDial(dial, e);
                 }
+            } else if (resolved.size() > 1 && !isStopped()) {
+                connectSocket(dial, resolved.subList(1, resolved.size()));
             } else {
                 dial.callbacks()
                         .onFailure()

@@ -17,6 +17,7 @@ import io.hotshard.transport.relay.NodeGrid;
 import io.hotshard.transport.relay.RelayAssignment;
 import io.hotshard.transport.relay.RelayRouter;
 import io.netty.channel.socket.SocketChannel;
+import java.net.InetAddress;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -64,7 +65,7 @@ final class PeerLinks implements PeerNetwork {
                 new NodeRelay(loops, this::sendDirectly, router, catalog),
                 SystemClock.INSTANCE,
                 new SplittableRandom(process.getProcessId()));
-        this.dialer = new PeerDialer(config, tls, loop, process);
+        this.dialer = new PeerDialer(config, tls, loop, process, InetAddress::getAllByName);
     }
 
     RelayRouter getRelay() {
@@ -85,11 +86,13 @@ final class PeerLinks implements PeerNetwork {
                         RelayAssignment.listPeerNodeIds(state.getDirectory(), shard.shardId(), nodeId).stream());
         Set<Integer> shardPeerIds = Stream.concat(replicaPeerIds, relayPeerIds).collect(Collectors.toSet());
         boolean isMember = state.getNodes().stream().anyMatch(node -> node.nodeId() == nodeId && !node.isRemoved());
+        boolean isFullMesh = NodeGrid.isFullMesh(
+                state.getNodes().stream().filter(node -> !node.isRemoved()).count());
         loop.execute(() -> {
             for (NodeRecord peer : state.getNodes()) {
                 boolean eager = peer.nodeId() != nodeId
                         && !peer.isRemoved()
-                        && ((isMember && NodeGrid.areNeighbors(nodeId, peer.nodeId()))
+                        && ((isMember && (isFullMesh || NodeGrid.areNeighbors(nodeId, peer.nodeId())))
                                 || shardPeerIds.contains(peer.nodeId()));
                 getLink(peer.nodeId()).configureLink(peer, eager);
             }

@@ -5,6 +5,8 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Selects the neighbor that forwards the frames for a node without a working connection. One thread makes all calls. */
 final class Intermediaries {
@@ -90,11 +92,16 @@ final class Intermediaries {
                 return nodeId;
             }
         }
-        List<Integer> nodeIds = NodeGrid.streamIntermediaries(context.nodeId, targetNodeId, nodeCount)
+        Stream<Integer> neighborIds = NodeGrid.streamIntermediaries(context.nodeId, targetNodeId, nodeCount)
                 .filter(this::canForward)
                 .boxed()
-                .sorted(Comparator.comparing(nodeId -> isBusy(nodeId, nowNs)))
-                .toList();
+                .sorted(Comparator.comparing(nodeId -> isBusy(nodeId, nowNs)));
+        // IDs are never reused, so after many replacements a node can have few neighbors or none.
+        Stream<Integer> otherIds = IntStream.range(0, nodeCount)
+                .filter(nodeId -> nodeId != context.nodeId && nodeId != targetNodeId)
+                .filter(nodeId -> !NodeGrid.areNeighbors(context.nodeId, nodeId) && canForward(nodeId))
+                .boxed();
+        List<Integer> nodeIds = Stream.concat(neighborIds, otherIds).toList();
         return nodeIds.isEmpty() ? Frames.NO_NODE : nodeIds.get(failureCount % nodeIds.size());
     }
 

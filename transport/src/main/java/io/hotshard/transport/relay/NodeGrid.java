@@ -17,6 +17,11 @@ public final class NodeGrid {
                 && (nodeId / ROW_LENGTH == otherNodeId / ROW_LENGTH || nodeId % ROW_LENGTH == otherNodeId % ROW_LENGTH);
     }
 
+    /** Returns whether so few nodes all stay connected, whatever their IDs. */
+    public static boolean isFullMesh(long nodeCount) {
+        return nodeCount <= ROW_LENGTH;
+    }
+
     /** Returns the ID in the row of nodeId and the column of targetNodeId. In the last row, that node may not exist. */
     static int getCommonNeighborId(int nodeId, int targetNodeId) {
         return nodeId - nodeId % ROW_LENGTH + targetNodeId % ROW_LENGTH;

@@ -39,6 +39,27 @@ final class LinkRelayTest {
 
     private final MockRelayHost host = new MockRelayHost();
 
+    /** The IDs 3 to 34 are removed, so nodes 35 and 36 have no other neighbor than each other. */
+    @Test
+    void routesAroundCutLinkThroughNodeThatIsNoNeighbor() {
+        RelayRouter router =
+                new RelayRouter(35, RelayRouter.DEFAULT_FRAMES_PER_SECOND, host, host, new SplittableRandom(1));
+        router.updateDirectory(new Directory(
+                1,
+                Collections.nCopies(37, ""),
+                List.of(List.of(35, 0, 1), List.of(36, 1, 2)),
+                RangeMap.divideEqually(2),
+                new RelayCandidates(List.of(), List.of(0, 1, 2, 35, 36), List.of())));
+        List.of(0, 1, 2, 36).forEach(router::handlePeerConnect);
+        router.reportUnresponsivePeer(36);
+
+        assertTrue(router.offerLinkFrame(36, encodeLinkFrame()));
+        host.advanceMs(10);
+        assertTrue(
+                host.sentFrames.stream().anyMatch(sent -> sent.frame().kind() == Kind.LINKS && sent.nodeId() <= 2),
+                host.sentFrames::toString);
+    }
+
     @Test
     void relaysFirstFrameOfSaleOverConnectionThatWasOpenedInAdvance() {
         SentFrame sent = sendLinkFrame(createRouter(SALE_NODE_ID));
