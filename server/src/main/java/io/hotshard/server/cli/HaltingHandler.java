@@ -42,6 +42,7 @@ final class HaltingHandler implements Thread.UncaughtExceptionHandler {
             LockSupport.unpark(timer);
             exitCode = exitCodeSelector.applyAsInt(failure);
             logger.error("Thread {} failed; halting", thread.getName(), failure);
+            QueuedErrorStream.waitBeforeExit();
         } finally {
             halter.accept(exitCode);
         }

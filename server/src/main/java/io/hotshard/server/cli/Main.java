@@ -51,7 +51,12 @@ public final class Main {
     public static void main(String[] arguments) {
         // Unlike a writer over System.out, this one can tell that its output was lost.
         PrintWriter output = new PrintWriter(new FileOutputStream(FileDescriptor.out), true, StandardCharsets.UTF_8);
-        System.exit(createCommandLine(arguments).setOut(output).execute(arguments));
+        if (arguments.length > 0 && arguments[0].equals("server")) {
+            QueuedErrorStream.installStream();
+        }
+        int exitCode = createCommandLine(arguments).setOut(output).execute(arguments);
+        QueuedErrorStream.waitBeforeExit();
+        System.exit(exitCode);
     }
 
     static CommandLine createCommandLine(String... arguments) {

@@ -43,8 +43,13 @@ final class ServerCommand extends BaseCommand {
             throw e;
         }
         // Everything acknowledged is on disk, so the process exits without closing its replicas.
-        Runtime.getRuntime().addShutdownHook(new Thread(server::drainNode, "drain"));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(server), "drain"));
         return reportPermanentFailure(server.getFatalError().join());
+    }
+
+    private static void stopServer(Server server) {
+        server.drainNode();
+        QueuedErrorStream.waitBeforeExit();
     }
 
     private int reportPermanentFailure(String message) {
