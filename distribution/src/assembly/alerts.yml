@@ -8,6 +8,12 @@ groups:
         for: 15s
         labels: { severity: critical }
         annotations: { summary: "Shard {{ $labels.shard }} has no leader. Run 'hotshard status'." }
+      - alert: HotshardClusterUnavailable
+        # The rule above forgets a shard an hour after all its replicas have stopped.
+        expr: absent(hotshard_leader == 1) or min(hotshard_shards) > count(max by (shard) (hotshard_leader) == 1)
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "Not every shard has a leader. Run 'hotshard status'." }
       - alert: HotshardWritesRefused
         expr: hotshard_refusing_writes == 1
         labels: { severity: critical }

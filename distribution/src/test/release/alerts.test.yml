@@ -7,6 +7,7 @@ tests:
       - { series: 'hotshard_leader{shard="0",instance="a"}', values: 1x5 0x15 }
       - { series: 'hotshard_leader{shard="0",instance="b"}', values: 0x6 1x14 }
       - { series: 'hotshard_replies_total{function="buy",status="SOLD_OUT"}', values: 0+1000x20 }
+      - { series: hotshard_shards, values: 1x20 }
       - { series: 'up{job="hotshard"}', values: 1x20 }
     promql_expr_test:
       - { expr: 'max_over_time(ALERTS{alertstate="firing"}[5m])', eval_time: 5m, exp_samples: [] }
@@ -27,4 +28,19 @@ tests:
       - { series: hotshard_failing_scheduled_calls, values: 1x20 }
       - { series: hotshard_certificate_expiry_timestamp_seconds, values: 86400x20 }
     promql_expr_test:
-      - { expr: 'count(ALERTS{alertstate="firing"})', eval_time: 5m, exp_samples: [{ labels: "{}", value: 12 }] }
+      - { expr: 'count(ALERTS{alertstate="firing"})', eval_time: 5m, exp_samples: [{ labels: "{}", value: 13 }] }
+  - name: an outage of all nodes stays critical
+    interval: 1m
+    input_series:
+      - { series: 'hotshard_leader{shard="0"}', values: 1x3 stale }
+    promql_expr_test: &critical
+      - expr: 'count(ALERTS{alertstate="firing",severity="critical"})'
+        eval_time: 2h
+        exp_samples: [{ labels: "{}", value: 1 }]
+  - name: an outage of all replicas of one shard stays critical
+    interval: 1m
+    input_series:
+      - { series: 'hotshard_leader{shard="0"}', values: 1x3 stale }
+      - { series: 'hotshard_leader{shard="1"}', values: 1x130 }
+      - { series: hotshard_shards, values: 2x130 }
+    promql_expr_test: *critical

@@ -39,6 +39,11 @@ describe("the release archive", () => {
     }
   });
 
+  test("has a unit that never stops restarting a failed node", async () => {
+    const unit = await readFile(join(directory, "systemd/hotshard.service"), "utf8");
+    assert.match(unit, /^\[Unit\]\n[^[]*^StartLimitIntervalSec=0$/m);
+  });
+
   test("has alert rules that fire for faults only", { skip: !findProgram("promtool") }, async () => {
     await runProgram("promtool", ["check", "rules", join(directory, "prometheus/alerts.yml")]);
     const { stdout } = await runProgram("promtool", ["test", "rules", join(import.meta.dirname, "alerts.test.yml")]);

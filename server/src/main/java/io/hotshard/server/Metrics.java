@@ -4,7 +4,10 @@ import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.cluster.ShardStatus;
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.cluster.directory.ReplicaSet;
+import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.engine.call.InvalidCall;
 import io.hotshard.engine.statistics.Latencies;
 import io.hotshard.engine.statistics.ReplyCounter;
@@ -30,8 +33,10 @@ import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -50,9 +55,25 @@ final class Metrics {
     private final MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
 
     private Metrics(
-            NodeStatus status, Catalog catalog, DroppedFrames droppedFrames, @Nullable Instant certificateExpiry) {
+            NodeStatus status,
+            ClusterState state,
+            Catalog catalog,
+            DroppedFrames droppedFrames,
+            @Nullable Instant certificateExpiry) {
         this.catalog = catalog;
-        shards = status.shards();
+        // The creation of a shard can be abandoned, after which its missing leader would look like an outage.
+        Set<Integer> newShardIds = state.getShards().stream()
+                .filter(shard -> shard.replicas().phase() == ReplicaSet.Phase.INITIAL
+                        || shard.getVoterNodeIds().isEmpty())
+                .map(ShardRecord::shardId)
+                .collect(Collectors.toSet());
+        shards = status.shards().stream()
+                .filter(shard -> !newShardIds.contains(shard.shardId()))
+                .toList();
+        addNodeGauge(
+                "shards",
+                "The cluster's shards that must have a leader, with the directory",
+                state.getShards().size() - newShardIds.size());
         addNodeGauge("client_connections", "Authenticated client connections", status.clientConnectionCount());
         addNodeGauge(
                 "closed_replicas",
@@ -80,11 +101,15 @@ final class Metrics {
 
     /** certificateExpiry is null without TLS. */
     static ApiResponse createResponse(
-            NodeStatus status, Catalog catalog, DroppedFrames droppedFrames, @Nullable Instant certificateExpiry) {
+            NodeStatus status,
+            ClusterState state,
+            Catalog catalog,
+            DroppedFrames droppedFrames,
+            @Nullable Instant certificateExpiry) {
         PrometheusTextFormatWriter writer = PrometheusTextFormatWriter.create();
         ByteArrayOutputStream text = new ByteArrayOutputStream();
         try {
-            writer.write(text, new Metrics(status, catalog, droppedFrames, certificateExpiry).snapshots.build());
+            writer.write(text, new Metrics(status, state, catalog, droppedFrames, certificateExpiry).snapshots.build());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -44,7 +44,11 @@ final class OperatorRoutes {
                 Access.PUBLIC,
                 _ -> node.collectStatus()
                         .thenApplyAsync(status -> Metrics.createResponse(
-                                status, node.getCatalog(), node.getDroppedFrames(), certificateExpiry)));
+                                status,
+                                node.getClusterState(),
+                                node.getCatalog(),
+                                node.getDroppedFrames(),
+                                certificateExpiry)));
         router.addRoute(
                 HttpMethod.GET,
                 AdminPaths.STATUS,
