@@ -36,5 +36,5 @@ public interface FunctionMonitor {
     }
 
     /** Receives what a function threw, unless the execution lacked a lendable row and is therefore repeated. */
-    default void handleFailure(TransactionFunction<?, ?> function, Throwable thrown) {}
+    default void handleFailure(TransactionFunction<?, ?> function, boolean isScheduled, Throwable thrown) {}
 }

@@ -119,6 +119,11 @@ public final class SimulatedCluster implements AutoCloseable {
         events.freezeWallTime(timeMs);
     }
 
+    /** Moves the monotonic clocks of all nodes, without running the events of that time. */
+    public void skipMonotonicTime(long durationNs) {
+        nodes.forEach(node -> node.skipMonotonicTime(durationNs));
+    }
+
     /** Frees the replicas' memory. */
     @Override
     public void close() {

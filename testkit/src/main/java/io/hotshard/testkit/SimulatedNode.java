@@ -134,6 +134,11 @@ final class SimulatedNode implements Clock, PeerNetwork {
                 : clockBaseSimulatedNs + (Math.max(clockBaseNs, monotonicNs) - clockBaseNs) * clockSlowdown;
     }
 
+    /** Moves the monotonic clock as if the process had been paused for durationNs. */
+    void skipMonotonicTime(long durationNs) {
+        setMonotonicNs(Math.addExact(getMonotonicNs(), durationNs));
+    }
+
     /** Makes the monotonic clock run factor times slower than true time. */
     void setClockSlowdown(int factor) {
         setMonotonicNs(getMonotonicNs());

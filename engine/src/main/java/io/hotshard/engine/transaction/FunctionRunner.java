@@ -121,7 +121,7 @@ public final class FunctionRunner {
     }
 
     private void reportFailure(FunctionCall call, Throwable thrown, ErrorCode code) {
-        call.catalog.getMonitor().handleFailure(call.function, thrown);
+        call.catalog.getMonitor().handleFailure(call.function, !(call instanceof ClientCall), thrown);
         if (code != ErrorCode.FUNCTION_FAILED || call.catalog.getMonitor().isWarmUp()) {
             return;
         }

@@ -12,13 +12,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps what functions throw, because a reply carries only a message and a scheduled call has no reply. */
 final class FailureRecorder implements FunctionMonitor {
-    private record Failure(TransactionFunction<?, ?> function, Throwable thrown) {}
+    private record Failure(TransactionFunction<?, ?> function, boolean isScheduled, Throwable thrown) {}
 
     private final List<Failure> failures = new ArrayList<>();
 
     @Override
-    public void handleFailure(TransactionFunction<?, ?> function, Throwable thrown) {
-        failures.add(new Failure(function, thrown));
+    public void handleFailure(TransactionFunction<?, ?> function, boolean isScheduled, Throwable thrown) {
+        failures.add(new Failure(function, isScheduled, thrown));
     }
 
     /** Returns the result of a call of function, or throws its error with the function's exception as the cause. */
@@ -45,9 +45,9 @@ final class FailureRecorder implements FunctionMonitor {
         }
     }
 
-    /** Forgets the calls that functions refused with InvalidArgumentException, which is no defect. */
+    /** Forgets clients' calls that functions refused. A scheduled call that throws the same stays pending for ever. */
     void discardRefusals() {
-        failures.removeIf(failure -> failure.thrown() instanceof InvalidArgumentException);
+        failures.removeIf(failure -> !failure.isScheduled() && failure.thrown() instanceof InvalidArgumentException);
     }
 
     /** Unlike a client's errors, this one has a stack trace and a cause. */

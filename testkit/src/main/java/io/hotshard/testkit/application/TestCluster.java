@@ -92,6 +92,8 @@ public final class TestCluster implements Database, AutoCloseable {
             throw new IllegalArgumentException("duration=" + duration + " is negative");
         }
         time = time.plus(duration);
+        // A shard expires no request ID because its wall clock alone has jumped.
+        cluster.skipMonotonicTime(duration.toNanos());
         cluster.freezeWallTime(getTimeMs());
         cluster.waitUntilQuiet(QUIET_PERIOD_MS, TIMEOUT_MS);
         failures.requireNoFailure();

@@ -2,6 +2,7 @@ package io.hotshard.testkit.application;
 
 import io.hotshard.api.Application;
 import io.hotshard.api.Empty;
+import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.PartitionId;
 import io.hotshard.api.PartitionKind;
 import io.hotshard.api.Result;
@@ -51,6 +52,9 @@ final class Bank implements Application {
 
     private static Result<Account> transferAmount(TransactionContext context, Transfer transfer) {
         TRANSFER_EXECUTION_COUNT.incrementAndGet();
+        if (transfer.amount() == Long.MAX_VALUE) {
+            throw new InvalidArgumentException("amount is too large");
+        }
         addAmount(context, transfer.toAccountId(), transfer.amount());
         return Result.ok(addAmount(context, transfer.fromAccountId(), -transfer.amount()));
     }

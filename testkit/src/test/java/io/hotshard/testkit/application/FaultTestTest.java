@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.Call;
+import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.testkit.application.Bank.Account;
 import io.hotshard.testkit.application.Bank.Transfer;
 import java.util.stream.LongStream;
@@ -20,6 +21,16 @@ final class FaultTestTest {
                     .forEach(accountId -> database.call(Bank.OPEN, new Account(accountId, 100))))
             .generateCalls(random -> new Call<>(
                     Bank.TRANSFER, new Transfer(random.nextInt(ACCOUNT_COUNT), random.nextInt(ACCOUNT_COUNT), 1, 0)));
+
+    @Test
+    void failsIfAScheduledCallButNotIfAClientsCallIsRefused() {
+        Transfer refused = new Transfer(0, 0, Long.MAX_VALUE, 10);
+        test.generateCalls(_ -> new Call<>(Bank.TRANSFER, refused)).runSeeds(0, 1);
+
+        test.generateCalls(_ -> new Call<>(Bank.SCHEDULE, refused));
+        AssertionError error = assertThrows(AssertionError.class, () -> test.runSeeds(0, 1));
+        assertInstanceOf(InvalidArgumentException.class, error.getCause().getCause());
+    }
 
     @Test
     void passesWhenInvariantHolds() {

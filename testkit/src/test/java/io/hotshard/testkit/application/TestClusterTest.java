@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.RequestId;
+import io.hotshard.api.Result;
 import io.hotshard.testkit.application.Bank.Account;
 import io.hotshard.testkit.application.Bank.Transfer;
 import java.time.Duration;
@@ -31,6 +32,23 @@ final class TestClusterTest {
                 LongStream.range(0, ACCOUNT_COUNT)
                         .mapToObj(accountId -> new Account(accountId, 100))
                         .toList());
+    }
+
+    @Test
+    void expiresRequestIdsAfterTheirRetention() {
+        RequestId usedId = cluster.createRequestId();
+        RequestId unusedId = cluster.createRequestId();
+        Transfer transfer = new Transfer(0, 1, 5, 0);
+        Result<Account> result = cluster.call(Bank.TRANSFER, transfer, usedId);
+        cluster.advanceTime(Duration.ofHours(23));
+        assertEquals(result, cluster.call(Bank.TRANSFER, transfer, usedId));
+
+        cluster.advanceTime(Duration.ofHours(2));
+        for (RequestId requestId : List.of(usedId, unusedId)) {
+            HotshardException error =
+                    assertThrows(HotshardException.class, () -> cluster.call(Bank.TRANSFER, transfer, requestId));
+            assertEquals(ErrorCode.REQUEST_EXPIRED, error.getErrorCode());
+        }
     }
 
     @Test
