@@ -1,0 +1,89 @@
+package io.hotshard.testkit;
+
+import static io.hotshard.testkit.Preconditions.requireState;
+import static io.hotshard.testkit.Scenario.HOME;
+import static io.hotshard.testkit.Scenario.OWNER;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.testkit.DataLossCluster.Backup;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+
+/** A replica returns with acknowledged commits that the rest of its shard has lost. HOME borrows the rows of OWNER. */
+final class LostCommitReportTest {
+    /** Exceeds an election, and the shards' comparison of their histories. */
+    private static final int DETECTION_MS = 5000;
+
+    @AutoClose
+    private final DataLossCluster scenario = new DataLossCluster(
+            1,
+            new ClusterOptions(
+                    5, 2, 3, 1, 0.2, 0.2, ClusterOptions.createUnreplicated(1).shardOptions()));
+
+    private final List<ReplicaHost> hosts = scenario.getHosts(HOME);
+
+    @Test
+    @ExpectedToFail(
+            value = "the last copy of half a transaction is overwritten",
+            withExceptions = AssertionFailedError.class)
+    void reportsReturningReplicaWithTransactionThatRecoveryLeftHalfApplied() {
+        scenario.completePayment(HOME, OWNER, 0);
+        hosts.get(2).closeReplica();
+        commitPayment(OWNER);
+        hosts.forEach(ReplicaHost::closeReplica);
+
+        scenario.restoreReplicas(List.of(new Backup(hosts.get(0), Map.of()), Backup.copyReplica(hosts.get(2))));
+        scenario.cluster.runFor(DETECTION_MS);
+        scenario.cluster.getShard(HOME).forceRecovery();
+        scenario.cluster.runFor(DETECTION_MS);
+        scenario.acceptDataLoss(HOME);
+        scenario.cluster.runFor(DETECTION_MS);
+        hosts.get(1).openReplica();
+        scenario.cluster.runFor(DETECTION_MS);
+
+        if (!reportsConflict()) {
+            assertEquals(
+                    0,
+                    scenario.computeImbalance(),
+                    "the merchants' minus the payers' paymentCount, with no conflict reported");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a restarted replica does not know its commit index",
+            withExceptions = AssertionFailedError.class)
+    void reportsReturningReplicaWithCommitsOfAnotherHistory() {
+        scenario.completePayment(HOME, HOME, 0);
+        List<Backup> snapshots = scenario.copyShard(HOME);
+        hosts.get(2).closeReplica();
+        commitPayment(HOME);
+        Backup original = Backup.copyReplica(hosts.getFirst());
+
+        scenario.restoreReplicas(snapshots);
+        scenario.completePayment(HOME, HOME, 1);
+        requireState(!reportsConflict(), "a conflict is reported before the original replica has returned");
+        scenario.restoreReplicas(List.of(original));
+        scenario.cluster.runFor(DETECTION_MS);
+
+        assertTrue(
+                reportsConflict(), () -> "no replica reports the two histories:" + scenario.cluster.describeShards());
+    }
+
+    /** Does not wait for the closed replica. */
+    private void commitPayment(int payerShardId) {
+        scenario.submitPayment(HOME, payerShardId, 0).get().requireResult();
+        scenario.cluster.runFor(1000);
+    }
+
+    private boolean reportsConflict() {
+        return hosts.stream()
+                .anyMatch(host ->
+                        !host.findStatus().replica().conflictingNodeIds().isEmpty());
+    }
+}

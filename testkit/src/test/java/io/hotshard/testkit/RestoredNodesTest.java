@@ -1,0 +1,143 @@
+package io.hotshard.testkit;
+
+import static io.hotshard.testkit.CounterApplication.INCREMENT;
+import static io.hotshard.testkit.CounterApplication.PARTITION;
+import static io.hotshard.testkit.CounterApplication.READ;
+import static io.hotshard.testkit.Preconditions.requireState;
+import static io.hotshard.testkit.Preconditions.runSetup;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+
+import io.hotshard.api.RequestId;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.testkit.CounterApplication.CounterId;
+import io.hotshard.testkit.CounterApplication.Counts;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+
+/** All three nodes of the only initial shard are restored from copies, and other nodes keep their disks. */
+final class RestoredNodesTest {
+    private static final int SHARD_ID = 0;
+    private static final long PARTITION_ID = 1;
+    private static final String PARTITION_NAME = RestorableCluster.getPartition(PARTITION_ID);
+    private static final CounterApplication.Command COUNTER =
+            new CounterApplication.Command(PARTITION_ID, List.of(new CounterId(PARTITION_ID, 0)), "");
+    /** Exceeds an election and several reports to the controller. */
+    private static final int DETECTION_MS = 10_000;
+
+    @AutoClose
+    private RestorableCluster test;
+
+    @Test
+    @ExpectedToFail(
+            value = "a restored shard serves a range that it gave away",
+            withExceptions = AssertionFailedError.class)
+    void servesNoMovedPartitionWhileItsNewOwnerIsStopped() {
+        startWithReservedNodes();
+        List<DiskImage> copies = test.copyDisks();
+        isolatePartition();
+        long firstCount = incrementCounter();
+
+        test.cluster.getNodes().forEach(node -> node.crashProcess(false));
+        restoreShardNodes(copies);
+
+        assertNotEquals(List.of(firstCount), callShard(INCREMENT), "the former owner repeats the new owner's count");
+    }
+
+    @Test
+    @ExpectedToFail(value = "recovery takes over a range without its rows", withExceptions = AssertionFailedError.class)
+    void recoversRowsThatMovedInAfterTheCopies() {
+        startWithReservedNodes();
+        isolatePartition();
+        long count = incrementCounter();
+        List<DiskImage> copies = test.copyDisks();
+        runCommand(new Command.EndIsolation(PARTITION_NAME));
+        test.waitUntil(() -> getOwner().shardId() == SHARD_ID);
+
+        restoreShardNodes(copies);
+        runSetup(test::recoverUntilSettled);
+
+        assertEquals(List.of(count), callShard(READ), "the counter, which was last written before the copies");
+    }
+
+    @Test
+    @ExpectedToFail(value = "no other node records a shard's commit index", withExceptions = AssertionFailedError.class)
+    void reportsLossOfSingleShardTransaction() {
+        test = new RestorableCluster(1, 7, 0, 1, false);
+        long copiedCount = incrementCounter();
+        List<DiskImage> copies = test.copyDisks();
+        incrementCounter();
+        test.cluster.runFor(DETECTION_MS);
+
+        restoreShardNodes(copies);
+
+        if (!reportsConflict()) {
+            assertNotEquals(
+                    List.of(copiedCount),
+                    callShard(READ),
+                    "the shard serves the copies' count, and reports no conflict");
+        }
+    }
+
+    private void startWithReservedNodes() {
+        test = new RestorableCluster(1, 3, 3, 1, false);
+        for (int nodeId = 3; nodeId < 6; nodeId++) {
+            runCommand(new Command.AddNode(SimulatedCluster.createNodeRecord(nodeId, nodeId, true)));
+        }
+    }
+
+    private void isolatePartition() {
+        runCommand(new Command.Isolate(PARTITION_NAME));
+        test.waitUntil(() -> getOwner().dedicated());
+    }
+
+    private void runCommand(Command command) {
+        String error = test.runCommand(command);
+        requireState(error.isEmpty(), command + " failed: " + error);
+    }
+
+    private long incrementCounter() {
+        return test.cluster
+                .getRequests()
+                .executeRequest(INCREMENT, COUNTER)
+                .requireResult()
+                .getValue()
+                .values()
+                .getFirst();
+    }
+
+    private void restoreShardNodes(List<DiskImage> copies) {
+        for (int nodeId : test.cluster.getInitialState().getShard(SHARD_ID).getVoterNodeIds()) {
+            test.restoreNode(nodeId, copies.get(nodeId));
+        }
+        test.cluster.runFor(DETECTION_MS);
+    }
+
+    /** Bypasses the clients, which have cached a later directory. Returns no count if the shard gives no result. */
+    private List<Long> callShard(TransactionFunction<CounterApplication.Command, Counts> function) {
+        ReplicaHost leader = test.cluster.getShard(SHARD_ID).findLeader();
+        if (leader == null) {
+            return List.of();
+        }
+        RequestId requestId = test.cluster.getRequests().createRequestId(INCREMENT);
+        DirectCall call = new DirectCall(test.cluster, function, COUNTER, requestId).sendTo(leader);
+        test.cluster.runFor(DETECTION_MS);
+        return call.hasResult() ? call.awaitCounts() : List.of();
+    }
+
+    private boolean reportsConflict() {
+        return test.cluster.getShard(SHARD_ID).getHosts().stream()
+                .map(ReplicaHost::findStatus)
+                .anyMatch(status -> !status.history().conflictingShardIds().isEmpty()
+                        || !status.replica().conflictingNodeIds().isEmpty());
+    }
+
+    private ShardRecord getOwner() {
+        return test.getState().getOwner(PARTITION.hashPartition(PARTITION_ID));
+    }
+}
