@@ -3,6 +3,7 @@ import { Batcher } from "./batcher.js";
 import { validateCluster, type ClusterConfig } from "./cluster.js";
 import { HotshardError, type Outcome } from "./errors.js";
 import { formatJson } from "./json.js";
+import { NodeDiscovery } from "./node-discovery.js";
 import { NodeSelector } from "./node-selector.js";
 import { createRequestId, isRequestId } from "./request-id.js";
 import { computeRetryDelayMs, isRetryable, RetryBudget } from "./retry.js";
@@ -36,11 +37,12 @@ export interface CallOptions {
   readonly signal?: AbortSignal;
 }
 
-/** Calls an application's functions over HTTP. Create one per process; it connects on demand. */
+/** Calls an application's functions over HTTP. Create one per process. */
 export class HotshardClient<Application extends Record<keyof Application, FunctionSignature> = UntypedApplication> {
   readonly #transport: Transport;
   readonly #nodes: NodeSelector;
   readonly #batcher: Batcher;
+  readonly #discovery: NodeDiscovery;
   readonly #timeoutMs: number;
   readonly #maxPendingCalls: number;
   readonly #retryBudget = new RetryBudget();
@@ -51,9 +53,11 @@ export class HotshardClient<Application extends Record<keyof Application, Functi
     const { timeoutMs = 10_000, attemptTimeoutMs = 3000, maxPendingCalls = 10_000 } = options;
     this.#timeoutMs = requirePositive("timeoutMs", timeoutMs);
     this.#maxPendingCalls = requirePositive("maxPendingCalls", maxPendingCalls);
-    this.#nodes = new NodeSelector(validateCluster(cluster).nodes.map((node) => node.httpUrl));
+    const urls = validateCluster(cluster).nodes.map((node) => node.httpUrl);
+    this.#nodes = new NodeSelector(urls);
     this.#transport = new Transport(cluster, requirePositive("attemptTimeoutMs", attemptTimeoutMs), this.#nodes);
     this.#batcher = new Batcher(this.#transport, this.#nodes);
+    this.#discovery = new NodeDiscovery(urls, this.#transport, this.#nodes);
   }
 
   /** Resolves with the function's result, a business rejection included, or rejects with a {@link HotshardError}. */
@@ -77,6 +81,7 @@ export class HotshardClient<Application extends Record<keyof Application, Functi
   /** Ends incomplete calls with CANCELLED and closes all connections. */
   close(): void {
     this.#closed = true;
+    this.#discovery.close();
     this.#pendingCalls.forEach((call) => call.abort("CANCELLED"));
     this.#transport.close();
   }

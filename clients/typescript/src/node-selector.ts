@@ -15,7 +15,8 @@ interface LoadReport {
  * that failed recently are last resorts.
  */
 export class NodeSelector {
-  readonly #urls: readonly string[];
+  #urls: readonly string[];
+  #spareUrls: readonly string[] = [];
   readonly #requestCounts = new Map<string, number>();
   readonly #excludedUntilMs = new Map<string, number>();
   readonly #loadReports = new Map<string, LoadReport>();
@@ -25,6 +26,15 @@ export class NodeSelector {
   constructor(urls: readonly string[]) {
     this.#urls = urls;
     this.#index = Math.floor(Math.random() * urls.length);
+  }
+
+  /** spareUrls are selected only while all of urls have failed recently. */
+  setNodes(urls: readonly string[], spareUrls: readonly string[]): void {
+    this.#urls = urls;
+    this.#spareUrls = spareUrls;
+    this.#index %= urls.length;
+    this.#loadReports.clear();
+    this.#totalLoad = 0;
   }
 
   selectNode(nowMs: number): string {
@@ -38,7 +48,9 @@ export class NodeSelector {
         this.#index = index;
       }
     }
-    return this.#urls[this.#index] as string;
+    const spareUrl =
+      minCost === FAILED_COST ? this.#spareUrls.find((url) => this.#computeCost(url, nowMs) < FAILED_COST) : undefined;
+    return spareUrl ?? (this.#urls[this.#index] as string);
   }
 
   beginRequest(url: string): void {

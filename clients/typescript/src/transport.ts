@@ -58,6 +58,10 @@ export class Transport {
     );
   }
 
+  fetchNodeList(nodeUrl: string): Promise<Attempt> {
+    return this.#sendRequest(nodeUrl, "/v1/nodes", {}, undefined, readResponse);
+  }
+
   /** Passes each answer to onAnswer as it arrives. Resolves with the failure of the calls that got none. */
   sendBatch(nodeUrl: string, callTexts: readonly string[], onAnswer: AnswerListener): Promise<Attempt> {
     const readBatch = (response: http.IncomingMessage) =>

@@ -30,6 +30,10 @@ async function startMockNodes(context: TestContext, responders: Responder[], opt
   const nodes = [];
   for (let port = basePort; port < basePort + nodeCount; port++) {
     const server = createServer({ keepAliveTimeout: 0 }, (request, response) => {
+      if (request.url === "/v1/nodes") {
+        sendProxyError(response);
+        return;
+      }
       void json(request).then((body) => {
         const calls = Array.isArray(body) ? body : [{ requestId: request.headers["idempotency-key"] }];
         attempts.push(...calls.map(({ requestId }: { requestId: unknown }) => ({ port, requestId })));

@@ -47,10 +47,23 @@ final class CoreDriver {
     private long timerTimeNs = Long.MAX_VALUE;
 
     CoreDriver(ClusterFile cluster, String token, ClientOptions options, EventLoop eventLoop) {
+        this(
+                cluster,
+                cluster.nodes().stream().collect(Collectors.toMap(ClusterFile.Node::id, ClusterFile.Node::address)),
+                token,
+                options,
+                eventLoop);
+    }
+
+    /** Contacts seedAddresses instead of the nodes of cluster. */
+    CoreDriver(
+            ClusterFile cluster,
+            Map<Integer, String> seedAddresses,
+            String token,
+            ClientOptions options,
+            EventLoop eventLoop) {
         SslContext tlsContext =
                 cluster.caCertificate() == null ? null : ClientTls.createContext(cluster.caCertificate());
-        Map<Integer, String> seedAddresses =
-                cluster.nodes().stream().collect(Collectors.toMap(ClusterFile.Node::id, ClusterFile.Node::address));
         this.eventLoop = eventLoop;
         this.maxHandOffCount = options.maxPendingCalls();
         this.connector = new NettyConnector(eventLoop, tlsContext, this::requestPoll);

@@ -25,6 +25,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.Future;
 import java.time.Duration;
 import java.util.Iterator;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -178,7 +179,9 @@ public final class HotshardClient implements AutoCloseable {
             throw new HotshardException(
                     ErrorCode.PERMISSION_DENIED, Outcome.NOT_APPLIED, "an export needs adminToken in the cluster file");
         }
-        CoreDriver adminDriver = new CoreDriver(cluster, cluster.adminToken(), ClientOptions.DEFAULT, eventLoop);
+        Map<Integer, String> seedAddresses = Futures.awaitResult(driver.invokeCore(ClientCore::getContactAddresses));
+        CoreDriver adminDriver =
+                new CoreDriver(cluster, seedAddresses, cluster.adminToken(), ClientOptions.DEFAULT, eventLoop);
         try {
             Iterator<ShardRange> ranges = rangeSelector.apply(awaitDirectory(adminDriver));
             new TableExport<>(adminDriver, table, defaultTimeoutNs).exportRows(ranges, maxParallelRanges, consumer);

@@ -56,11 +56,13 @@ final class ResourceMonitor implements WriteLimits {
         }
         resultRefusal =
                 store.getResults().isBacklogged() ? "the shard's disk is behind in storing request results" : null;
-        if (store.getRows().getUsedBytes() <= options.maxRowMemoryBytes()) {
+        // The limit rises as the node loses replicas. A repair's further replica must not lower it.
+        long maxRowMemoryBytes = Math.max(options.maxRowMemoryBytes(), nodeBudget.getReplicaShareBytes());
+        if (store.getRows().getUsedBytes() <= maxRowMemoryBytes) {
             growthRefusal = null;
         } else if (growthRefusal == null) {
-            growthRefusal = "shard " + shardId + " is out of memory: its rows exceed maxRowMemoryBytes="
-                    + options.maxRowMemoryBytes();
+            growthRefusal =
+                    "shard " + shardId + " is out of memory: its rows exceed maxRowMemoryBytes=" + maxRowMemoryBytes;
         }
     }
 

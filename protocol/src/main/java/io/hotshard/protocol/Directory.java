@@ -61,6 +61,13 @@ public final class Directory {
         return nodeAddresses.size();
     }
 
+    /** Returns, in ascending order, the nodes that have a replica or can relay, which excludes every removed node. */
+    public List<Integer> getServingNodeIds() {
+        BitSet nodeIds = (BitSet) relayCandidateIds.clone();
+        replicaNodeIdsByShard.forEach(replicaNodeIds -> replicaNodeIds.forEach(nodeIds::set));
+        return nodeIds.stream().boxed().toList();
+    }
+
     public String getNodeAddress(int nodeId) {
         return nodeAddresses.get(nodeId);
     }

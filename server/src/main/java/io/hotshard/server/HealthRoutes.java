@@ -34,6 +34,7 @@ final class HealthRoutes {
     private enum Status {
         OK,
         DRAINING,
+        NO_APPLICATION,
         NO_LEADER,
         REPLICA_CLOSED,
         WARMING_UP,
@@ -96,6 +97,9 @@ final class HealthRoutes {
         }
         if (!status.closedShards().isEmpty()) {
             return Status.REPLICA_CLOSED;
+        }
+        if (status.lacksApplication()) {
+            return Status.NO_APPLICATION;
         }
         boolean hasLeader = replicas.stream().anyMatch(shard -> shard.replica().leaderNodeId() != Frames.NO_NODE);
         return hasLeader || replicas.isEmpty() ? Status.OK : Status.NO_LEADER;

@@ -167,6 +167,7 @@ public final class Server implements AutoCloseable {
                         node::getLeaderCallsPerSecond,
                         node.getHttpCallMonitor())
                 .addTo(router);
+        new NodeListRoute(node::getClusterState).addTo(router);
         applications.addRoutes(router);
         quarantines.addRoutes(router);
         new BackupRoute(node).addTo(router);

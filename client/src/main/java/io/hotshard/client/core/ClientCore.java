@@ -148,6 +148,11 @@ public final class ClientCore {
         return pool.getDirectory();
     }
 
+    /** Returns the addresses of the nodes that this client knows, as the seeds of another client. */
+    public Map<Integer, String> getContactAddresses() {
+        return pool.getContactAddresses();
+    }
+
     /** Returns the error, such as UNAUTHENTICATED, with which a node last refused this client, or null. */
     public @Nullable CallError getRefusal() {
         return refusal;
@@ -235,7 +240,7 @@ public final class ClientCore {
     private void handleReply(NodeConnection node, int shardId, ReplyFrame reply, long nowNs) {
         CallError error = reply.getError();
         if (error != null && (isDirectoryStale(error) || namesUnknownReplica(error, shardId))) {
-            node.requestDirectory();
+            node.requestDirectory(nowNs);
         }
         if (reply.getCallId() < 0) {
             handleProbeReply(node, shardId, error, nowNs);
@@ -342,7 +347,7 @@ public final class ClientCore {
         // A call that is queued now can be sent at once, and then has an attempt timeout.
         earliestTimeoutNs = pendingCallCount > 0 ? nowNs + ShardRoute.ATTEMPT_TIMEOUT_NS : Long.MAX_VALUE;
         for (PendingCall<?> call : removeWaitingCalls(candidate -> checkTimeout(candidate.deadlineNs, nowNs))) {
-            failUnsentCall(call);
+            failUnsentCall(call, nowNs);
         }
         for (NodeConnection node : List.copyOf(pool.getNodes())) {
             for (PendingCall<?> call : node.getCalls().removeCalls(candidate -> hasTimedOut(candidate, node, nowNs))) {
@@ -370,7 +375,9 @@ public final class ClientCore {
         return route.getRetryBudget(call).tryAcquireRetry(nowNs) && !route.repeatAttempt(call, node);
     }
 
-    private void failUnsentCall(PendingCall<?> call) {
+    private void failUnsentCall(PendingCall<?> call, long nowNs) {
+        // A timeout below a second ends the wait before the leader is overdue.
+        pool.refreshDirectory(nowNs);
         String message;
         if (pool.getDirectory() == null) {
             message = describeMissingDirectory();

@@ -26,6 +26,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The connections to nodes, which are opened on demand, and the newest directory that any of them has sent. */
@@ -38,7 +39,6 @@ final class ConnectionPool {
     private static final int MAX_FIRST_CONNECTIONS = 32;
 
     private static final long FIRST_CONNECTION_CHECK_NS = MILLISECONDS.toNanos(10);
-    private static final long REFRESH_INTERVAL_NS = MILLISECONDS.toNanos(1_000);
     private static final int MAX_DESCRIBED_FAILURES = 3;
 
     /** The events that concern calls. */
@@ -63,6 +63,7 @@ final class ConnectionPool {
     private final Clock clock;
     private final RandomGenerator random;
     private final Handler handler;
+    private final DirectoryRefresher refresher;
     private final Map<Integer, NodeConnection> nodesById = new LinkedHashMap<>();
     private final Set<Long> connectedPartitionHashes = new LinkedHashSet<>();
     private final Map<NodeConnection, Long> relayRanksByNode = new HashMap<>();
@@ -73,8 +74,7 @@ final class ConnectionPool {
     private final Queue<NodeConnection> queuedNodes = new ArrayDeque<>();
 
     private @Nullable Directory directory;
-    private long nextRefreshTimeNs;
-    private int refreshNodeId;
+    private List<Integer> contactNodeIds;
     private int localNodeId = Frames.NO_NODE;
     private boolean keepAllOpen;
     private int seedIndex;
@@ -99,6 +99,8 @@ final class ConnectionPool {
         this.random = random;
         this.handler = handler;
         this.seedIndex = random.nextInt(seedNodeIds.size());
+        this.contactNodeIds = seedNodeIds;
+        this.refresher = new DirectoryRefresher(this, seedIndex);
     }
 
     @Nullable
@@ -177,12 +179,9 @@ final class ConnectionPool {
             }
             if (directory == null) {
                 openNextSeed(nowNs);
-            } else if (keepAllOpen) {
-                openAllNodes(directory, nowNs);
             } else {
-                connectedPartitionHashes.stream()
-                        .map(directory::findShardId)
-                        .forEach(shardId -> openShard(shardId, nowNs));
+                openPermanentConnections(directory, nowNs);
+                scheduleCheck(refresher.poll(nowNs));
             }
             openQueuedNodes(nowNs);
         }
@@ -203,15 +202,20 @@ final class ConnectionPool {
                 .collect(Collectors.joining());
     }
 
-    /** Asks the next node in turn for the directory, since all known replicas of a shard may have been replaced. */
+    /** Asks for the directory, since all known replicas of a shard may have been replaced. */
     void refreshDirectory(long nowNs) {
-        if (directory != null && nowNs >= nextRefreshTimeNs) {
-            nextRefreshTimeNs = nowNs + REFRESH_INTERVAL_NS;
-            refreshNodeId = (refreshNodeId + 1) % directory.getNodeCount();
-            // A new connection receives the directory unasked.
-            getNode(refreshNodeId).ensureOpen(nowNs);
-            getNode(refreshNodeId).requestDirectory();
+        if (directory != null) {
+            refresher.refreshDirectory(nowNs);
         }
+    }
+
+    /** Returns the directory's serving nodes, and the seed nodes that are newer than the directory. */
+    List<Integer> getContactNodeIds() {
+        return contactNodeIds;
+    }
+
+    Map<Integer, String> getContactAddresses() {
+        return contactNodeIds.stream().collect(Collectors.toMap(nodeId -> nodeId, this::getAddress));
     }
 
     void scheduleCheck(long timeNs) {
@@ -241,6 +245,10 @@ final class ConnectionPool {
     void handleDirectory(Directory candidate) {
         if (directory == null || candidate.getVersion() > directory.getVersion()) {
             directory = candidate;
+            contactNodeIds = Stream.concat(
+                            candidate.getServingNodeIds().stream(),
+                            seedNodeIds.stream().filter(nodeId -> nodeId >= candidate.getNodeCount()))
+                    .toList();
             scheduleCheck(0);
             handler.handleDirectory(candidate);
         }
@@ -257,6 +265,7 @@ final class ConnectionPool {
     }
 
     void handleReplies(NodeConnection node, byte[] frame) {
+        refresher.recordReplies();
         handler.handleReplies(node, frame);
     }
 
@@ -276,6 +285,14 @@ final class ConnectionPool {
         }
     }
 
+    private void openPermanentConnections(Directory current, long nowNs) {
+        if (keepAllOpen) {
+            openAllNodes(nowNs);
+        } else {
+            connectedPartitionHashes.stream().map(current::findShardId).forEach(shardId -> openShard(shardId, nowNs));
+        }
+    }
+
     private void openShard(int shardId, long nowNs) {
         for (int nodeId : Objects.requireNonNull(directory).getReplicaNodeIds(shardId)) {
             scheduleCheck(getNode(nodeId).ensureOpen(nowNs));
@@ -283,10 +300,10 @@ final class ConnectionPool {
         openRelay(shardId, null, Integer.MAX_VALUE, nowNs);
     }
 
-    private void openAllNodes(Directory current, long nowNs) {
-        for (int index = 0; index < current.getNodeCount(); index++) {
+    private void openAllNodes(long nowNs) {
+        for (int index = 0; index < contactNodeIds.size(); index++) {
             // seedIndex is random, so clients that start together do not all connect to the same nodes first.
-            NodeConnection node = getNode((seedIndex + index) % current.getNodeCount());
+            NodeConnection node = getNode(contactNodeIds.get((seedIndex + index) % contactNodeIds.size()));
             scheduleCheck(node.ensureOpen(nowNs));
         }
     }

@@ -133,12 +133,12 @@ final class NodeConnection implements ReplicaNode {
         expectResponse(nowNs);
     }
 
-    void requestDirectory() {
+    void requestDirectory(long nowNs) {
         if (ready && !directoryRequested) {
             directoryRequested = true;
             ByteWriter writer = new ByteWriter();
             Frames.writeHeader(writer, FrameType.DIRECTORY_REQUEST, Frames.NO_SHARD);
-            sendFrame(writer.toByteArray());
+            sendRequest(writer.toByteArray(), nowNs);
         }
     }
 

@@ -152,10 +152,12 @@ class BatchingTest {
     }
 
     @Test
-    void setsNoTimerWhenIdle() {
+    void wakesOnlyToCheckTheDirectoryWhenIdle() {
         cluster.submitCall(1);
         cluster.advanceMs(10_000);
-        assertEquals(Long.MAX_VALUE, cluster.client.poll());
+        cluster.advanceNs(cluster.client.poll() - cluster.nowNs);
+        cluster.advanceMs(5_000);
+        assertEquals(5_000, Math.round((cluster.client.poll() - cluster.nowNs) / 1e6));
         assertEquals(0, cluster.probeCount);
     }
 }

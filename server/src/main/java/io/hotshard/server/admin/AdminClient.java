@@ -66,6 +66,19 @@ public final class AdminClient {
         return surveyor.getNode(nodeId);
     }
 
+    /** Returns the nodes that are not removed. One that the cluster file lists has the file's addresses. */
+    public List<ClusterFile.Node> listCurrentNodes() throws IOException {
+        return listNodes(getClusterState());
+    }
+
+    /** state is the one that this client fetched last. */
+    List<ClusterFile.Node> listNodes(ClusterState state) {
+        return state.getNodes().stream()
+                .filter(node -> !node.isRemoved())
+                .map(node -> getNode(node.nodeId()))
+                .toList();
+    }
+
     /** Returns the verdict of a recent survey that node has made. */
     public Verdict getVerdict(NodeRecord node) throws IOException {
         return surveyor.getVerdict(node);

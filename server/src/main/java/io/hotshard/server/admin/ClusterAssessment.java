@@ -57,7 +57,7 @@ final class ClusterAssessment {
                 .limit(MAX_HOT_PARTITIONS)
                 .toList();
         return new ClusterStatus(
-                Verdict.judgeCluster(shardSummaries, quarantines),
+                Verdict.judgeCluster(shardSummaries, listNodeIdsWithoutApplication(), quarantines),
                 state.getNodes().stream()
                         .filter(node -> !node.isRemoved())
                         .map(this::summarizeNode)
@@ -69,6 +69,15 @@ final class ClusterAssessment {
                 describeOperations(),
                 hotPartitions,
                 quarantines);
+    }
+
+    private List<Integer> listNodeIdsWithoutApplication() {
+        return state.getNodes().stream()
+                .filter(node -> !node.isRemoved())
+                .flatMap(node -> Stream.ofNullable(reportsByNodeId.get(node.nodeId())))
+                .filter(NodeStatus::lacksApplication)
+                .map(NodeStatus::nodeId)
+                .toList();
     }
 
     private NodeSummary summarizeNode(NodeRecord node) {

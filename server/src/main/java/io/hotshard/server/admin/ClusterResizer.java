@@ -2,6 +2,7 @@ package io.hotshard.server.admin;
 
 import io.hotshard.client.ClusterFile;
 import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.server.config.NodeAddress;
 import io.hotshard.server.config.NodeIssuer;
@@ -43,8 +44,17 @@ public final class ClusterResizer {
 
     /** Returns once no shard has a replica on the node, which may be running or not. */
     public void removeNode(int nodeId, Duration timeout) throws IOException {
-        admin.runCommand(
+        ClusterState finalState = admin.runCommand(
                 new Command.RemoveNode(nodeId), state -> state.getNode(nodeId).isRemoved(), timeout);
-        NodeIssuer.updateClusterFiles(clusterFilePath, file -> file.withoutNode(nodeId));
+        NodeIssuer.updateClusterFiles(clusterFilePath, file -> omitRemovedNodes(file, finalState));
+    }
+
+    /** A file can list only some nodes, or have missed the changes that were made with another copy. */
+    private ClusterFile omitRemovedNodes(ClusterFile file, ClusterState state) {
+        List<ClusterFile.Node> remainingNodes = file.nodes().stream()
+                .filter(listed -> listed.id() >= state.getNodes().size()
+                        || !state.getNode(listed.id()).isRemoved())
+                .toList();
+        return file.withNodes(remainingNodes.isEmpty() ? admin.listNodes(state) : remainingNodes);
     }
 }

@@ -33,6 +33,11 @@ public record NodeStatus(
     /** A replica that is not open, and why. */
     public record ClosedShard(int shardId, String reason) {}
 
+    /** Returns whether the node has yet to get the application, without which it neither leads nor forwards calls. */
+    public boolean lacksApplication() {
+        return applicationVersion < 0;
+    }
+
     public Optional<ShardStatus> findShard(int shardId) {
         return shards.stream().filter(shard -> shard.shardId() == shardId).findFirst();
     }

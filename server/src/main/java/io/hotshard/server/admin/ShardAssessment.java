@@ -53,7 +53,13 @@ final class ShardAssessment {
 
     /** Returns whether the shard keeps a quorum while nodeId restarts and is unverified. */
     boolean survivesRestart(int nodeId) {
-        return isMajority(selectNodeIds(replica -> replica.verified() && replica.nodeId() != nodeId));
+        return isMajority(selectNodeIds(replica -> replica.nodeId() != nodeId && canCarryQuorum(replica)));
+    }
+
+    /** Any member of the remaining quorum can have the longest log, so each must be able to lead. */
+    private boolean canCarryQuorum(ReplicaSummary replica) {
+        NodeStatus report = reportsByNodeId.get(replica.nodeId());
+        return replica.verified() && report != null && !report.lacksApplication();
     }
 
     ShardSummary createSummary() {

@@ -131,7 +131,20 @@ final class Surveyor {
                             ? "the cluster is running, but this command needs adminToken; use cluster.json, not client.json"
                             : "the cluster is running, but refuses the cluster file's adminToken");
         }
-        ClusterState state = fetchNewestState(reports, errors);
+        while (true) {
+            ClusterState state = fetchNewestState(reports, errors);
+            adoptNodes(state);
+            int reportCount = reports.size();
+            collectReports(reports, errors);
+            // The known nodes can all be removed or cut off, and then have an outdated state.
+            if (reports.size() == reportCount
+                    || reports.values().stream().allMatch(report -> report.directoryVersion() <= state.getVersion())) {
+                return new Survey(state, reports);
+            }
+        }
+    }
+
+    private void adoptNodes(ClusterState state) {
         for (NodeRecord node : state.getNodes()) {
             if (node.isRemoved()) {
                 nodesById.remove(node.nodeId());
@@ -139,8 +152,6 @@ final class Surveyor {
                 nodesById.putIfAbsent(node.nodeId(), convertNode(node));
             }
         }
-        collectReports(reports, errors);
-        return new Survey(state, reports);
     }
 
     /** Asks the nodes that have neither a report nor an error yet. */

@@ -5,6 +5,7 @@ import io.hotshard.server.admin.ClusterStatus.ShardSummary;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -33,14 +34,22 @@ public record Verdict(Health health, String summary, List<String> problems) {
     }
 
     /** shards includes the directory. */
-    static Verdict judgeCluster(List<ShardSummary> shards, List<String> quarantines) {
+    static Verdict judgeCluster(
+            List<ShardSummary> shards, List<Integer> nodeIdsWithoutApplication, List<String> quarantines) {
         Health shardHealth = shards.stream().map(ShardSummary::health).reduce(Health.HEALTHY, Health::selectWorse);
         Stream<String> shardProblems = shards.stream()
                 .filter(shard -> shard.problem() != null)
                 .sorted(Comparator.comparing(ShardSummary::health).reversed())
                 .map(shard -> StatusReport.formatShardName(shard.shardId()) + ": " + shard.problem());
-        List<String> problems =
-                Stream.concat(shardProblems, quarantines.stream()).toList();
+        Stream<String> nodeProblems = nodeIdsWithoutApplication.stream()
+                .map(nodeId -> "node " + nodeId + " has yet to get the application, so it neither leads nor forwards"
+                        + " calls; if this lasts, see its log");
+        List<String> problems = Stream.of(shardProblems, nodeProblems, quarantines.stream())
+                .flatMap(Function.identity())
+                .toList();
+        if (shardHealth.isFullyReplicated() && !nodeIdsWithoutApplication.isEmpty()) {
+            return new Verdict(Health.DEGRADED, "node without the application", problems);
+        }
         if (shardHealth != Health.HEALTHY) {
             return new Verdict(shardHealth, summarizeShards(shards, shardHealth), problems);
         }

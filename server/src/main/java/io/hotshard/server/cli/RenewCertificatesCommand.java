@@ -1,9 +1,13 @@
 package io.hotshard.server.cli;
 
+import io.hotshard.api.HotshardException;
+import io.hotshard.client.ClusterFile;
+import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.config.CertificateRenewal;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -15,11 +19,25 @@ final class RenewCertificatesCommand extends ClusterCommand {
 
     @Override
     public Integer call() throws IOException {
-        CertificateRenewal.renewCertificates(getClusterFilePath(), outputDirectory, Instant.now());
+        CertificateRenewal.renewCertificates(getClusterFilePath(), listNodes(), outputDirectory, Instant.now());
         getOutput().printf("""
                 Copy the files of each %s into that node's configuration directory.
                 Restart the nodes one at a time, and give the updated client.json and ca.crt to applications.
                 """, outputDirectory.resolve("node-ID"));
         return SUCCESS;
+    }
+
+    /** The cluster file can lack nodes, but is the only source once the certificates have expired. */
+    private List<ClusterFile.Node> listNodes() throws IOException {
+        ClusterFile cluster = readClusterFile();
+        try {
+            return new AdminClient(cluster).listCurrentNodes();
+        } catch (IOException | HotshardException e) {
+            getErrorOutput()
+                    .printf(
+                            "Renewing only the cluster file's nodes %s, since the cluster did not list its nodes: %s%n",
+                            cluster.nodes().stream().map(ClusterFile.Node::id).toList(), e.getMessage());
+            return cluster.nodes();
+        }
     }
 }

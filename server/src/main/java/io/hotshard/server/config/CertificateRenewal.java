@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.time.Instant;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
@@ -18,10 +19,11 @@ public final class CertificateRenewal {
     private CertificateRenewal() {}
 
     /**
-     * Writes the certificate files of each node of clusterFilePath into outputDirectory, and then updates ca.crt and
+     * Writes the certificate files of each of nodes into outputDirectory, and then updates ca.crt and
      * the cluster files. The nodes' directories of 'init' are left alone, since they still hold the first-start marker.
      */
-    public static void renewCertificates(Path clusterFilePath, Path outputDirectory, Instant issueTime)
+    public static void renewCertificates(
+            Path clusterFilePath, List<ClusterFile.Node> nodes, Path outputDirectory, Instant issueTime)
             throws IOException {
         ClusterFile cluster = ClusterFile.readFile(clusterFilePath);
         Path directory = clusterFilePath.toAbsolutePath().resolveSibling("");
@@ -36,7 +38,7 @@ public final class CertificateRenewal {
                 renewedFiles.put(path, replaceAuthority(ClusterFile.readFile(path), authority));
             }
             ConfigFiles.createEmptyDirectory(outputDirectory);
-            for (ClusterFile.Node node : cluster.nodes()) {
+            for (ClusterFile.Node node : nodes) {
                 NodeDirectory nodeDirectory = NodeDirectory.locateInCluster(outputDirectory, node.id());
                 PrivateFiles.createDirectories(nodeDirectory.path());
                 String host = Addresses.parseAddress(node.address()).getHostString();

@@ -37,7 +37,7 @@ public final class ConsoleRoutes {
 
     private final SharedResult<Snapshot> snapshots;
 
-    /** cluster must have all nodes and the admin token. */
+    /** cluster must have the admin token. Its nodes only seed the first survey. */
     public ConsoleRoutes(ClusterFile cluster, int servingNodeId) {
         AdminClient admin = new AdminClient(cluster, NODE_TIMEOUT);
         SnapshotBuilder builder = new SnapshotBuilder(servingNodeId);

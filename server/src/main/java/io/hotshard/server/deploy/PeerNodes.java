@@ -36,10 +36,7 @@ interface PeerNodes {
         @Override
         public synchronized List<ClusterFile.Node> listNodes() throws IOException {
             if (nodes.isEmpty() || System.nanoTime() - surveyTimeNs > MAX_AGE_NS) {
-                // The cluster file can give a node another URL, such as that of a tunnel.
-                nodes = PeerNodes.listNodes(admin.getClusterState()).stream()
-                        .map(node -> admin.getNode(node.id()))
-                        .toList();
+                nodes = admin.listCurrentNodes();
                 surveyTimeNs = System.nanoTime();
             }
             return nodes;

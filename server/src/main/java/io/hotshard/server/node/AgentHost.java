@@ -237,6 +237,7 @@ final class AgentHost implements NodeHost {
     @Override
     public void applyState(ClusterState newState) {
         state = newState;
+        memoryBudget.divideAmongReplicas(newState, nodeId);
         peers.applyState(newState);
         router.setDirectory(newState.getDirectory());
     }

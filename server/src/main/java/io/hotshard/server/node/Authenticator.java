@@ -93,7 +93,7 @@ final class Authenticator {
             } else {
                 Sockets.configureClientConnection(channel);
                 connection.setAdministrator(administrator);
-                connection.sendFrame(router.getDirectoryFrame());
+                router.subscribeToDirectory(connection);
                 channel.pipeline().replace(this, null, new ClientHandler(connection, router, peers.getRelay()));
             }
         }

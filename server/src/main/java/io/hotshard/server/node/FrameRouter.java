@@ -45,9 +45,9 @@ final class FrameRouter {
     private final int nodeId;
     private final AtomicLong queuedControlBytes = new AtomicLong();
     private final DroppedFrames droppedFrames = new DroppedFrames();
+    private final DirectoryPublisher directoryPublisher = new DirectoryPublisher();
     private final ControlReceiver control;
     private volatile long directoryVersion;
-    private volatile byte[] directoryFrame = {};
     /** Replaced on each change, and never modified. */
     private volatile Int2ObjectHashMap<Route> routesByShardId = new Int2ObjectHashMap<>();
 
@@ -59,7 +59,7 @@ final class FrameRouter {
     }
 
     void setDirectory(Directory directory) {
-        directoryFrame = directory.encodeFrame();
+        directoryPublisher.publishDirectory(directory);
         directoryVersion = directory.getVersion();
     }
 
@@ -68,7 +68,11 @@ final class FrameRouter {
     }
 
     byte[] getDirectoryFrame() {
-        return directoryFrame;
+        return directoryPublisher.getFrame();
+    }
+
+    void subscribeToDirectory(Connection connection) {
+        directoryPublisher.addSubscriber(connection);
     }
 
     void addReplica(ReplicaHost replica) {

@@ -92,7 +92,7 @@ final class CertificateRenewalTest {
         Exception failure = assertThrows(
                 Exception.class,
                 () -> CertificateRenewal.renewCertificates(
-                        directory.resolve("cluster.json"), outputDirectory, Instant.now()));
+                        directory.resolve("cluster.json"), file.nodes(), outputDirectory, Instant.now()));
         assertTrue(failure.getMessage().contains("ca.crt"), failure.toString());
         assertFalse(Files.exists(outputDirectory));
         assertEquals(file, readClusterFile("cluster.json"));
@@ -123,7 +123,11 @@ final class CertificateRenewalTest {
 
     private Path renewCertificates(Instant issueTime) throws IOException {
         Path outputDirectory = Files.createTempDirectory(directory, "renewed");
-        CertificateRenewal.renewCertificates(directory.resolve("cluster.json"), outputDirectory, issueTime);
+        CertificateRenewal.renewCertificates(
+                directory.resolve("cluster.json"),
+                readClusterFile("cluster.json").nodes(),
+                outputDirectory,
+                issueTime);
         return outputDirectory;
     }
 

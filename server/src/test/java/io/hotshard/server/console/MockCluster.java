@@ -37,6 +37,8 @@ final class MockCluster implements AutoCloseable {
     /** The nodes whose history conflicts with that of node 0. */
     final Set<Integer> conflictingNodeIds = ConcurrentHashMap.newKeySet();
 
+    final Set<Integer> nodeIdsWithoutApplication = ConcurrentHashMap.newKeySet();
+
     volatile boolean hasDirectoryLeader = true;
     volatile int reportedLeaderNodeId = -1;
 
@@ -97,8 +99,8 @@ final class MockCluster implements AutoCloseable {
                 .map(shard -> formatReplica(shard.shardId(), nodeId))
                 .collect(Collectors.joining(","));
         return """
-                {"nodeId": %d, "partitionKinds": [], "closedShards": [], "quarantines": [],
-                 "lastHotPartitions": [], "httpErrorCounts": {}, "shards": [%s]}""".formatted(nodeId, replicas);
+                {"nodeId": %d, "applicationVersion": %d, "partitionKinds": [], "closedShards": [], "quarantines": [],
+                 "lastHotPartitions": [], "httpErrorCounts": {}, "shards": [%s]}""".formatted(nodeId, nodeIdsWithoutApplication.contains(nodeId) ? -1 : 0, replicas);
     }
 
     private String formatReplica(int shardId, int nodeId) {

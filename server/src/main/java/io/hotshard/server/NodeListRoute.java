@@ -1,0 +1,43 @@
+package io.hotshard.server;
+
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.server.http.Access;
+import io.hotshard.server.http.ApiResponse;
+import io.hotshard.server.http.HttpRouter;
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Tells HTTP clients the cluster's nodes, so that they outlive the nodes of their cluster file. */
+final class NodeListRoute {
+    /** version is that of the cluster state. A node that is being removed is in neither list. */
+    private record NodeList(long version, List<String> httpUrls, List<String> removedHttpUrls) {}
+
+    private final Supplier<ClusterState> clusterState;
+
+    NodeListRoute(Supplier<ClusterState> clusterState) {
+        this.clusterState = clusterState;
+    }
+
+    void addTo(HttpRouter router) {
+        router.addRoute(
+                HttpMethod.GET,
+                "/v1/nodes",
+                Access.APPLICATION,
+                _ -> CompletableFuture.supplyAsync(() -> createResponse(clusterState.get())));
+    }
+
+    private static ApiResponse createResponse(ClusterState state) {
+        return ApiResponse.createJson(new NodeList(
+                state.getVersion(),
+                listHttpUrls(state, NodeRecord::isActive),
+                listHttpUrls(state, NodeRecord::isRemoved)));
+    }
+
+    private static List<String> listHttpUrls(ClusterState state, Predicate<NodeRecord> filter) {
+        return state.getNodes().stream().filter(filter).map(NodeRecord::httpUrl).toList();
+    }
+}
