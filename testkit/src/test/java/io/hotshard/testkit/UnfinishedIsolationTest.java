@@ -1,0 +1,237 @@
+package io.hotshard.testkit;
+
+import static io.hotshard.testkit.ControlledCluster.TIMEOUT_MS;
+import static io.hotshard.testkit.CounterApplication.INCREMENT;
+import static io.hotshard.testkit.CounterApplication.PARTITION;
+import static io.hotshard.testkit.Preconditions.requireState;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.HotshardException;
+import io.hotshard.cluster.ControlOptions;
+import io.hotshard.cluster.RowMemoryBudget;
+import io.hotshard.cluster.ShardOptions;
+import io.hotshard.cluster.ShardReplica;
+import io.hotshard.cluster.controller.Command;
+import io.hotshard.engine.loan.LoanMessage.Return;
+import io.hotshard.engine.move.RangeStatus;
+import io.hotshard.testkit.CounterApplication.CounterId;
+import io.hotshard.testkit.CounterApplication.Counts;
+import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+
+/** The range move of an isolation meets an obstacle. Three nodes host all shards. */
+final class UnfinishedIsolationTest {
+    private static final int SOURCE_SHARD_ID = 0;
+    private static final int OTHER_SHARD_ID = 1;
+    private static final int KIB = 1024;
+    private static final long ROW_MEMORY_BYTES = 48L * KIB * KIB;
+    private static final int LARGE_PADDING_LENGTH = 60_000;
+
+    @AutoClose
+    private final ControlledCluster test = new ControlledCluster(createCluster());
+
+    private final SimulatedCluster cluster = test.cluster;
+    private final Requests requests = cluster.getRequests();
+    private final long partitionId = findPartitionId(SOURCE_SHARD_ID);
+    private final long otherPartitionId = findPartitionId(OTHER_SHARD_ID);
+
+    @BeforeEach
+    void waitUntilSettled() {
+        test.waitUntilSettled();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a move's copy can exceed the nodes' row memory",
+            withExceptions = AssertionFailedError.class)
+    void refusesNoInsertForPartitionThatDoesNotFitTwice() {
+        Runnable shareBudgets = createBudgetSharing();
+        shareBudgets.run();
+        for (int key = 0; getRowMemoryBytes(SOURCE_SHARD_ID) < 0.6 * ROW_MEMORY_BYTES; key++) {
+            submitIncrement(partitionId, key, LARGE_PADDING_LENGTH).get().requireResult();
+        }
+        submitIncrement(otherPartitionId, 0, 0).get().requireResult();
+        // The controller must know the partition's size.
+        test.waitUntilSettled();
+
+        // The controller may refuse this command.
+        test.runCommand(0, createIsolation());
+        Set<String> refusals = new TreeSet<>();
+        for (int key = 1; key <= 1000; key++) {
+            shareBudgets.run();
+            var command =
+                    new CounterApplication.Command(otherPartitionId, List.of(new CounterId(otherPartitionId, key)), "");
+            DirectCall call = new DirectCall(cluster, INCREMENT, command, requests.createRequestId(INCREMENT))
+                    .sendTo(cluster.getShard(OTHER_SHARD_ID).findLeader());
+            cluster.runFor(10);
+            test.events.runUntil(call::isAnswered, TIMEOUT_MS, cluster::describeShards);
+            if (!call.hasResult()) {
+                refusals.add(call.awaitError().message());
+            }
+        }
+
+        assertEquals(Set.of(), refusals, "the refusals of inserts on another shard");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a freeze needs less than 256 KiB of changes in flight",
+            withExceptions = AssertionFailedError.class)
+    void movesPartitionWithHighWriteRate() {
+        // With these rows, the scan lasts until the changes are in flight.
+        for (int key = 0; key < 50; key++) {
+            submitIncrement(partitionId, key, LARGE_PADDING_LENGTH).get().requireResult();
+        }
+        // A chunk is acknowledged after at least two commits of 20 ms, in which 400 KB are written.
+        cluster.getNetwork().setFrameFilter(new SlowNetwork(cluster, 10, 10_000));
+
+        assertMovesUnderLoad(2, 20_000, 15_000);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a freeze ends after at most 240 ms", withExceptions = AssertionFailedError.class)
+    void movesPartitionWithSlowCommits() {
+        // A commit takes 200 ms, and a freeze lasts for one commit of each shard.
+        cluster.getNetwork().setFrameFilter(new SlowNetwork(cluster, 100, 10_000));
+
+        assertMovesUnderLoad(10, 0, TIMEOUT_MS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the destination keeps the results of each aborted move",
+            withExceptions = AssertionFailedError.class)
+    void keepsOneCopyOfResultsWhileMoveWaitsForLentRow() {
+        for (int callCount = 0; callCount < 5000; callCount++) {
+            submitIncrement(partitionId, 0, 0).get().requireResult();
+        }
+        long sourceBytes = countResultFileBytes(SOURCE_SHARD_ID);
+        requireState(sourceBytes > 0, "the source has no result file");
+        ScriptedNetwork network = new ScriptedNetwork(cluster);
+        cluster.getNetwork().setFrameFilter(network);
+        HeldFrames returns = network.holdMessages(Return.class);
+        requests.executeRequest(
+                INCREMENT,
+                new CounterApplication.Command(otherPartitionId, List.of(new CounterId(partitionId, 0)), ""));
+        returns.waitForFrames(1);
+
+        int destinationShardId = startIsolation();
+        cluster.runFor(TIMEOUT_MS);
+
+        long destinationBytes = countResultFileBytes(destinationShardId);
+        assertTrue(
+                destinationBytes <= 2 * sourceBytes,
+                "result files have destinationBytes=" + destinationBytes + " and sourceBytes=" + sourceBytes);
+    }
+
+    /** Writes a row of the partition every intervalMs, from before its isolation until after timeoutMs. */
+    private void assertMovesUnderLoad(int intervalMs, int paddingLength, int timeoutMs) {
+        List<Supplier<CallOutcome<Counts>>> calls = new ArrayList<>();
+        for (int delayMs = 0; delayMs < timeoutMs + 1000; delayMs += intervalMs) {
+            test.events.schedule(
+                    delayMs * EventQueue.MS,
+                    () -> calls.add(submitIncrement(partitionId, calls.size() % 50, paddingLength)));
+        }
+        long endNs = test.events.getMonotonicNs() + timeoutMs * EventQueue.MS;
+
+        int destinationShardId = startIsolation();
+        test.events.runUntil(
+                () -> getOwnerShardId() == destinationShardId || test.events.getMonotonicNs() >= endNs,
+                timeoutMs,
+                cluster::describeShards);
+        int ownerShardId = getOwnerShardId();
+        RangeStatus ranges =
+                cluster.getShard(SOURCE_SHARD_ID).findLeader().findStatus().ranges();
+
+        List.copyOf(calls).forEach(call -> call.get().requireResult());
+        assertEquals(
+                destinationShardId,
+                ownerShardId,
+                "the owner after timeoutMs=" + timeoutMs + "; the source has " + ranges);
+    }
+
+    /** Returns the ID of the destination shard. */
+    private int startIsolation() {
+        HotshardException error = test.runCommand(0, createIsolation());
+        requireState(error == null, "the isolation was refused: " + error);
+        test.waitForState(state -> state.getShard(SOURCE_SHARD_ID).outgoingMove() != null, TIMEOUT_MS);
+        return test.getState().getShard(SOURCE_SHARD_ID).outgoingMove().shardId();
+    }
+
+    private Command createIsolation() {
+        return new Command.Isolate(RestorableCluster.getPartition(partitionId));
+    }
+
+    /** Returns an action that makes each newly opened replica join its node's budget, as a server does. */
+    private Runnable createBudgetSharing() {
+        List<RowMemoryBudget> budgets = cluster.getNodes().stream()
+                .map(_ -> new RowMemoryBudget(ROW_MEMORY_BYTES))
+                .toList();
+        Set<ShardReplica> joinedReplicas = new HashSet<>();
+        return () -> cluster.getNodes().stream()
+                .flatMap(node -> node.getHosts().stream())
+                .filter(host -> host.findReplica() != null && joinedReplicas.add(host.findReplica()))
+                .forEach(host -> host.deliverInput(replica ->
+                        replica.joinMemoryBudget(budgets.get(host.getNode().getNodeId()))));
+    }
+
+    private Supplier<CallOutcome<Counts>> submitIncrement(long homeId, long key, int paddingLength) {
+        var command =
+                new CounterApplication.Command(homeId, List.of(new CounterId(homeId, key)), "x".repeat(paddingLength));
+        return requests.submitCall(INCREMENT, command, requests.createRequestId(INCREMENT));
+    }
+
+    private long getRowMemoryBytes(int shardId) {
+        return test.getNode(0).getHost(shardId).findStatus().rowMemoryBytes();
+    }
+
+    private long countResultFileBytes(int shardId) {
+        return test.getNode(0).getHost(shardId).getFiles().copyFiles().entrySet().stream()
+                .filter(file -> file.getKey().startsWith("results-"))
+                .mapToLong(file -> file.getValue().length)
+                .sum();
+    }
+
+    private int getOwnerShardId() {
+        return test.getState().getOwner(PARTITION.hashPartition(partitionId)).shardId();
+    }
+
+    private long findPartitionId(int shardId) {
+        return LongStream.iterate(0, id -> id + 1)
+                .filter(id -> cluster.getDirectory().findShardId(PARTITION.hashPartition(id)) == shardId)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static SimulatedCluster createCluster() {
+        long mib = (long) KIB * KIB;
+        ShardOptions shardOptions = new ShardOptions(
+                EventQueue.START_WALL_TIME_MS,
+                Scenario.HOUR_MS,
+                ROW_MEMORY_BYTES,
+                64 * KIB,
+                48 * mib,
+                0,
+                KIB * KIB,
+                8 * mib,
+                400,
+                1_000);
+        return new SimulatedCluster(
+                1,
+                new CounterApplication(),
+                new ClusterOptions(3, 3, 3, 1, 0.2, 0.2, shardOptions)
+                        .withControlPlane(ControlOptions.createDefault(ROW_MEMORY_BYTES), 0, 3));
+    }
+}
