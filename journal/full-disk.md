@@ -44,7 +44,7 @@ timeout could lose a second history. The comparison needs only a commit point, w
 so the agent reads those and asks the leader (`RemovalChecker`).
 
 ## Limits
-- Catching up takes space for the leader's checkpoint beside the follower's own. Until it fits, the transfer repeats
-  every 5 s, and can fail a write, which reopens the replica.
+- Catching up takes space for the leader's checkpoint beside the follower's own. bug-log-fills-disk.md has the later
+  rules for that, and for the space of the next checkpoint.
 - The files of a damaged checkpoint are kept until a new one is durable, since they can be the last copy.
 - The size of a checkpoint is estimated by the rows' memory, which is larger than the file.

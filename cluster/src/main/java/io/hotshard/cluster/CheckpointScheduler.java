@@ -4,7 +4,6 @@ import io.hotshard.replication.Replica;
 import io.hotshard.storage.checkpoint.ShardStore;
 import io.hotshard.storage.log.LogPosition;
 import io.hotshard.storage.log.SegmentedLog;
-import java.util.concurrent.Semaphore;
 
 /**
  * Decides when a replica takes a checkpoint, and spreads the copying so that calls keep most of the thread. The old
@@ -18,8 +17,11 @@ final class CheckpointScheduler {
     private static final long START_CHECK_INTERVAL_NS = 20_000_000;
     private static final long CLEANUP_INTERVAL_NS = 1_000_000_000;
 
-    /** How long a checkpoint waits for space before writes are refused. The previous one may still be deleting files. */
-    private static final long SPACE_TIMEOUT_NS = 2_000_000_000;
+    /** Long enough for a replica that waits for the permit to be polled. */
+    private static final long PERMIT_YIELD_NS = 200_000_000;
+
+    /** The permit's holder can be a leader whose commits wait for a follower that itself waits for a permit. */
+    private static final long START_TIMEOUT_NS = 10_000_000_000L;
 
     /** An early checkpoint writes at most this many times the log bytes that it frees. */
     private static final int MAX_WRITE_AMPLIFICATION = 8;
@@ -29,13 +31,18 @@ final class CheckpointScheduler {
     private final ShardStore store;
     private final long minIntervalBytes;
     private final double intervalFactor;
-    private final Semaphore permit;
-    private final ResourceMonitor resources;
+    private final DiskBudget budget;
+    private final DiskMonitor disk;
     private final LogActivity activity;
     private boolean hasPermit;
     private long nextStepNs;
+    private long startDeadlineNs;
+    private long nextStartNs = Long.MIN_VALUE;
     private long nextCleanupNs;
-    private long spaceDeadlineNs = Long.MAX_VALUE;
+
+    // The log's appended bytes at the start of the running checkpoint, and at its last step.
+    private long appendedBytesAtStart;
+    private long appendedBytesAtStep;
 
     /** intervalFactor differs between the replicas of a shard, so that they do not all take a checkpoint at once. */
     CheckpointScheduler(
@@ -44,64 +51,108 @@ final class CheckpointScheduler {
             ShardStore store,
             long minIntervalBytes,
             double intervalFactor,
-            Semaphore permit,
-            ResourceMonitor resources) {
+            DiskBudget budget,
+            DiskMonitor disk) {
         this.replica = replica;
         this.log = log;
         this.store = store;
         this.minIntervalBytes = minIntervalBytes;
         this.intervalFactor = intervalFactor;
-        this.permit = permit;
-        this.resources = resources;
+        this.budget = budget;
+        this.disk = disk;
         this.activity = new LogActivity(log);
     }
 
     /** Runs between batches. Returns when the next step is due, or Long.MAX_VALUE if other events will prompt it. */
     long poll(long nowNs) {
-        if (nowNs < nextStepNs) {
+        if (nowNs < nextStepNs && getLagBytes() <= 0) {
             return store.isCheckpointInProgress() ? nextStepNs : Long.MAX_VALUE;
         }
         LogPosition appliedPosition = replica.getAppliedPosition();
         activity.recordProgress(appliedPosition.index(), nowNs);
+        if (hasPermit && disk.hasLostCheckpointSpace()) {
+            store.cancelCheckpoint();
+        }
+        if (hasPermit && (!store.isCheckpointInProgress() || store.isReceivingCheckpoint()) && releasePermit()) {
+            nextStartNs = nowNs + PERMIT_YIELD_NS;
+        }
         if (nowNs >= nextCleanupNs) {
             nextCleanupNs = nowNs + CLEANUP_INTERVAL_NS;
             deleteUnneededFiles();
         }
-        if (!store.isCheckpointInProgress()) {
-            releasePermit();
-            if (!canStartCheckpoint(appliedPosition.index(), nowNs) || !permit.tryAcquire()) {
-                nextStepNs = nowNs + START_CHECK_INTERVAL_NS;
-                return Long.MAX_VALUE;
-            }
-            hasPermit = true;
-            store.startCheckpoint(appliedPosition, replica.createCheckpointMetadata());
+        boolean isRunning =
+                store.isCheckpointInProgress() || (nowNs >= nextStartNs && tryStartCheckpoint(appliedPosition));
+        replica.setFreeingSpace(isFreeingSpace(nowNs));
+        if (!isRunning) {
+            nextStepNs = nowNs + START_CHECK_INTERVAL_NS;
+            return Long.MAX_VALUE;
         }
-        nextStepNs = nowNs
-                + (activity.isIdle(nowNs) || resources.isDiskSpaceLow() ? SHORT_STEP_INTERVAL_NS : STEP_INTERVAL_NS);
-        return store.continueCheckpoint(appliedPosition, replica.getCommitIndex()) ? nextStepNs : Long.MAX_VALUE;
+        nextStepNs = nowNs + (activity.isIdle(nowNs) || disk.isLow() ? SHORT_STEP_INTERVAL_NS : STEP_INTERVAL_NS);
+        return copyRows(appliedPosition) ? nextStepNs : Long.MAX_VALUE;
     }
 
-    void releasePermit() {
-        if (hasPermit) {
-            hasPermit = false;
-            permit.release();
+    /** Returns whether another replica waits for the permit. */
+    boolean releasePermit() {
+        if (!hasPermit) {
+            return false;
         }
+        hasPermit = false;
+        disk.recordCheckpointEnd();
+        return budget.releasePermit();
     }
 
-    private boolean canStartCheckpoint(long appliedIndex, long nowNs) {
-        boolean due = isCheckpointDue(appliedIndex);
-        if (!due || resources.hasSpaceForCheckpoint()) {
-            spaceDeadlineNs = Long.MAX_VALUE;
-            resources.setCheckpointBlocked(false);
-            return due;
+    /** Returns whether the disk is full, and a checkpoint is running or will start without any further entry. */
+    private boolean isFreeingSpace(long nowNs) {
+        if (hasPermit
+                || !disk.isFull()
+                || !disk.hasKeptCheckpointSpace()
+                || !isCheckpointDue(replica.getCommitIndex())) {
+            startDeadlineNs = nowNs + START_TIMEOUT_NS;
+            return hasPermit && disk.isFull();
         }
-        // Another replica's checkpoint holds its space only until it ends.
-        spaceDeadlineNs =
-                permit.availablePermits() == 0 ? Long.MAX_VALUE : Math.min(spaceDeadlineNs, nowNs + SPACE_TIMEOUT_NS);
-        if (nowNs >= spaceDeadlineNs) {
-            resources.setCheckpointBlocked(true);
+        return nowNs < startDeadlineNs;
+    }
+
+    private boolean tryStartCheckpoint(LogPosition appliedPosition) {
+        if (!isCheckpointDue(appliedPosition.index()) || !budget.tryAcquirePermit()) {
+            return false;
         }
-        return false;
+        if (disk.getMissingCheckpointBytes() > 0) {
+            budget.releasePermit();
+            log.deleteSpareFiles();
+            return false;
+        }
+        hasPermit = true;
+        appendedBytesAtStart = log.getAppendedBytes();
+        appendedBytesAtStep = appendedBytesAtStart;
+        store.startCheckpoint(appliedPosition, replica.createCheckpointMetadata());
+        disk.recordCheckpointStart(0);
+        return true;
+    }
+
+    /** Copies one step, and more if the copy lags behind the log. Returns whether it could continue at once. */
+    private boolean copyRows(LogPosition appliedPosition) {
+        long targetBytes = store.getCopiedBytes() + getLagBytes();
+        appendedBytesAtStep = log.getAppendedBytes();
+        boolean canProgress;
+        do {
+            canProgress = store.continueCheckpoint(appliedPosition, replica.getCommitIndex());
+        } while (canProgress && store.getCopiedBytes() < targetBytes);
+        return canProgress;
+    }
+
+    /**
+     * Returns what the next step must copy to keep pace with the log. Unless disk space is low, the log may first grow by
+     * one interval, since pacing takes time from calls. A step copies at most twice what was logged since the last.
+     */
+    private long getLagBytes() {
+        if (!hasPermit) {
+            return 0;
+        }
+        long allowedBytes =
+                disk.isLow() ? 0 : Math.max(minIntervalBytes, store.getRows().getUsedBytes());
+        long lagBytes = log.getAppendedBytes() - appendedBytesAtStart - store.getCopiedBytes() - allowedBytes;
+        return Math.clamp(lagBytes, 0, 2 * (log.getAppendedBytes() - appendedBytesAtStep));
     }
 
     private void deleteUnneededFiles() {
@@ -109,30 +160,29 @@ final class CheckpointScheduler {
         store.getResults().expireBefore(replica.getLeaderExpiryFloorMs());
         replica.setExpiryFloorMs(store.getResults().getExpiryFloorMs());
         store.deleteExpiredResultFiles();
-        if (resources.isOwnDiskFull() || !resources.hasSpaceForCheckpoint()) {
-            log.deleteSurplusFiles();
-        }
     }
 
     /**
      * A busy shard lets its log grow as long as its rows, which bounds the share of its thread and disk that
      * checkpoints take. A quiet shard takes them early, because a restart loads rows several times faster than it
      * replays them. So does a shard whose disk cannot hold a long log beside two checkpoints. On a full disk the log no
-     * longer grows, so one segment is enough. See journal/checkpoints.md and journal/full-disk.md.
+     * longer grows, so one segment is enough. Removed rows log few bytes, but take space until the next checkpoint. See journal/checkpoints.md and journal/full-disk.md.
      */
     private boolean isCheckpointDue(long appliedIndex) {
         long checkpointIndex = store.getCheckpointPosition().index();
-        if (appliedIndex <= store.getCheckpointEndPosition().index()
+        if (appliedIndex <= checkpointIndex
+                || appliedIndex < store.getCheckpointEndPosition().index()
                 || checkpointIndex < log.getStartPosition().index()
                 || appliedIndex > log.getLastIndex()) {
             return false;
         }
         long rowBytes = store.getRows().getUsedBytes();
-        boolean isEarly = activity.isQuiet() || resources.isDiskSpaceLow();
-        long minBytes =
-                resources.isOwnDiskFull() ? Math.min(minIntervalBytes, log.getSegmentBytes()) : minIntervalBytes;
-        long intervalBytes = Math.max(minBytes, isEarly ? rowBytes / MAX_WRITE_AMPLIFICATION : rowBytes);
+        long rowIntervalBytes = activity.isQuiet() || disk.isLow() ? rowBytes / MAX_WRITE_AMPLIFICATION : rowBytes;
+        long minBytes = Math.min(minIntervalBytes, log.getSegmentBytes());
         long appliedBytes = log.getBytesAfter(checkpointIndex) - log.getBytesAfter(appliedIndex);
-        return appliedBytes >= intervalFactor * intervalBytes;
+        long removedBytes = store.getSizes().removedRowBytes();
+        return (disk.isFull() && appliedBytes + removedBytes >= minBytes)
+                || removedBytes >= intervalFactor * Math.max(minBytes, rowIntervalBytes)
+                || appliedBytes >= intervalFactor * Math.max(minIntervalBytes, rowIntervalBytes);
     }
 }

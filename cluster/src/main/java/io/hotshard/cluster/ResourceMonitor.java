@@ -5,24 +5,14 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.replication.DiskState;
 import io.hotshard.replication.Replica;
 import io.hotshard.storage.checkpoint.ShardStore;
-import io.hotshard.storage.disk.Disk;
-import io.hotshard.storage.disk.FileSystem;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Watches a replica's memory and disk, so that it refuses writes before either runs out. */
 final class ResourceMonitor implements WriteLimits {
-    private static final long DISK_CHECK_INTERVAL_NS = 200_000_000;
-
-    /** Space for the new checkpoint, and as much again for the other replicas' checkpoints and the log meanwhile. */
-    private static final int LOW_SPACE_CHECKPOINT_COUNT = 2;
-
     private final int shardId;
     private final ShardOptions options;
     private final ShardStore store;
-    private final Disk disk;
-    private @Nullable String diskRefusal;
-    private @Nullable String checkpointRefusal;
+    private final DiskMonitor disk;
     private @Nullable String followerDiskRefusal;
     private @Nullable String resultRefusal;
     private @Nullable String growthRefusal;
@@ -30,11 +20,9 @@ final class ResourceMonitor implements WriteLimits {
     private RowMemoryBudget nodeBudget = new RowMemoryBudget(Long.MAX_VALUE);
     private long chargedBytes;
     private int fullNodeId = Frames.NO_NODE;
-    private long nextDiskCheckNs;
-    private long remainingExhaustedCheckCount;
-    private long usableDiskBytes = Long.MAX_VALUE;
+    private boolean hasWritableQuorum;
 
-    ResourceMonitor(int shardId, ShardOptions options, ShardStore store, Disk disk) {
+    ResourceMonitor(int shardId, ShardOptions options, ShardStore store, DiskMonitor disk) {
         this.shardId = shardId;
         this.options = options;
         this.store = store;
@@ -42,18 +30,7 @@ final class ResourceMonitor implements WriteLimits {
     }
 
     void checkResources(long nowNs) {
-        if (nowNs >= nextDiskCheckNs) {
-            nextDiskCheckNs = Long.MAX_VALUE;
-            disk.submit(Disk.Queue.READ, FileSystem::getUsableBytes, usableBytes -> {
-                nextDiskCheckNs = nowNs + DISK_CHECK_INTERVAL_NS;
-                usableDiskBytes = usableBytes;
-                remainingExhaustedCheckCount = Math.max(0, remainingExhaustedCheckCount - 1);
-                diskRefusal = usableBytes >= options.minUsableDiskBytes()
-                        ? null
-                        : "shard " + shardId + " is out of disk space: usableBytes=" + usableBytes + " is below "
-                                + options.minUsableDiskBytes();
-            });
-        }
+        disk.poll(nowNs);
         resultRefusal =
                 store.getResults().isBacklogged() ? "the shard's disk is behind in storing request results" : null;
         // The limit rises as the node loses replicas. A repair's further replica must not lower it.
@@ -91,9 +68,12 @@ final class ResourceMonitor implements WriteLimits {
      * only a committed batch lets results expire. Nor is a follower worth losing for the last space of this disk.
      */
     private void checkFollowerDisks(Replica replica) {
-        replica.setDiskState(getDiskState());
+        replica.setDiskState(disk.getState());
+        replica.setEntrySpaceBytes(disk.getEntrySpaceBytes());
+        replica.setSpaceNeeded(disk.isSpaceNeeded());
         int nodeId = replica.findFollowerWithFullDisk();
-        if (nodeId == Frames.NO_NODE || (replica.hasQuorumWithDiskSpace() && !isDiskSpaceLow())) {
+        hasWritableQuorum = nodeId == Frames.NO_NODE || replica.hasQuorumWithWritableDisks();
+        if (nodeId == Frames.NO_NODE || (replica.hasQuorumWithDiskSpace() && !disk.isLow())) {
             followerDiskRefusal = null;
         } else if (followerDiskRefusal == null) {
             followerDiskRefusal = "shard " + shardId + " is out of disk space on its follower with nodeId=" + nodeId;
@@ -108,50 +88,22 @@ final class ResourceMonitor implements WriteLimits {
         }
     }
 
-    /** Returns the disk space that can be used before writes are refused. */
-    private long getSpareDiskBytes() {
-        return usableDiskBytes - options.minUsableDiskBytes();
-    }
-
-    boolean isDiskSpaceLow() {
-        return getSpareDiskBytes()
-                < Math.max(
-                        options.minUsableDiskBytes(),
-                        LOW_SPACE_CHECKPOINT_COUNT * store.getRows().getUsedBytes());
-    }
-
-    /** A checkpoint leaves the reserve, or else half of the usable space, since a failed write stops a replica. */
-    boolean hasSpaceForCheckpoint() {
-        return store.getRows().getUsedBytes() <= Math.max(getSpareDiskBytes(), usableDiskBytes / 2);
-    }
-
-    /** While a due checkpoint does not fit, the disk counts as full, because no more log could ever be compacted. */
-    void setCheckpointBlocked(boolean blocked) {
-        checkpointRefusal = blocked
-                ? "shard " + shardId + " is out of disk space: usableBytes=" + usableDiskBytes
-                        + " is too little for a checkpoint of rowBytes="
-                        + store.getRows().getUsedBytes()
-                : null;
-    }
-
-    static boolean isDiskExhausted(long usableBytes, ShardOptions options) {
-        return usableBytes < options.minUsableDiskBytes() / 2;
-    }
-
-    /** Reports an exhausted disk for a second, so that the leader does not at once resend the data that did not fit. */
-    void recordDiskExhaustion() {
-        remainingExhaustedCheckCount = TimeUnit.SECONDS.toNanos(1) / DISK_CHECK_INTERVAL_NS;
-    }
-
-    private DiskState getDiskState() {
-        if (remainingExhaustedCheckCount > 0 || isDiskExhausted(usableDiskBytes, options)) {
-            return DiskState.EXHAUSTED;
-        }
-        return isOwnDiskFull() ? DiskState.FULL : DiskState.AVAILABLE;
-    }
-
     boolean isOwnDiskFull() {
-        return diskRefusal != null || checkpointRefusal != null;
+        return disk.isFull();
+    }
+
+    /** Returns what an operator should know about this replica's resources, or null. */
+    @Nullable
+    String describeRefusal() {
+        if (disk.getTransferRefusal() != null) {
+            return disk.getTransferRefusal();
+        }
+        return getLogRefusal() != null ? getLogRefusal() : getGrowthRefusal();
+    }
+
+    @Override
+    public boolean acceptsDeletions() {
+        return resultRefusal == null && disk.getState() != DiskState.UNWRITABLE && hasWritableQuorum;
     }
 
     @Override
@@ -162,7 +114,7 @@ final class ResourceMonitor implements WriteLimits {
     @Override
     public @Nullable String getLogRefusal() {
         if (isOwnDiskFull()) {
-            return diskRefusal != null ? diskRefusal : checkpointRefusal;
+            return disk.getRefusal();
         }
         return followerDiskRefusal != null ? followerDiskRefusal : resultRefusal;
     }

@@ -4,7 +4,6 @@ import io.hotshard.engine.heap.HeapBudget;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.PeerNetwork;
 import io.hotshard.storage.disk.Disk;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Everything that a replica uses of the outside world.
  *
  * @param random must differ between starts of a replica
- * @param checkpointPermit shared by the replicas on one disk; a replica holds it while it writes a checkpoint
+ * @param diskBudget shared by the replicas on one disk
  * @param heapBudget shared by the replicas in one process
  * @param decoderThread runs tasks on another core, at any later time or never; null if no core is free for that
  */
@@ -22,11 +21,15 @@ public record ShardEnvironment(
         Disk disk,
         Clock clock,
         RandomGenerator random,
-        Semaphore checkpointPermit,
+        DiskBudget diskBudget,
         HeapBudget heapBudget,
         @Nullable Consumer<Runnable> decoderThread) {
     /** Creates the environment of a replica that has disk and a default heap to itself, and no decoder thread. */
     public ShardEnvironment(PeerNetwork network, Disk disk, Clock clock, RandomGenerator random) {
-        this(network, disk, clock, random, new Semaphore(1), new HeapBudget(HeapBudget.DEFAULT_HEAP_BYTES), null);
+        this(network, disk, clock, random, new DiskBudget(), new HeapBudget(HeapBudget.DEFAULT_HEAP_BYTES), null);
+    }
+
+    public ShardEnvironment withDiskBudget(DiskBudget budget) {
+        return new ShardEnvironment(network, disk, clock, random, budget, heapBudget, decoderThread);
     }
 }

@@ -49,6 +49,7 @@ public final class ShardReplica implements AutoCloseable {
     private final Clock clock;
     private final SegmentedLog log;
     private final ShardStore store;
+    private final DiskMonitor disk;
     private final ResourceMonitor resources;
     private final ShardEngine engine;
     private final Replica replica;
@@ -69,7 +70,9 @@ public final class ShardReplica implements AutoCloseable {
         this.clock = environment.clock();
         this.log = log;
         this.store = store;
-        this.resources = new ResourceMonitor(shardId, options, store, environment.disk());
+        this.disk = new DiskMonitor(
+                shardId, options.minUsableDiskBytes(), log, store, environment.disk(), environment.diskBudget());
+        this.resources = new ResourceMonitor(shardId, options, store, disk);
         this.context = new EngineContext(
                 nodeId,
                 shardId,
@@ -109,19 +112,21 @@ public final class ShardReplica implements AutoCloseable {
                         environment.clock(),
                         environment.random()));
         this.replica = engine.getReplica();
+        replica.setTransferAdmission(disk);
         this.checkpoints = new CheckpointScheduler(
                 replica,
                 log,
                 store,
                 options.minCheckpointIntervalBytes(),
                 environment.random().nextDouble(1, 1.5),
-                environment.checkpointPermit(),
-                resources);
+                environment.diskBudget(),
+                disk);
         this.backups = new BackupService(
                 engine,
                 log,
                 store,
                 resources,
+                disk::isSpaceNeeded,
                 load::getCompetingCallsPerSecond,
                 RETAINED_CHECKPOINT_INTERVALS * options.minCheckpointIntervalBytes());
         this.leadership = new LeadershipPolicy(engine, resources, load);
@@ -151,8 +156,8 @@ public final class ShardReplica implements AutoCloseable {
             ShardOptions options,
             ShardEnvironment environment)
             throws IOException {
-        boolean diskExhausted = ResourceMonitor.isDiskExhausted(
-                environment.disk().getFileSystem().getUsableBytes(), options);
+        FileSystem files = environment.disk().getFileSystem();
+        boolean diskExhausted = DiskMonitor.isDiskExhausted(files.getUsableBytes(), options.minUsableDiskBytes());
         if (diskExhausted) {
             // The log needs space to open, and a transfer that did not fit may have taken all of it.
             CheckpointedShardStore.deleteUnfinishedFiles(environment.disk());
@@ -161,6 +166,7 @@ public final class ShardReplica implements AutoCloseable {
                 environment.disk(),
                 options.logSegmentBytes(),
                 environment.random().nextLong());
+        environment.diskBudget().recordUsableBytes(files.getUsableBytes());
         ShardStore store = CheckpointedShardStore.open(
                 environment.disk(),
                 options.resultMemoryBytes(),
@@ -171,7 +177,7 @@ public final class ShardReplica implements AutoCloseable {
         }
         ShardReplica opened = new ShardReplica(nodeId, shardId, directory, catalog, options, environment, log, store);
         if (diskExhausted) {
-            opened.resources.recordDiskExhaustion();
+            opened.disk.recordExhaustion();
         }
         return opened;
     }
@@ -309,7 +315,7 @@ public final class ShardReplica implements AutoCloseable {
                 context.shardId(),
                 context.nodeId(),
                 engine.isServing(),
-                resources.getLogRefusal() != null ? resources.getLogRefusal() : resources.getGrowthRefusal(),
+                resources.describeRefusal(),
                 store.getRows().getRowCount(),
                 store.getRows().getUsedBytes(),
                 store.getResults().getMemoryBytes(),
@@ -343,6 +349,7 @@ public final class ShardReplica implements AutoCloseable {
     public void close() {
         context.heap().closeAccounts();
         checkpoints.releasePermit();
+        disk.close();
         resources.chargeNodeBudget(0);
         load.clearRate();
         log.close();

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The state of one shard's replica on one node.
  *
  * @param serving whether the replica leads and executes calls
- * @param writeRefusal why the replica refuses writes, or null if it does not
+ * @param writeRefusal why the replica refuses writes or its leader's checkpoint, or null if it does not
  * @param ranges null unless the replica is serving
  */
 public record ShardStatus(

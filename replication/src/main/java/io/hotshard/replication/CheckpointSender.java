@@ -26,6 +26,8 @@ final class CheckpointSender {
     private final long transferId;
     private final CheckpointTransfer.Source source;
     private final LogPosition position;
+    private final long sizeBytes;
+    private final boolean optional;
     private final ArrayDeque<SentChunk> unreceivedChunks = new ArrayDeque<>();
 
     private long requestedCount;
@@ -39,18 +41,29 @@ final class CheckpointSender {
     private boolean endRead;
     private boolean closed;
 
-    CheckpointSender(ReplicaContext context, int nodeId, CatchUpThrottle throttle) {
+    /** optional is passed to the follower's {@link TransferAdmission}. */
+    CheckpointSender(ReplicaContext context, int nodeId, CatchUpThrottle throttle, boolean optional) {
+        this.optional = optional;
         this.context = context;
         this.nodeId = nodeId;
         this.throttle = throttle;
         transferId = context.allocateSequence();
         source = context.checkpoints.openSource();
         position = source.getPosition();
+        sizeBytes = source.getSizeBytes();
         readChunks();
     }
 
     LogPosition getPosition() {
         return position;
+    }
+
+    boolean isOptional() {
+        return optional;
+    }
+
+    long getTransferId() {
+        return transferId;
     }
 
     long getReadBytes() {
@@ -81,9 +94,10 @@ final class CheckpointSender {
         return true;
     }
 
-    /** Reads and sends the chunks that the window and the throttle allow. */
+    /** Reads and sends the chunks that the window and the throttle allow. The follower can refuse the first. */
     void readChunks() {
-        while (!endRead && requestedCount < writtenCount + WINDOW_CHUNKS && allowsRead()) {
+        int windowChunks = receivedCount == 0 ? 1 : WINDOW_CHUNKS;
+        while (!endRead && requestedCount < writtenCount + windowChunks && allowsRead()) {
             requestedCount++;
             source.readChunk(bytes -> {
                 if (!closed && !endRead) {
@@ -105,7 +119,16 @@ final class CheckpointSender {
         long sequence = context.allocateSequence();
         unreceivedChunks.add(new SentChunk(chunkIndex, sequence, bytes));
         context.sendMessage(
-                nodeId, new CheckpointChunk(context.createHeader(), sequence, transferId, position, chunkIndex, bytes));
+                nodeId,
+                new CheckpointChunk(
+                        context.createHeader(),
+                        sequence,
+                        transferId,
+                        position,
+                        sizeBytes,
+                        optional,
+                        chunkIndex,
+                        bytes));
     }
 
     void close() {

@@ -4,9 +4,16 @@ package io.hotshard.replication;
 public enum DiskState {
     AVAILABLE,
 
-    /** Only the reserve is left, or too little for a checkpoint. Entries still fit. */
+    /** Only the reserve and the space for the next checkpoint are left. Entries still fit. */
     FULL,
 
-    /** Further entries would soon make a write fail. */
-    EXHAUSTED
+    /** Further entries would soon take the reserve, or the space for the next checkpoint. Deletions still fit. */
+    EXHAUSTED,
+
+    /** Further data would soon make a write fail. */
+    UNWRITABLE;
+
+    public boolean isExhausted() {
+        return this == EXHAUSTED || this == UNWRITABLE;
+    }
 }

@@ -8,6 +8,7 @@ import io.hotshard.replication.Message.ExpiryFloor;
 import io.hotshard.replication.Message.Header;
 import io.hotshard.replication.Message.PauseNotice;
 import io.hotshard.replication.Message.TransferProgress;
+import io.hotshard.replication.Message.TransferRefusal;
 import io.hotshard.storage.log.Log;
 import io.hotshard.storage.log.LogEntry;
 import io.hotshard.storage.log.LogPosition;
@@ -193,10 +194,22 @@ final class Follower implements Role {
         CheckpointReceiver receiver = checkpointReceiver;
         if (receiver == null || receiver.isSupersededBy(chunk.transferId())) {
             closeCheckpointReceiver();
+            if (!context.getTransferAdmission().admitTransfer(chunk.sizeBytes(), chunk.optional())) {
+                refuseTransfer(chunk);
+                return;
+            }
             receiver = new CheckpointReceiver(context, chunk, () -> responseDue = true, this::handleCheckpointCovered);
             checkpointReceiver = receiver;
+        } else if (context.getDiskState() == DiskState.UNWRITABLE) {
+            closeCheckpointReceiver();
+            refuseTransfer(chunk);
+            return;
         }
         receiver.handleChunk(chunk);
+    }
+
+    private void refuseTransfer(CheckpointChunk chunk) {
+        context.sendMessage(leaderNodeId, new TransferRefusal(context.createHeader(), chunk.transferId()));
     }
 
     /** Frees the space of a partly received checkpoint, whose transfer the leader has abandoned. */
@@ -244,6 +257,8 @@ final class Follower implements Role {
                 context.canStandForElection() && !context.isLastResort(),
                 context.isOutOfMemory(),
                 context.getDiskState(),
+                context.getEntrySpaceBytes(),
+                context.isFreeingSpace(),
                 context.getCompetingLoad());
     }
 

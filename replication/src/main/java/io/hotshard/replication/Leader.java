@@ -2,6 +2,7 @@ package io.hotshard.replication;
 
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.replication.Message.AppendResponse;
+import io.hotshard.replication.Message.TransferRefusal;
 import io.hotshard.replication.ReplicaStatus.FollowerStatus;
 import io.hotshard.storage.log.Log;
 import io.hotshard.storage.log.LogEntry;
@@ -111,6 +112,13 @@ final class Leader implements Role {
         readConfirmer.updateConfirmedRound();
     }
 
+    void handleTransferRefusal(int senderNodeId, TransferRefusal refusal) {
+        Replicator replicator = replicators.findReplicator(senderNodeId);
+        if (replicator != null) {
+            replicator.handleTransferRefusal(refusal.transferId());
+        }
+    }
+
     private void advanceCommitIndex() {
         countedDurableIndex = log.getDurableIndex();
         long quorumIndex = replicators.computeQuorumValue(countedDurableIndex, Replicator::getDurableIndex);
@@ -159,8 +167,11 @@ final class Leader implements Role {
         return releasableIndex;
     }
 
-    /** Lowers checkpointIndex to retain what followers need, within the limit of each. */
+    /** Lowers checkpointIndex to retain what followers need, within the limit of each, unless the disk lacks space. */
     long limitCompactionIndex(long checkpointIndex) {
+        if (context.isSpaceNeeded()) {
+            return checkpointIndex;
+        }
         long compactionIndex = checkpointIndex;
         for (Replicator replicator : replicators.getAll()) {
             long index = replicator.getRetentionIndex();

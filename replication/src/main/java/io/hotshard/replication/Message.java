@@ -43,10 +43,20 @@ sealed interface Message {
     record Append(Header header, long sequence, LogPosition previous, long commitIndex, List<LogEntry> entries)
             implements Message {}
 
-    /** One chunk of the checkpoint at position. An empty chunk is the last. */
+    /** One chunk of the checkpoint at position. An empty chunk is the last. See {@link TransferAdmission}. */
     record CheckpointChunk(
-            Header header, long sequence, long transferId, LogPosition position, long chunkIndex, byte[] chunk)
+            Header header,
+            long sequence,
+            long transferId,
+            LogPosition position,
+            long sizeBytes,
+            boolean optional,
+            long chunkIndex,
+            byte[] chunk)
             implements Message {}
+
+    /** Tells a leader that its follower has no disk space for a transfer. */
+    record TransferRefusal(Header header, long transferId) implements Message {}
 
     /**
      * A follower's whole state. It supersedes earlier responses, so none is ever retransmitted.
@@ -55,6 +65,8 @@ sealed interface Message {
      * @param matchedIndex the follower's log equals the leader's through this index
      * @param durableIndex the fsynced part of matchedIndex
      * @param rejectionHint if an append did not match, the follower's last entry that still could
+     * @param entrySpaceBytes see {@link Replica#setEntrySpaceBytes}
+     * @param freeingSpace see {@link Replica#setFreeingSpace}
      */
     record AppendResponse(
             Header header,
@@ -68,6 +80,8 @@ sealed interface Message {
             boolean electable,
             boolean outOfMemory,
             DiskState diskState,
+            long entrySpaceBytes,
+            boolean freeingSpace,
             long competingLoad)
             implements Message {}
 

@@ -17,6 +17,7 @@ import io.hotshard.replication.Message.RemovalQuery;
 import io.hotshard.replication.Message.TermNotice;
 import io.hotshard.replication.Message.TimeoutNow;
 import io.hotshard.replication.Message.TransferProgress;
+import io.hotshard.replication.Message.TransferRefusal;
 import io.hotshard.replication.Message.VoteRequest;
 import io.hotshard.replication.Message.VoteResponse;
 import io.hotshard.storage.log.LogEntry;
@@ -46,7 +47,8 @@ final class MessageCodec {
         REMOVAL_NOTICE,
         REFUSAL,
         REMOVAL_QUERY,
-        PAUSE_NOTICE
+        PAUSE_NOTICE,
+        TRANSFER_REFUSAL
     }
 
     private MessageCodec() {}
@@ -73,6 +75,7 @@ final class MessageCodec {
             case RemovalNotice notice -> writeRemovalNotice(writer, notice);
             case Refusal refusal -> writeRefusal(writer, refusal);
             case PauseNotice notice -> writePauseNotice(writer, notice);
+            case TransferRefusal refusal -> writeTransferRefusal(writer, refusal);
         }
         if (writer.getLength() > 0) {
             parts.add(writer.toByteArray());
@@ -92,6 +95,7 @@ final class MessageCodec {
             case TIMEOUT_NOW -> new TimeoutNow(header);
             case TERM_NOTICE -> new TermNotice(header);
             case PAUSE_NOTICE -> new PauseNotice(header, new ExpiryFloor(readCounter(reader), readCounter(reader)));
+            case TRANSFER_REFUSAL -> new TransferRefusal(header, readCounter(reader));
             case REMOVAL_QUERY -> new RemovalQuery(header);
             case REMOVAL_NOTICE -> new RemovalNotice(header, readCounter(reader), readCounter(reader));
             case REFUSAL -> new Refusal(header, reader.readLong(), reader.readEnum(Refusal.Reason.values()));
@@ -212,6 +216,8 @@ final class MessageCodec {
         writer.writeLong(chunk.sequence());
         writer.writeLong(chunk.transferId());
         writePosition(writer, chunk.position());
+        writer.writeLong(chunk.sizeBytes());
+        writer.writeBoolean(chunk.optional());
         writer.writeLong(chunk.chunkIndex());
         writePayload(writer, chunk.chunk(), parts);
     }
@@ -220,7 +226,19 @@ final class MessageCodec {
         long sequence = readCounter(reader);
         long transferId = readCounter(reader);
         return new CheckpointChunk(
-                header, sequence, transferId, readPosition(reader), readCounter(reader), readPayload(reader));
+                header,
+                sequence,
+                transferId,
+                readPosition(reader),
+                readCounter(reader),
+                reader.readBoolean(),
+                readCounter(reader),
+                readPayload(reader));
+    }
+
+    private static void writeTransferRefusal(ByteWriter writer, TransferRefusal refusal) {
+        writer.writeByte(Kind.TRANSFER_REFUSAL.ordinal());
+        writer.writeLong(refusal.transferId());
     }
 
     private static void writeAppendResponse(ByteWriter writer, AppendResponse response) {
@@ -241,6 +259,8 @@ final class MessageCodec {
         writer.writeBoolean(response.electable());
         writer.writeBoolean(response.outOfMemory());
         writer.writeByte(response.diskState().ordinal());
+        writer.writeLong(response.entrySpaceBytes());
+        writer.writeBoolean(response.freeingSpace());
         writer.writeLong(response.competingLoad());
     }
 
@@ -257,6 +277,8 @@ final class MessageCodec {
                 reader.readBoolean(),
                 reader.readBoolean(),
                 reader.readEnum(DISK_STATES),
+                readCounter(reader),
+                reader.readBoolean(),
                 readCounter(reader));
     }
 

@@ -13,6 +13,7 @@ import io.hotshard.replication.Message.RemovalNotice;
 import io.hotshard.replication.Message.RemovalQuery;
 import io.hotshard.replication.Message.TermNotice;
 import io.hotshard.replication.Message.TimeoutNow;
+import io.hotshard.replication.Message.TransferRefusal;
 import io.hotshard.replication.Message.VoteRequest;
 import io.hotshard.replication.Message.VoteResponse;
 import io.hotshard.storage.checkpoint.CheckpointTransfer;
@@ -144,6 +145,8 @@ public final class RaftReplica implements Replica {
             case PauseNotice notice when role instanceof Follower follower -> follower.handlePauseNotice(notice);
             case AppendResponse response
             when role instanceof Leader leader -> leader.handleResponse(senderNodeId, response);
+            case TransferRefusal refusal
+            when role instanceof Leader leader -> leader.handleTransferRefusal(senderNodeId, refusal);
             case VoteResponse response
             when role instanceof Candidate candidate -> candidate.handleResponse(senderNodeId, response);
             case VoteResponse _
@@ -402,6 +405,26 @@ public final class RaftReplica implements Replica {
     }
 
     @Override
+    public void setTransferAdmission(TransferAdmission admission) {
+        context.setTransferAdmission(admission);
+    }
+
+    @Override
+    public void setEntrySpaceBytes(long byteCount) {
+        context.setEntrySpaceBytes(Math.clamp(byteCount, 0, MAX_ENTRY_SPACE_BYTES));
+    }
+
+    @Override
+    public void setFreeingSpace(boolean freeingSpace) {
+        context.setFreeingSpace(freeingSpace);
+    }
+
+    @Override
+    public void setSpaceNeeded(boolean needed) {
+        context.setSpaceNeeded(needed);
+    }
+
+    @Override
     public void setExpiryFloorMs(long expiryFloorMs) {
         context.setExpiryFloor(
                 new ExpiryFloor(expiryFloorMs, getAppliedPosition().index()));
@@ -422,6 +445,11 @@ public final class RaftReplica implements Replica {
     @Override
     public boolean hasQuorumWithDiskSpace() {
         return role instanceof Leader leader && leader.getReplicators().hasQuorumWithDiskSpace();
+    }
+
+    @Override
+    public boolean hasQuorumWithWritableDisks() {
+        return role instanceof Leader leader && leader.getReplicators().hasQuorumWithWritableDisks();
     }
 
     @Override

@@ -9,6 +9,9 @@ import java.util.List;
  * {@link #poll} can throw {@link ReplicaSupersededException}.
  */
 public interface Replica {
+    /** More space than this never limits replication. */
+    long MAX_ENTRY_SPACE_BYTES = 1L << 30;
+
     long UNKNOWN_TIME = Long.MIN_VALUE;
 
     /** Returns whether entry holds a batch of the state machine. */
@@ -132,6 +135,21 @@ public interface Replica {
     /** Sets what this replica reports. A leader pauses replication to an exhausted disk, unless its quorum needs it. */
     void setDiskState(DiskState diskState);
 
+    /** Sets how many more bytes of entries this replica has space for. Its leader sends more only if the quorum needs it. */
+    void setEntrySpaceBytes(long byteCount);
+
+    /**
+     * Sets whether this replica's disk is full until a checkpoint ends. A backlog of committed entries must then fit even
+     * if the quorum needs this replica, since it could take the space of that checkpoint.
+     */
+    void setFreeingSpace(boolean freeingSpace);
+
+    /** Sets who decides whether this replica receives a checkpoint. A leader repeats a refused offer after 5 s. */
+    void setTransferAdmission(TransferAdmission admission);
+
+    /** While space is needed, a leader retains neither checkpointed entries nor replaced checkpoints for followers. */
+    void setSpaceNeeded(boolean needed);
+
     /** Sets the committed expiry floor of request results, which a leader sends to its paused followers. */
     void setExpiryFloorMs(long expiryFloorMs);
 
@@ -143,6 +161,9 @@ public interface Replica {
 
     /** Returns whether this replica leads, and forms a quorum with reachable followers whose disks are not full. */
     boolean hasQuorumWithDiskSpace();
+
+    /** Returns whether this replica leads, and forms a quorum with reachable followers whose disks are writable. */
+    boolean hasQuorumWithWritableDisks();
 
     /** Lets this replica count as verified without proof. Acknowledged batches can be lost. */
     void forceVerification();

@@ -43,6 +43,10 @@ final class ReplicaContext {
     private long competingLoad;
     private boolean outOfMemory;
     private DiskState diskState = DiskState.AVAILABLE;
+    private TransferAdmission transferAdmission = (_, _) -> true;
+    private boolean spaceNeeded;
+    private long entrySpaceBytes = Replica.MAX_ENTRY_SPACE_BYTES;
+    private boolean freeingSpace;
     private ExpiryFloor expiryFloor = ExpiryFloor.NONE;
     private boolean installingCheckpoint;
     private long lastSequence;
@@ -237,6 +241,38 @@ final class ReplicaContext {
 
     DiskState getDiskState() {
         return diskState;
+    }
+
+    void setTransferAdmission(TransferAdmission transferAdmission) {
+        this.transferAdmission = transferAdmission;
+    }
+
+    TransferAdmission getTransferAdmission() {
+        return transferAdmission;
+    }
+
+    void setEntrySpaceBytes(long entrySpaceBytes) {
+        this.entrySpaceBytes = entrySpaceBytes;
+    }
+
+    long getEntrySpaceBytes() {
+        return entrySpaceBytes;
+    }
+
+    void setFreeingSpace(boolean freeingSpace) {
+        this.freeingSpace = freeingSpace;
+    }
+
+    boolean isFreeingSpace() {
+        return freeingSpace;
+    }
+
+    void setSpaceNeeded(boolean spaceNeeded) {
+        this.spaceNeeded = spaceNeeded;
+    }
+
+    boolean isSpaceNeeded() {
+        return spaceNeeded;
     }
 
     void setExpiryFloor(ExpiryFloor expiryFloor) {

@@ -19,7 +19,10 @@ final class Replicator {
     /** A follower that lags by at most this many entries can take over without a noticeable wait. */
     private static final int MAX_CAUGHT_UP_LAG_ENTRIES = 256;
 
-    /** How long a pause outlasts an exhausted disk. The follower deletes its expired results in that time. */
+    /**
+     * How long a pause outlasts an exhausted disk, and the time between two offers of a checkpoint. The follower deletes
+     * its expired results in that time.
+     */
     private static final long PAUSE_NS = 5_000_000_000L;
 
     /** An encoded append. All followers that need firstIndex next can share it. */
@@ -37,7 +40,9 @@ final class Replicator {
     private boolean electable;
     private boolean outOfMemory;
     private long competingLoad;
-    private boolean diskFull;
+    private DiskState diskState = DiskState.AVAILABLE;
+    private long entrySpaceBytes = Replica.MAX_ENTRY_SPACE_BYTES;
+    private boolean freeingSpace;
     private final long termStartIndex;
     private long durableIndex;
     private long answeredSequence;
@@ -47,7 +52,11 @@ final class Replicator {
 
     private long nextIndex;
     private long pauseDeadlineNs = Long.MIN_VALUE;
+    private long nextTransferNs = Long.MIN_VALUE;
+    private long nextOptionalTransferNs;
+    private boolean hasRefusedTransfer;
     private boolean paused;
+    private boolean dispensable;
     private boolean probing;
     private boolean reading;
     private boolean connected;
@@ -146,15 +155,47 @@ final class Replicator {
     }
 
     boolean isDiskFull() {
-        return diskFull && isReachable();
+        return diskState != DiskState.AVAILABLE && isReachable();
+    }
+
+    /** A follower that has refused a checkpoint acknowledges nothing until it has installed one. */
+    boolean canReceiveEntries() {
+        return isReachable() && !hasRefusedTransfer;
+    }
+
+    boolean isDiskExhausted() {
+        return diskState.isExhausted();
+    }
+
+    boolean isDiskUnwritable() {
+        return diskState == DiskState.UNWRITABLE;
+    }
+
+    boolean hasLimitedSpace() {
+        return entrySpaceBytes < Replica.MAX_ENTRY_SPACE_BYTES;
+    }
+
+    /** Sets whether the quorum can do without this follower, which is then sent only what it has space for. */
+    void setDispensable(boolean dispensable) {
+        this.dispensable = dispensable;
+    }
+
+    /** Returns how many more bytes of entries may be sent. The last entry can exceed them. */
+    private long getSendableBytes() {
+        return dispensable || (freeingSpace && nextIndex <= context.applier.getCommitIndex())
+                ? entrySpaceBytes - window.getByteCount()
+                : Long.MAX_VALUE;
     }
 
     boolean needsPause() {
         return context.getNowNs() < pauseDeadlineNs;
     }
 
-    /** While paused, the follower is sent heartbeats and the expiry floor, but no entries and no checkpoint. */
+    /** While paused, the follower is sent heartbeats and the expiry floor, but no entries. */
     void setPaused(boolean paused) {
+        if (paused && !this.paused) {
+            nextOptionalTransferNs = context.getNowNs() + PAUSE_NS;
+        }
         this.paused = paused;
     }
 
@@ -175,6 +216,7 @@ final class Replicator {
         return isVerified()
                 && !isLearner()
                 && isCaughtUp()
+                && getSendableBytes() > 0
                 && nextIndex > log.getStartPosition().index();
     }
 
@@ -239,8 +281,10 @@ final class Replicator {
             electable = response.electable();
             outOfMemory = response.outOfMemory();
             competingLoad = response.competingLoad();
-            diskFull = response.diskState() != DiskState.AVAILABLE;
-            if (response.diskState() == DiskState.EXHAUSTED) {
+            diskState = response.diskState();
+            entrySpaceBytes = response.entrySpaceBytes();
+            freeingSpace = response.freeingSpace();
+            if (diskState.isExhausted()) {
                 pauseDeadlineNs = context.getNowNs() + PAUSE_NS;
             }
         }
@@ -259,6 +303,7 @@ final class Replicator {
         durableIndex = 0;
         answeredSequence = 0;
         rewindSequence = 0;
+        nextTransferNs = Long.MIN_VALUE;
         closeCheckpointSender();
     }
 
@@ -283,8 +328,35 @@ final class Replicator {
 
     private void rewindTo(long index) {
         startProbing(index);
-        if (index < log.getStartPosition().index()) {
-            checkpointSender = new CheckpointSender(context, nodeId, throttle);
+        if (index >= log.getStartPosition().index()) {
+            return;
+        }
+        if (context.getNowNs() >= nextTransferNs) {
+            checkpointSender = new CheckpointSender(context, nodeId, throttle, false);
+        } else {
+            heartbeatDue = false;
+        }
+    }
+
+    void handleTransferRefusal(long transferId) {
+        if (checkpointSender != null && checkpointSender.getTransferId() == transferId) {
+            if (!checkpointSender.isOptional()) {
+                hasRefusedTransfer = true;
+                nextTransferNs = context.getNowNs() + PAUSE_NS;
+            }
+            closeCheckpointSender();
+        }
+    }
+
+    /** A paused follower gets no deletions from the log, but a smaller checkpoint can replace its rows and its log. */
+    private void offerCheckpointIfDue() {
+        if (context.getNowNs() >= nextOptionalTransferNs
+                && diskState.isExhausted()
+                && isReachable()
+                && durableIndex < context.checkpoints.getCheckpointPosition().index()) {
+            nextOptionalTransferNs = context.getNowNs() + PAUSE_NS;
+            startProbing(nextIndex - 1);
+            checkpointSender = new CheckpointSender(context, nodeId, throttle, true);
         }
     }
 
@@ -298,6 +370,7 @@ final class Replicator {
 
     private void startStreaming(long matchedIndex) {
         probing = false;
+        hasRefusedTransfer = false;
         nextIndex = matchedIndex + 1;
     }
 
@@ -321,7 +394,13 @@ final class Replicator {
             startProbing(nextIndex - 1);
             return null;
         }
-        if (sharedFrame != null && sharedFrame.firstIndex() == nextIndex) {
+        long sendableBytes = getSendableBytes();
+        if (sendableBytes <= 0) {
+            return null;
+        }
+        if (sharedFrame != null
+                && sharedFrame.firstIndex() == nextIndex
+                && Frames.countBytes(sharedFrame.parts()) <= sendableBytes) {
             return sendFrame(sharedFrame);
         }
         List<LogEntry> entries = RaftLog.collectCachedEntries(log, nextIndex);
@@ -341,6 +420,7 @@ final class Replicator {
             reading = false;
             if (!probing
                     && !window.isFull()
+                    && getSendableBytes() > 0
                     && !entries.isEmpty()
                     && entries.getFirst().index() == nextIndex
                     && nextIndex > log.getStartPosition().index()) {
@@ -349,7 +429,13 @@ final class Replicator {
         });
     }
 
-    private AppendFrame createFrame(List<LogEntry> entries) {
+    private AppendFrame createFrame(List<LogEntry> availableEntries) {
+        int entryCount = 0;
+        for (long remainingBytes = getSendableBytes(); remainingBytes > 0 && entryCount < availableEntries.size(); ) {
+            remainingBytes -= MessageCodec.ENTRY_HEADER_BYTES
+                    + availableEntries.get(entryCount++).payload().length;
+        }
+        List<LogEntry> entries = availableEntries.subList(0, entryCount);
         Append append = createAppend(RaftLog.getPosition(log, nextIndex - 1), entries);
         return new AppendFrame(nextIndex, entries.getLast().index(), append.sequence(), context.encodeFrame(append));
     }
@@ -373,9 +459,15 @@ final class Replicator {
 
     /** Call this after sending entries. Returns the time by which to call it again. */
     long poll() {
-        if (paused) {
+        if (checkpointSender == null) {
+            if (paused) {
+                offerCheckpointIfDue();
+            }
+        } else if (context.isSpaceNeeded()
+                && checkpointSender.getPosition().index()
+                        < context.checkpoints.getCheckpointPosition().index()) {
             closeCheckpointSender();
-        } else if (checkpointSender != null) {
+        } else {
             checkpointSender.readChunks();
         }
         return Math.min(pollHeartbeat(), throttle.getDeadlineNs());
@@ -410,7 +502,7 @@ final class Replicator {
                         log, Math.max(nextIndex - 1, log.getStartPosition().index()));
         Append heartbeat = createAppend(previous, List.of());
         context.sendMessage(nodeId, heartbeat);
-        if (paused) {
+        if (paused && checkpointSender == null) {
             context.sendMessage(nodeId, new PauseNotice(context.createHeader(), context.getExpiryFloor()));
         }
         heartbeatDue = false;

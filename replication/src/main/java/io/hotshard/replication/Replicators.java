@@ -3,6 +3,7 @@ package io.hotshard.replication;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -76,15 +77,31 @@ final class Replicators {
     }
 
     boolean hasQuorumWithDiskSpace() {
-        return computeQuorumValue(1, replicator -> replicator.isReachable() && !replicator.isDiskFull() ? 1 : 0) == 1;
+        return hasQuorumWithout(Replicator::isDiskFull);
     }
 
-    /** Pauses replication to the followers whose disks are exhausted, provided that the others form a quorum. */
+    boolean hasQuorumWithWritableDisks() {
+        return hasQuorumWithout(Replicator::isDiskUnwritable);
+    }
+
+    /**
+     * Pauses replication to the followers whose disks are or were just exhausted, provided that the others form a quorum.
+     * If it needs one of them, the quorum takes a follower that has space again.
+     */
     void updatePauses() {
         for (Replicator replicator : replicators) {
             replicator.setPaused(replicator.needsPause()
-                    && computeQuorumValue(1, other -> other.isReachable() && !other.needsPause() ? 1 : 0) == 1);
+                    && (hasQuorumWithout(Replicator::needsPause)
+                            || (replicator.isDiskExhausted() && hasQuorumWithout(Replicator::isDiskExhausted))));
+            replicator.setDispensable(replicator.hasLimitedSpace()
+                    && hasQuorumWithout(other -> other == replicator || other.isDiskExhausted()));
         }
+    }
+
+    private boolean hasQuorumWithout(Predicate<Replicator> isExcluded) {
+        return computeQuorumValue(
+                        1, replicator -> replicator.canReceiveEntries() && !isExcluded.test(replicator) ? 1 : 0)
+                == 1;
     }
 
     /** Returns the greatest value that a quorum has reached, or Quorum.NO_VALUE. */

@@ -15,6 +15,10 @@ final class SendWindow {
         return frameCount == MAX_FRAME_COUNT || byteCount >= MAX_BYTES;
     }
 
+    int getByteCount() {
+        return byteCount;
+    }
+
     void addFrame(long lastIndex, int frameByteCount) {
         int tail = (head + frameCount++) % MAX_FRAME_COUNT;
         lastIndexes[tail] = lastIndex;

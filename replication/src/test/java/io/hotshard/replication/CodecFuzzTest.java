@@ -13,6 +13,7 @@ import io.hotshard.replication.Message.RemovalNotice;
 import io.hotshard.replication.Message.TermNotice;
 import io.hotshard.replication.Message.TimeoutNow;
 import io.hotshard.replication.Message.TransferProgress;
+import io.hotshard.replication.Message.TransferRefusal;
 import io.hotshard.replication.Message.VoteRequest;
 import io.hotshard.replication.Message.VoteResponse;
 import io.hotshard.storage.log.LogEntry;
@@ -42,7 +43,8 @@ final class CodecFuzzTest {
                 new VoteRequest(header, true, position),
                 new VoteResponse(header, 2, true, true, false, true),
                 new Append(header, 1, position, 3, entries),
-                new CheckpointChunk(header, 1, 2, position, 3, new byte[3]),
+                new CheckpointChunk(header, 1, 2, position, 100, true, 3, new byte[3]),
+                new TransferRefusal(header, 2),
                 new AppendResponse(
                         header,
                         2,
@@ -55,6 +57,8 @@ final class CodecFuzzTest {
                         true,
                         false,
                         DiskState.FULL,
+                        100,
+                        true,
                         5),
                 new TimeoutNow(header),
                 new RemovalNotice(header, 6, 2),

@@ -266,6 +266,8 @@ final class ReplicationTest {
                         true,
                         false,
                         DiskState.AVAILABLE,
+                        Replica.MAX_ENTRY_SPACE_BYTES,
+                        false,
                         0));
         for (TestNode node : List.of(leader, follower)) {
             ReplicaStatus expectedStatus = node.replica.getStatus();

@@ -177,6 +177,11 @@ final class TestStore implements StateMachine, CheckpointTransfer {
         }
 
         @Override
+        public long getSizeBytes() {
+            return sent.encodeChunk(0).length;
+        }
+
+        @Override
         public LogPosition getPosition() {
             return sent.position();
         }

@@ -1,5 +1,6 @@
 package io.hotshard.testkit;
 
+import io.hotshard.cluster.DiskBudget;
 import io.hotshard.cluster.ShardEnvironment;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.ShardStatus;
@@ -13,7 +14,6 @@ import io.hotshard.testkit.DiskImage.ReplicaImage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.SplittableRandom;
-import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -130,7 +130,7 @@ final class ReplicaHost {
                 wrapDevice(Disk.class, disk),
                 wrapDevice(Clock.class, node),
                 random.split(),
-                new Semaphore(1),
+                new DiskBudget(),
                 node.getHeapBudget(),
                 node.getNodeId() % 2 == 0 ? Runnable::run : null);
         try {

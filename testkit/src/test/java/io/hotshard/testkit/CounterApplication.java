@@ -88,6 +88,22 @@ final class CounterApplication implements Application {
     static final TransactionFunction<Command, Counts> THROW_LATER = defineFunction("throwLater")
             .writes((context, command) -> scheduleCalls(context, INCREMENT_AND_THROW, command));
 
+    static final TransactionFunction<Command, Counts> DELETE = defineFunction("delete")
+            .writes((context, command) -> {
+                command.counterIds().forEach(id -> context.delete(COUNTERS, id.partitionId(), id.key()));
+                return returnCounts(Stream.empty());
+            });
+
+    static final TransactionFunction<Command, Counts> DELETE_LATER =
+            defineFunction("deleteLater").writes((context, command) -> scheduleCalls(context, DELETE, command));
+
+    /** Schedules one increment of all counters. */
+    static final TransactionFunction<Command, Counts> INCREMENT_ALL_LATER = defineFunction("incrementAllLater")
+            .writes((context, command) -> {
+                context.schedule(context.getTimeMs() + DELAY_MS, INCREMENT, command);
+                return returnCounts(Stream.empty());
+            });
+
     @Override
     public List<Table<?>> getTables() {
         return List.of(COUNTERS, Cells.CELLS);
@@ -106,6 +122,9 @@ final class CounterApplication implements Application {
                 BUY,
                 INCREMENT_LATER,
                 THROW_LATER,
+                DELETE,
+                DELETE_LATER,
+                INCREMENT_ALL_LATER,
                 Cells.EDIT_CELLS);
     }
 

@@ -154,7 +154,7 @@ final class FullDiskTest {
             writeRow(key, KIB);
         }
         scenario.cluster.runFor(1_000);
-        limitDisks(300 * KIB);
+        limitDisks(150 * KIB);
         fillDisks();
         scenario.cluster.runFor(2 * RETENTION_MS);
         sendIncrement().awaitResult();

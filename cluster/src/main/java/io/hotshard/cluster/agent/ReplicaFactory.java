@@ -1,6 +1,7 @@
 package io.hotshard.cluster.agent;
 
 import io.hotshard.api.Catalog;
+import io.hotshard.cluster.DiskBudget;
 import io.hotshard.cluster.ShardEnvironment;
 import io.hotshard.cluster.ShardOptions;
 import io.hotshard.cluster.ShardReplica;
@@ -22,7 +23,12 @@ public record ReplicaFactory(int nodeId, ClusterState initialState, Catalog cata
             RangeMap allHashes = RangeMap.UNASSIGNED.withRange(new ShardRange(Long.MIN_VALUE, Long.MAX_VALUE, shardId));
             Directory routes = new Directory(ClusterState.INITIAL_VERSION, List.of(), List.of(), allHashes);
             return ShardReplica.open(
-                    nodeId, shardId, routes, new Catalog(new DirectoryShard()), createDirectoryOptions(), environment);
+                    nodeId,
+                    shardId,
+                    routes,
+                    new Catalog(new DirectoryShard()),
+                    createDirectoryOptions(),
+                    environment.withDiskBudget(new DiskBudget()));
         }
         ShardReplica replica =
                 ShardReplica.open(nodeId, shardId, initialState.getDirectory(), catalog, options, environment);

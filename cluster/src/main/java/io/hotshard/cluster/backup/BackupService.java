@@ -20,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -36,7 +37,7 @@ public final class BackupService {
     private final Replica replica;
     private final SegmentedLog log;
     private final ShardStore store;
-    private final WriteLimits limits;
+    private final BooleanSupplier isSpaceNeeded;
     private final LongSupplier threadLoad;
     private final long maxRetainedLogBytes;
     private final LeaderRequests leaderRequests;
@@ -49,12 +50,13 @@ public final class BackupService {
             SegmentedLog log,
             ShardStore store,
             WriteLimits limits,
+            BooleanSupplier isSpaceNeeded,
             LongSupplier threadLoad,
             long maxRetainedLogBytes) {
         this.replica = engine.getReplica();
         this.log = log;
         this.store = store;
-        this.limits = limits;
+        this.isSpaceNeeded = isSpaceNeeded;
         this.threadLoad = threadLoad;
         this.maxRetainedLogBytes = maxRetainedLogBytes;
         this.leaderRequests = new LeaderRequests(engine, limits);
@@ -72,6 +74,8 @@ public final class BackupService {
     /** Runs between batches. Returns when the next step is due, or Long.MAX_VALUE if other events will prompt it. */
     public long poll(long nowNs) {
         if (requests.isEmpty() && leasesBySessionId.isEmpty()) {
+            // A step-down closes sessions between two polls.
+            log.retainEntriesAfter(Long.MAX_VALUE);
             return Long.MAX_VALUE;
         }
         while (!requests.isEmpty()) {
@@ -136,7 +140,7 @@ public final class BackupService {
 
     /** A backup that falls behind loses its session, because the log that it holds could stop the shard's writes. */
     private boolean canRetainLogAfter(long index) {
-        return !limits.isDiskFull()
+        return !isSpaceNeeded.getAsBoolean()
                 && index >= log.getStartPosition().index()
                 && log.getBytesAfter(Math.min(index, log.getLastIndex())) <= maxRetainedLogBytes;
     }

@@ -4,12 +4,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Reports the resources that a shard has run out of. Each method returns the reason for a client, or null. */
 public interface WriteLimits {
-    /** Returns why no write can be logged. */
+    /** Returns why no write can be logged, apart from the deletions that {@link #acceptsDeletions} admits. */
     @Nullable
     String getLogRefusal();
 
     /** Returns whether the disk is full. Other reasons for a log refusal concern only calls that store a result. */
     boolean isDiskFull();
+
+    /** Returns whether calls that shrink the rows can be logged in spite of a log refusal. They free a full disk. */
+    boolean acceptsDeletions();
 
     /** Returns why the rows cannot grow. Calls that free at least as much as they add still run. */
     @Nullable

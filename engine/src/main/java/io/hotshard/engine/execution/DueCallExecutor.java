@@ -13,9 +13,13 @@ import io.hotshard.engine.transaction.FunctionRunner.Status;
 import io.hotshard.engine.transaction.Transaction;
 import io.hotshard.engine.transaction.WriteApplier;
 import io.hotshard.protocol.CallError;
+import org.jspecify.annotations.Nullable;
 
 /** Runs scheduled calls. One that fails stays pending. */
 final class DueCallExecutor {
+    /** What the row of a scheduled call takes besides the arguments: its key, the home partition and the function ID. */
+    private static final int ROW_OVERHEAD_BYTES = 3 * Long.BYTES + Integer.BYTES;
+
     private final FunctionRunner runner;
     private final Transaction transaction;
     private final WriteApplier writeApplier;
@@ -24,6 +28,7 @@ final class DueCallExecutor {
     private final ParkedCalls parkedCalls;
     private final CallStatistics statistics;
     private final ByteWriter result = new ByteWriter();
+    private @Nullable String diskRefusal;
 
     DueCallExecutor(
             FunctionRunner runner,
@@ -42,6 +47,14 @@ final class DueCallExecutor {
         this.statistics = statistics;
     }
 
+    /** While there is a refusal, a call stays pending unless it shrinks the rows, its own included. */
+    void setDiskRefusal(@Nullable String refusal) {
+        if (diskRefusal != null && refusal == null) {
+            scheduler.retryFailedCalls();
+        }
+        diskRefusal = refusal;
+    }
+
     void executeCall(DueCall call, Catalog catalog) {
         if (scheduler.tryDecodeCall(call, catalog) && ownership.isServed(call.partitionHash)) {
             Requests.clearResult(result);
@@ -55,6 +68,14 @@ final class DueCallExecutor {
                 parkedCalls.removeCall(call);
                 scheduler.endCall(call.key);
                 scheduler.rewind();
+                return;
+            }
+            if (diskRefusal != null
+                    && status == Status.OK
+                    && writeApplier.measureLocalGrowthBytes() >= ROW_OVERHEAD_BYTES + call.argumentBytes) {
+                scheduler.recordFailure(call.key, diskRefusal);
+                scheduler.endCall(call.key);
+                parkedCalls.removeCall(call);
                 return;
             }
             if (status == Status.FAILED) {

@@ -84,6 +84,7 @@ public final class Executor {
     // These are constant during a slice.
     private @Nullable String logRefusal;
     private @Nullable String growthRefusal;
+    private boolean acceptsDeletions;
 
     public Executor(
             EngineContext context,
@@ -139,6 +140,8 @@ public final class Executor {
     public void beginSlice(boolean canExecute) {
         logRefusal = writeLimits.getLogRefusal();
         growthRefusal = writeLimits.getGrowthRefusal();
+        acceptsDeletions = writeLimits.acceptsDeletions();
+        dueCalls.setDiskRefusal(writeLimits.isDiskFull() ? logRefusal : null);
         homes.forgetPartition();
         exports.pollConnections(statistics.getTimeNs());
         if (canExecute) {
@@ -300,7 +303,7 @@ public final class Executor {
     public long getDueCallStartNs() {
         return queuedDueCallCount < MAX_QUEUED_DUE_CALLS
                         && parkedCalls.hasCapacityForDueCalls()
-                        && !writeLimits.isDiskFull()
+                        && (!writeLimits.isDiskFull() || writeLimits.acceptsDeletions())
                 ? scheduler.getNextStartNs()
                 : Long.MAX_VALUE;
     }
@@ -399,11 +402,11 @@ public final class Executor {
             return;
         }
         String refusal = call.function.isReadOnly() ? null : logRefusal;
-        if (refusal != null) {
+        if (refusal != null && (!acceptsDeletions || call.arguments instanceof InvalidCall)) {
             refuseCall(call, refusal);
             return;
         }
-        if (call.hasLoanPredictor && !call.waiting && tryParkBeforeExecution(call)) {
+        if (refusal == null && call.hasLoanPredictor && !call.waiting && tryParkBeforeExecution(call)) {
             return;
         }
         if (call.arguments == null && !decoder.tryRestoreArguments(call)) {
@@ -426,6 +429,10 @@ public final class Executor {
             refuseCall(
                     call,
                     "function " + call.function + " exceeded its time limit on a cold start, or is blocking a node");
+            return;
+        }
+        if (refusal != null && (status != Status.OK || writeApplier.measureLocalGrowthBytes() >= 0)) {
+            refuseCall(call, refusal);
             return;
         }
         if (status == Status.OK) {

@@ -42,7 +42,7 @@ public final class WriteApplier {
     /** Returns why the write set is refused if it would add to the rows of a shard that is out of memory, or null. */
     @Nullable
     public String findGrowthRefusal(@Nullable String localRefusal) {
-        if (localRefusal != null && growsLocalRows()) {
+        if (localRefusal != null && measureLocalGrowthBytes() > 0) {
             return localRefusal;
         }
         return accesses.mayHaveFullOwner() ? findOwnerRefusal() : null;
@@ -63,7 +63,8 @@ public final class WriteApplier {
                 : null;
     }
 
-    private boolean growsLocalRows() {
+    /** Returns by how much the write set would grow the rows of this shard. It is negative if they would shrink. */
+    public long measureLocalGrowthBytes() {
         rowCache.flush();
         long growthBytes = rowCache.measureGrowthBytes();
         for (int index = 0; index < accessSet.getAccessCount(); index++) {
@@ -74,7 +75,7 @@ public final class WriteApplier {
                 growthBytes += getRowBytes(getValueLength(write)) - getRowBytes(storedLength);
             }
         }
-        return growthBytes > 0;
+        return growthBytes;
     }
 
     private static int getValueLength(RowAccess write) {

@@ -184,7 +184,11 @@ final class ShardAssessment {
             case REJOINING -> "rejoining";
             case FOLLOWER, CANDIDATE, LEADER -> replica.verified() ? "catching up" : "not yet verified";
         };
-        return "node " + replica.nodeId() + ": " + condition;
+        String refusal = findReplicaReport(replica.nodeId())
+                .map(ShardStatus::writeRefusal)
+                .map(reason -> " (" + reason + ")")
+                .orElse("");
+        return "node " + replica.nodeId() + ": " + condition + refusal;
     }
 
     private String findClosedReason(int nodeId) {

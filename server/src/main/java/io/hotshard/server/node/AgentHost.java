@@ -2,6 +2,7 @@ package io.hotshard.server.node;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.client.net.SystemClock;
+import io.hotshard.cluster.DiskBudget;
 import io.hotshard.cluster.LeaderThread;
 import io.hotshard.cluster.RowMemoryBudget;
 import io.hotshard.cluster.ShardEnvironment;
@@ -30,7 +31,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -48,7 +48,7 @@ final class AgentHost implements NodeHost {
     private final FrameRouter router;
     private final PeerLinks peers;
     private final Supplier<ReplicaFactory> replicaFactory;
-    private final Semaphore checkpointPermit = new Semaphore(1);
+    private final DiskBudget diskBudget = new DiskBudget();
     private final RowMemoryBudget memoryBudget;
     private final HeapBudget heapBudget = new HeapBudget(Runtime.getRuntime().maxMemory());
     private final @Nullable Consumer<Runnable> decoderPool;
@@ -281,7 +281,7 @@ final class AgentHost implements NodeHost {
                 faults.wrapDisk(ownDisk),
                 SystemClock.INSTANCE,
                 new SplittableRandom(SEEDS.nextLong()),
-                checkpointPermit,
+                diskBudget,
                 heapBudget,
                 decoderPool);
     }

@@ -47,6 +47,13 @@ record Checkpoint(
         return new Checkpoint(startPosition, endPosition, metadata, rowsFile, rowsDigest, remainingFiles);
     }
 
+    long computeSizeBytes() {
+        return rowsDigest.sizeBytes()
+                + resultFiles.stream()
+                        .mapToLong(file -> file.getDescriptor().digest().sizeBytes())
+                        .sum();
+    }
+
     void retainFiles() {
         rowsFile.retain();
         resultFiles.forEach(file -> file.getFile().retain());

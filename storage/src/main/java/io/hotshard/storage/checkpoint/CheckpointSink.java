@@ -79,6 +79,7 @@ final class CheckpointSink implements CheckpointTransfer.Sink {
 
     private final ArrayDeque<IncomingFile> incompleteFiles = new ArrayDeque<>();
     private State state = State.RECEIVING;
+    private long writtenBytes;
     /** Null until the manifest has arrived. */
     private @Nullable Checkpoint checkpoint;
 
@@ -138,6 +139,10 @@ final class CheckpointSink implements CheckpointTransfer.Sink {
         }
     }
 
+    long getWrittenBytes() {
+        return writtenBytes;
+    }
+
     void freeDecodedRows() {
         decoder.close();
     }
@@ -154,7 +159,10 @@ final class CheckpointSink implements CheckpointTransfer.Sink {
                     target.appender.append(files, chunk, chunk.length);
                     return true;
                 },
-                onWritten);
+                result -> {
+                    writtenBytes += chunk.length;
+                    onWritten.accept(result);
+                });
     }
 
     /** Returns the callback for the chunk's write. onCompleted runs after both that and the decoding. */

@@ -44,6 +44,11 @@ final class CheckpointSource implements CheckpointTransfer.Source {
     }
 
     @Override
+    public long getSizeBytes() {
+        return checkpoint.computeSizeBytes();
+    }
+
+    @Override
     public void readChunk(Consumer<byte[]> onRead) {
         if (isClosed) {
             throw new IllegalStateException("the source at position=" + getPosition() + " is closed");

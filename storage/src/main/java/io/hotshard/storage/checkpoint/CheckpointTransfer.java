@@ -11,6 +11,9 @@ public interface CheckpointTransfer {
         /** Returns the position after which the log must be replayed. */
         LogPosition getPosition();
 
+        /** Returns the size of the checkpoint's files. */
+        long getSizeBytes();
+
         /** Reads the next chunk, of up to about 1 MiB; an empty chunk is the end. Calls may be pipelined. */
         void readChunk(Consumer<byte[]> onRead);
 

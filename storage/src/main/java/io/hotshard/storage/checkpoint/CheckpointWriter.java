@@ -19,6 +19,8 @@ final class CheckpointWriter {
     private LogPosition endPosition;
 
     private boolean isEndCommitted;
+    private final RowStore rows;
+    private long maxRowBytes;
 
     CheckpointWriter(
             LogPosition startPosition,
@@ -33,6 +35,7 @@ final class CheckpointWriter {
         this.rowsFile = rowsFile;
         this.rowCopier = new RowCopier(rows, rowsFile, sizes);
         this.resultFiles = resultFiles;
+        this.rows = rows;
     }
 
     /** Copies some rows. Returns whether another call could make progress at once. */
@@ -40,9 +43,27 @@ final class CheckpointWriter {
         if (rowCopier.canCopy()) {
             rowCopier.copyNextRows();
             endPosition = appliedPosition;
+            maxRowBytes = Math.max(maxRowBytes, rows.getUsedBytes());
         }
         isEndCommitted |= rowCopier.isScanComplete() && commitIndex >= endPosition.index();
         return rowCopier.canCopy();
+    }
+
+    long getCopiedBytes() {
+        return rowCopier.getCopiedBytes();
+    }
+
+    long getWrittenBytes() {
+        return rowCopier.getWrittenBytes();
+    }
+
+    /** Returns the highest row memory during the copy. */
+    long getMaxRowBytes() {
+        return maxRowBytes;
+    }
+
+    SharedFile getRowsFile() {
+        return rowsFile;
     }
 
     boolean isEndCommitted() {

@@ -4,6 +4,7 @@ import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.files.FileAllocator;
 import io.hotshard.storage.files.FileKind;
+import io.hotshard.storage.files.ObsoleteFiles;
 import io.hotshard.storage.files.SharedFile;
 import io.hotshard.storage.log.LogPosition;
 import io.hotshard.storage.results.ResultStore;
@@ -30,8 +31,17 @@ public final class CheckpointedShardStore implements ShardStore {
     /** The files of a damaged checkpoint, which are kept until a new one is durable. */
     private final List<SharedFile> damagedFiles;
 
+    private final ObsoleteFiles obsoleteFiles = new ObsoleteFiles();
+
     private RowStore rows;
     private @Nullable Checkpoint durableCheckpoint;
+    private long durableCheckpointBytes;
+    /** The row memory of the rows in the latest checkpoint. */
+    private long checkpointRowBytes;
+
+    /** The size of the rows file that is being published for the first time. */
+    private long publishingBytes;
+
     private @Nullable CheckpointWriter writer;
     private boolean isPublishing;
     private @Nullable CheckpointSink sink;
@@ -50,6 +60,8 @@ public final class CheckpointedShardStore implements ShardStore {
                     .map(Manifest.FileEntry::fileName)
                     .toList();
             durableCheckpoint = Checkpoint.create(manifest, adoptFiles(disk, names));
+            durableCheckpointBytes = durableCheckpoint.computeSizeBytes();
+            checkpointRowBytes = rows.getUsedBytes();
             results.restoreSnapshot(durableCheckpoint.resultFiles());
         }
     }
@@ -113,6 +125,30 @@ public final class CheckpointedShardStore implements ShardStore {
     }
 
     @Override
+    public boolean isReceivingCheckpoint() {
+        return sink != null;
+    }
+
+    @Override
+    public long getCopiedBytes() {
+        return (writer == null ? 0 : writer.getCopiedBytes()) + (sink == null ? 0 : sink.getWrittenBytes());
+    }
+
+    @Override
+    public StoreSizes getSizes() {
+        return new StoreSizes(
+                durableCheckpoint == null ? 0 : durableCheckpoint.rowsDigest().sizeBytes(),
+                durableCheckpointBytes,
+                Math.max(0, checkpointRowBytes - rows.getUsedBytes()),
+                results.getUnwrittenBytes(),
+                publishingBytes
+                        + (writer == null ? 0 : writer.getWrittenBytes())
+                        + (sink == null ? 0 : sink.getWrittenBytes()),
+                obsoleteFiles.getDeletingBytes(),
+                obsoleteFiles.getReferencedBytes());
+    }
+
+    @Override
     public void startCheckpoint(LogPosition appliedPosition, byte[] metadata) {
         if (isCheckpointInProgress()) {
             throw new IllegalStateException("a checkpoint is in progress at appliedPosition=" + appliedPosition);
@@ -133,6 +169,8 @@ public final class CheckpointedShardStore implements ShardStore {
         boolean canProgress = writer.advance(appliedPosition, commitIndex);
         Checkpoint checkpoint = writer.pollCheckpoint();
         if (checkpoint != null) {
+            checkpointRowBytes = writer.getMaxRowBytes();
+            publishingBytes = writer.getWrittenBytes();
             writer = null;
             publishCheckpoint(checkpoint);
         }
@@ -193,21 +231,31 @@ public final class CheckpointedShardStore implements ShardStore {
         };
         disk.submit(Disk.Queue.BACKGROUND, publication, published -> {
             isPublishing = false;
+            publishingBytes = 0;
             replaceDurableCheckpoint(published);
         });
     }
 
     private void replaceDurableCheckpoint(Checkpoint checkpoint) {
         if (durableCheckpoint != null) {
+            if (!durableCheckpoint.rowsFile().equals(checkpoint.rowsFile())) {
+                obsoleteFiles.addFile(
+                        durableCheckpoint.rowsFile(),
+                        durableCheckpoint.rowsDigest().sizeBytes());
+            }
             durableCheckpoint.releaseFiles();
         }
         durableCheckpoint = checkpoint;
+        durableCheckpointBytes = checkpoint.computeSizeBytes();
         damagedFiles.forEach(SharedFile::release);
         damagedFiles.clear();
     }
 
     private void discardWriter() {
         if (writer != null) {
+            if (writer.getWrittenBytes() > 0) {
+                obsoleteFiles.addFile(writer.getRowsFile(), writer.getWrittenBytes());
+            }
             writer.discardFiles();
             writer = null;
         }
@@ -222,6 +270,7 @@ public final class CheckpointedShardStore implements ShardStore {
         public void installCheckpoint(Checkpoint checkpoint, RowStore receivedRows) {
             rows.close();
             rows = receivedRows;
+            checkpointRowBytes = rows.getUsedBytes();
             results.restoreSnapshot(checkpoint.resultFiles());
             replaceDurableCheckpoint(checkpoint);
         }

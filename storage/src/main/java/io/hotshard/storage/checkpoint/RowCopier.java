@@ -31,6 +31,8 @@ final class RowCopier implements RowStore.RunVisitor {
     private int remainingStepBytes;
     private boolean isScanComplete;
     private long nextBlockIndex;
+    private long copiedBytes;
+    private long writtenBytes;
     private @Nullable FileDigest digest;
 
     RowCopier(RowStore rows, SharedFile file, CopySizes sizes) {
@@ -57,6 +59,15 @@ final class RowCopier implements RowStore.RunVisitor {
 
     boolean isScanComplete() {
         return isScanComplete;
+    }
+
+    /** Returns the cost of the copy so far, in bytes. */
+    long getCopiedBytes() {
+        return copiedBytes;
+    }
+
+    long getWrittenBytes() {
+        return writtenBytes;
     }
 
     /** Returns the digest of the file, or null until all of it is synced. */
@@ -87,6 +98,7 @@ final class RowCopier implements RowStore.RunVisitor {
         }
         idleBlocks.getFirst().addRow(partitionHash, tableId, firstKey, secondKey, value, length, isRun);
         remainingStepBytes -= ROW_OVERHEAD_BYTES + length;
+        copiedBytes += ROW_OVERHEAD_BYTES + length;
         return true;
     }
 
@@ -97,6 +109,7 @@ final class RowCopier implements RowStore.RunVisitor {
                     return appender.getDigest();
                 },
                 writtenDigest -> {
+                    writtenBytes = writtenDigest.sizeBytes();
                     block.clear();
                     idleBlocks.addLast(block);
                     if (isLast) {

@@ -26,6 +26,14 @@ public interface ShardStore extends CheckpointTransfer, AutoCloseable {
     /** Returns whether a checkpoint is being written or received. */
     boolean isCheckpointInProgress();
 
+    /** Returns whether a checkpoint is being received. */
+    boolean isReceivingCheckpoint();
+
+    /** Returns how much the checkpoint that is being written or received has copied, or 0 if there is none. */
+    long getCopiedBytes();
+
+    StoreSizes getSizes();
+
     /**
      * Starts a checkpoint, between batches.
      *

@@ -21,6 +21,8 @@ public final class SharedFile {
     private final String name;
     private boolean isCreated;
     private int referenceCount = 1;
+    private long truncatedBytes;
+    private boolean isDeleted;
 
     SharedFile(Disk disk, String name, boolean isCreated) {
         this.disk = disk;
@@ -56,9 +58,24 @@ public final class SharedFile {
         }
     }
 
+    boolean isReferenced() {
+        return referenceCount > 0;
+    }
+
+    boolean isDeleted() {
+        return isDeleted;
+    }
+
+    /** Returns how much of the file its deletion has freed so far. */
+    long getTruncatedBytes() {
+        return truncatedBytes;
+    }
+
     private void submitDeletionStep() {
-        disk.submit(Disk.Queue.BACKGROUND, this::truncateOrDelete, isDeleted -> {
-            if (!isDeleted) {
+        disk.submit(Disk.Queue.BACKGROUND, this::truncateOrDelete, wasLastStep -> {
+            isDeleted = wasLastStep;
+            if (!wasLastStep) {
+                truncatedBytes += TRUNCATION_STEP_BYTES;
                 submitDeletionStep();
             }
         });

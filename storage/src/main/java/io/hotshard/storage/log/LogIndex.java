@@ -73,6 +73,18 @@ final class LogIndex {
         return byteCount;
     }
 
+    /** Returns the size of the segments that {@link #removeSegmentsThrough} would remove. */
+    long getSegmentBytesThrough(long index) {
+        long byteCount = 0;
+        for (Segment segment : segments) {
+            if (index <= getStartPosition().index() || segment.getLastIndex() > index) {
+                break;
+            }
+            byteCount += segment.getEndOffset();
+        }
+        return byteCount;
+    }
+
     /** Starts the segment with this sequence in file, and returns its header. */
     SegmentHeader addSegment(SegmentFile file, long sequence) {
         SegmentHeader header = segments.isEmpty()

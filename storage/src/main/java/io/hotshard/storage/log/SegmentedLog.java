@@ -52,6 +52,10 @@ public final class SegmentedLog implements Log, AutoCloseable {
     private List<Write> queuedWrites = new ArrayList<>();
     private List<Runnable> queuedCallbacks = new ArrayList<>();
     private long queuedBytes;
+    private long appendedBytes;
+
+    /** The size of the compacted segments whose removal is not yet durable. */
+    private long retiringBytes;
 
     /** Whether the queued writes end with a record that the next one shares its fsync with. */
     private boolean groupOpen;
@@ -248,9 +252,29 @@ public final class SegmentedLog implements Log, AutoCloseable {
         maxCompactionIndex = entryIndex;
     }
 
-    /** Deletes the compacted segments that are kept for reuse, except those for the next two segments. */
-    public void deleteSurplusFiles() {
-        spareFiles.deleteSurplusFiles();
+    /** While space is needed, the log prewrites no file, and keeps at most two compacted segments for reuse. */
+    public void setSpaceNeeded(boolean needed) {
+        spareFiles.setSpaceNeeded(needed);
+    }
+
+    /** Deletes all files that are kept for future segments. */
+    public void deleteSpareFiles() {
+        spareFiles.deleteFilesBeyond(0);
+    }
+
+    /** Returns the size of all records that were added since the log was opened. */
+    public long getAppendedBytes() {
+        return appendedBytes;
+    }
+
+    /** Returns the bytes that running deletions have yet to free. */
+    public long getDeletingBytes() {
+        return spareFiles.getDeletingBytes();
+    }
+
+    /** Returns the bytes that a compaction through entryIndex frees while space is needed. */
+    public long getReclaimableBytes(long entryIndex) {
+        return index.getSegmentBytesThrough(entryIndex) + retiringBytes + spareFiles.getSurplusBytes();
     }
 
     public int getSegmentBytes() {
@@ -319,6 +343,7 @@ public final class SegmentedLog implements Log, AutoCloseable {
         index.addRecord(record);
         queuedWrites.add(_ -> writer.writeRecord(record));
         queuedBytes += recordBytes;
+        appendedBytes += recordBytes;
         groupOpen = true;
     }
 
@@ -333,7 +358,12 @@ public final class SegmentedLog implements Log, AutoCloseable {
     private void retireSegments(List<Segment> removed) {
         removalCount.incrementAndGet();
         queueNewSegment();
-        queuedCallbacks.add(() -> removed.forEach(segment -> spareFiles.recycleFile(segment.getWrittenFile())));
+        long removedBytes = removed.stream().mapToLong(Segment::getEndOffset).sum();
+        retiringBytes += removedBytes;
+        queuedCallbacks.add(() -> {
+            retiringBytes -= removedBytes;
+            removed.forEach(segment -> spareFiles.recycleFile(segment.getWrittenFile()));
+        });
         flush();
     }
 

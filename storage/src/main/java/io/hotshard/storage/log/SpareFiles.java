@@ -3,6 +3,7 @@ package io.hotshard.storage.log;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.disk.FileSystem.OpenFile;
+import io.hotshard.storage.files.ObsoleteFiles;
 import io.hotshard.storage.files.SharedFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -46,11 +47,14 @@ final class SpareFiles {
     /** In MOST_WRITTEN_FIRST order, without the file that a background step holds. */
     private final List<SegmentFile> spareFiles = new ArrayList<>();
 
+    private final ObsoleteFiles obsoleteFiles = new ObsoleteFiles();
+
     private long nextFileNumber;
     private long averageGroupBytes;
     private long prewriteCreditBytes;
     private boolean stepRunning;
     private boolean diskNearlyFull;
+    private boolean spaceNeeded;
 
     SpareFiles(Disk disk, int segmentBytes, long nextFileNumber) {
         this.disk = disk;
@@ -72,21 +76,44 @@ final class SpareFiles {
 
     /** Accepts a file that is durably no part of the log. */
     void recycleFile(SegmentFile file) {
-        if (spareFiles.size() < MAX_FILE_COUNT && file.writtenBytes() > segmentBytes / 2) {
+        if (spareFiles.size() < (spaceNeeded ? MIN_FILE_COUNT : MAX_FILE_COUNT)
+                && file.writtenBytes() > segmentBytes / 2) {
             addFile(file);
         } else {
             deleteFile(file);
         }
     }
 
-    void deleteSurplusFiles() {
-        while (spareFiles.size() > MIN_FILE_COUNT) {
+    void setSpaceNeeded(boolean needed) {
+        spaceNeeded = needed;
+        if (needed) {
+            deleteFilesBeyond(MIN_FILE_COUNT);
+        }
+    }
+
+    void deleteFilesBeyond(int fileCount) {
+        while (spareFiles.size() > fileCount) {
             deleteFile(spareFiles.removeLast());
         }
     }
 
+    /** Returns the bytes that {@link #setSpaceNeeded} would free. */
+    long getSurplusBytes() {
+        long byteCount = 0;
+        for (int index = MIN_FILE_COUNT; index < spareFiles.size(); index++) {
+            byteCount += spareFiles.get(index).writtenBytes();
+        }
+        return byteCount;
+    }
+
+    long getDeletingBytes() {
+        return obsoleteFiles.getDeletingBytes();
+    }
+
     private void deleteFile(SegmentFile file) {
-        SharedFile.adoptFile(disk, file.name()).release();
+        SharedFile obsoleteFile = SharedFile.adoptFile(disk, file.name());
+        obsoleteFiles.addFile(obsoleteFile, file.writtenBytes());
+        obsoleteFile.release();
     }
 
     void recordGroupBytes(long groupBytes) {
@@ -98,7 +125,7 @@ final class SpareFiles {
 
     /** Starts the next background step, if one is needed. Each completed step starts its successor. */
     void prepareFiles() {
-        if (stepRunning || diskNearlyFull) {
+        if (stepRunning || diskNearlyFull || spaceNeeded) {
             return;
         }
         if (spareFiles.size() < MIN_FILE_COUNT) {

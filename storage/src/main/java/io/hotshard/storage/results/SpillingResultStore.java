@@ -254,6 +254,20 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
         return allocator.getAllocatedBytes() + oldIdIndexer.getMemoryBytes();
     }
 
+    /** Returns about how many bytes of result files a snapshot would have to wait for. */
+    public long getUnwrittenBytes() {
+        long byteCount = 0;
+        for (Generation generation : openGenerations) {
+            if (generation != null && generation.getMaxTimestampMs() >= expiryFloorMs) {
+                byteCount += generation.getUsedBytes();
+            }
+        }
+        for (SealedGeneration entry : sealedGenerations) {
+            byteCount += entry.file().isWritten() ? 0 : entry.generation().getUsedBytes();
+        }
+        return byteCount;
+    }
+
     /**
      * Returns the files that will hold exactly the present unexpired results, provided that all of them commit. The
      * caller owns one reference to each. Open generations stay open: their present records go to files of their own,

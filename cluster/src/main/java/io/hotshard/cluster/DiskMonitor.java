@@ -1,0 +1,292 @@
+package io.hotshard.cluster;
+
+import io.hotshard.replication.DiskState;
+import io.hotshard.replication.TransferAdmission;
+import io.hotshard.storage.checkpoint.ShardStore;
+import io.hotshard.storage.checkpoint.StoreSizes;
+import io.hotshard.storage.disk.Disk;
+import io.hotshard.storage.log.SegmentedLog;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the space for the next checkpoint of every replica on a disk, beside the reserve of minUsableDiskBytes. It
+ * reports one replica's claim to the {@link DiskBudget}, and derives that replica's state from all claims. See
+ * journal/bug-log-fills-disk.md.
+ */
+final class DiskMonitor implements TransferAdmission {
+    private static final long CLAIM_INTERVAL_NS = 5_000_000;
+    private static final long MEASUREMENT_INTERVAL_NS = 200_000_000;
+
+    /** A replica also measures the disk whenever it has written this fraction of the reserve, or else a segment. */
+    private static final int MEASUREMENTS_PER_RESERVE = 16;
+
+    private static final long EXHAUSTION_REPORT_NS = 1_000_000_000;
+
+    /** Outlasts the interval at which a leader repeats its offer. */
+    private static final long TRANSFER_REFUSAL_REPORT_NS = 15_000_000_000L;
+
+    private final int shardId;
+    private final long reserveBytes;
+    private final SegmentedLog log;
+    private final ShardStore store;
+    private final Disk disk;
+    private final DiskBudget budget;
+    private DiskSpace space;
+    private DiskState state = DiskState.AVAILABLE;
+    private @Nullable String refusal;
+    private @Nullable String transferRefusal;
+    private boolean measuring;
+    private long measuredWrittenBytes;
+    private long measuredLogBytes;
+    private long nowNs;
+    private long nextClaimNs = Long.MIN_VALUE;
+    private long nextMeasurementNs = Long.MIN_VALUE;
+    private long remainingExhaustedMeasurementCount;
+    private long transferRefusalDeadlineNs;
+
+    /** The size of the checkpoint that was admitted last. */
+    private long transferBytes;
+
+    /** The part of its rows that the running checkpoint omits, or -1 if none is running. */
+    private long omittedBytes = -1;
+
+    DiskMonitor(int shardId, long reserveBytes, SegmentedLog log, ShardStore store, Disk disk, DiskBudget budget) {
+        this.shardId = shardId;
+        this.reserveBytes = reserveBytes;
+        this.log = log;
+        this.store = store;
+        this.disk = disk;
+        this.budget = budget;
+        this.space = budget.getSpace();
+    }
+
+    static boolean isDiskExhausted(long usableBytes, long reserveBytes) {
+        return usableBytes < reserveBytes / 2;
+    }
+
+    /** Reports an exhausted disk for a second, so that the leader does not at once resend the data that did not fit. */
+    void recordExhaustion() {
+        remainingExhaustedMeasurementCount = EXHAUSTION_REPORT_NS / MEASUREMENT_INTERVAL_NS;
+    }
+
+    void poll(long timeNs) {
+        nowNs = timeNs;
+        if (nowNs >= nextClaimNs || isMeasurementDue()) {
+            nextClaimNs = nowNs + CLAIM_INTERVAL_NS;
+            budget.setClaim(shardId, createClaim());
+            if (isMeasurementDue()) {
+                measureDisk();
+            }
+            updateState(budget.getSpace());
+        }
+    }
+
+    private boolean isMeasurementDue() {
+        long intervalBytes = reserveBytes > 0 ? reserveBytes / MEASUREMENTS_PER_RESERVE : log.getSegmentBytes();
+        return !measuring
+                && (nowNs >= nextMeasurementNs || Math.abs(countWrittenBytes() - measuredWrittenBytes) > intervalBytes);
+    }
+
+    private long countWrittenBytes() {
+        return log.getAppendedBytes() + store.getCopiedBytes();
+    }
+
+    private void measureDisk() {
+        measuring = true;
+        measuredWrittenBytes = countWrittenBytes();
+        nextMeasurementNs = nowNs + MEASUREMENT_INTERVAL_NS;
+        long appendedBytes = log.getAppendedBytes();
+        long unwrittenLogBytes = log.getBytesAfter(log.getDurableIndex());
+        Disk.Task<DiskSpace> measurement =
+                files -> budget.recordUsableBytes(Math.max(0, files.getUsableBytes() - unwrittenLogBytes));
+        disk.submit(Disk.Queue.READ, measurement, measuredSpace -> {
+            measuring = false;
+            measuredLogBytes = appendedBytes;
+            remainingExhaustedMeasurementCount = Math.max(0, remainingExhaustedMeasurementCount - 1);
+            updateState(measuredSpace);
+        });
+    }
+
+    private DiskClaim createClaim() {
+        StoreSizes sizes = store.getSizes();
+        if (store.isReceivingCheckpoint()) {
+            return createTransferClaim(transferBytes, sizes, 0);
+        }
+        long checkpointBytes = estimateCheckpointBytes(sizes);
+        long pendingBytes = omittedBytes < 0 || !store.isCheckpointInProgress()
+                ? 0
+                : Math.max(0, checkpointBytes - omittedBytes - sizes.writtenBytes());
+        return new DiskClaim(
+                checkpointBytes,
+                pendingBytes,
+                pendingBytes + sizes.writtenBytes() + sizes.deletingBytes() + log.getDeletingBytes(),
+                sizes.retainedBytes()
+                        + log.getReclaimableBytes(store.getCheckpointPosition().index()));
+    }
+
+    /** The installation frees the present checkpoint and the whole log. */
+    private DiskClaim createTransferClaim(long sizeBytes, StoreSizes sizes, long nextCheckpointBytes) {
+        return new DiskClaim(
+                nextCheckpointBytes,
+                Math.max(0, sizeBytes - sizes.writtenBytes()),
+                getReplaceableBytes(sizes) + sizes.deletingBytes() + log.getDeletingBytes(),
+                0);
+    }
+
+    private long getReplaceableBytes(StoreSizes sizes) {
+        return sizes.checkpointBytes()
+                + log.getBytesAfter(log.getStartPosition().index());
+    }
+
+    /** Rows take more memory than disk space, and each one is either in the last checkpoint or in the log after it. */
+    private long estimateCheckpointBytes(StoreSizes sizes) {
+        long storedBytes = sizes.rowsFileBytes()
+                + log.getBytesAfter(store.getCheckpointPosition().index());
+        return Math.min(store.getRows().getUsedBytes(), storedBytes) + sizes.unwrittenResultBytes();
+    }
+
+    private void updateState(DiskSpace latest) {
+        space = latest;
+        state = computeState();
+        if (space.usableBytes() < reserveBytes) {
+            refusal = describeShortage("is below " + reserveBytes);
+        } else if (space.getMaxSpareBytes() < reserveBytes) {
+            refusal = describeShortage("is too little for minUsableDiskBytes=" + reserveBytes
+                    + " and the next checkpoint of checkpointBytes=" + space.checkpointBytes());
+        } else {
+            refusal = null;
+        }
+        if (nowNs >= transferRefusalDeadlineNs) {
+            transferRefusal = null;
+        }
+        log.setSpaceNeeded(isSpaceNeeded());
+    }
+
+    private DiskState computeState() {
+        if (space.usableBytes() < reserveBytes / 8
+                || (space.pendingBytes() > 0 && space.getFreeBytes() < reserveBytes / 4)) {
+            return DiskState.UNWRITABLE;
+        }
+        if (remainingExhaustedMeasurementCount > 0 || isDiskExhausted(getUnreservedBytes(), reserveBytes)) {
+            return DiskState.EXHAUSTED;
+        }
+        return Math.min(space.usableBytes(), space.getMaxSpareBytes()) < reserveBytes
+                ? DiskState.FULL
+                : DiskState.AVAILABLE;
+    }
+
+    /**
+     * Returns the usable bytes less the space that is kept for a checkpoint. None is kept if far more is missing, because a
+     * pause of replication would only withhold the deletions that make the checkpoint fit.
+     */
+    private long getUnreservedBytes() {
+        long spareBytes = space.getMaxSpareBytes();
+        return spareBytes > -(reserveBytes / 2) ? Math.min(space.usableBytes(), spareBytes) : space.usableBytes();
+    }
+
+    /** Returns how far the log can grow before the disk is exhausted. It is positive until a measurement shows that. */
+    long getEntrySpaceBytes() {
+        long unmeasuredBytes = log.getAppendedBytes() - measuredLogBytes;
+        return state.isExhausted() ? 0 : Math.max(1, getUnreservedBytes() - reserveBytes / 2 - unmeasuredBytes);
+    }
+
+    private String describeShortage(String comparison) {
+        return "shard " + shardId + " is out of disk space: usableBytes=" + space.usableBytes() + " " + comparison;
+    }
+
+    DiskState getState() {
+        return state;
+    }
+
+    /** Returns why this disk accepts no writes other than deletions, or null. */
+    @Nullable
+    String getRefusal() {
+        return refusal;
+    }
+
+    /** Returns why this replica has recently refused its leader's checkpoint, or null. */
+    @Nullable
+    String getTransferRefusal() {
+        return transferRefusal;
+    }
+
+    boolean isFull() {
+        return refusal != null;
+    }
+
+    /** Returns whether every replica's checkpoint will fit, if only within the reserve. */
+    boolean hasKeptCheckpointSpace() {
+        return space.getMaxSpareBytes() >= 0;
+    }
+
+    /** Returns whether all optional retention must end. That happens before it could cause a refusal. */
+    boolean isSpaceNeeded() {
+        return Math.min(space.usableBytes() - reserveBytes / 2, space.getSpareBytes()) < reserveBytes;
+    }
+
+    /** Returns whether the disk would be full if the log grew by the size of the rows, or by the reserve. */
+    boolean isLow() {
+        long spareBytes = space.getMaxSpareBytes();
+        return spareBytes / 2 < reserveBytes
+                || spareBytes - reserveBytes < store.getRows().getUsedBytes();
+    }
+
+    /**
+     * Returns by how much a checkpoint exceeds the space for it, which is negative if it fits. It may use most of the
+     * reserve, since nothing else can free the log, but waits for the space that running deletions will return.
+     */
+    long getMissingCheckpointBytes() {
+        long freeBytes = Math.max(0, space.getFreeBytes());
+        long marginBytes = Math.max(
+                Math.min(reserveBytes / 8, freeBytes / 2), Math.min(reserveBytes, space.getMaxSpareBytes()) / 2);
+        return estimateCheckpointBytes(store.getSizes()) + marginBytes - freeBytes;
+    }
+
+    void recordCheckpointStart(long omittedRowBytes) {
+        omittedBytes = omittedRowBytes;
+        budget.setClaim(shardId, createClaim());
+    }
+
+    /** Measures again at once, because the latest measurement includes the checkpoint. */
+    void recordCheckpointEnd() {
+        omittedBytes = -1;
+        nextMeasurementNs = Long.MIN_VALUE;
+    }
+
+    /** Returns whether other files have taken the space of the running checkpoint, so that its writes would fail. */
+    boolean hasLostCheckpointSpace() {
+        return space.usableBytes() < Math.min(space.pendingBytes(), reserveBytes / 8);
+    }
+
+    /**
+     * A transfer must fit beside half of the reserve, and must not take the space of another replica's checkpoint. An
+     * optional one must also end the exhaustion of the disk.
+     */
+    @Override
+    public boolean admitTransfer(long sizeBytes, boolean optional) {
+        if (optional && (!state.isExhausted() || store.isCheckpointInProgress())) {
+            return false;
+        }
+        StoreSizes sizes = store.getSizes();
+        boolean needsSpareBytes = optional || sizeBytes > getReplaceableBytes(sizes);
+        boolean admitted = budget.trySetClaim(
+                shardId,
+                createTransferClaim(sizeBytes + sizes.writtenBytes(), sizes, optional ? sizeBytes : 0),
+                resulting -> !isDiskExhausted(resulting.getFreeBytes(), reserveBytes)
+                        && !(needsSpareBytes && isDiskExhausted(resulting.getMaxSpareBytes(), reserveBytes)));
+        if (admitted) {
+            transferBytes = sizeBytes;
+            transferRefusal = null;
+        } else if (!optional) {
+            transferRefusalDeadlineNs = nowNs + TRANSFER_REFUSAL_REPORT_NS;
+            transferRefusal = describeShortage("is too little to receive the leader's checkpoint of sizeBytes="
+                    + sizeBytes + ", beside half of minUsableDiskBytes=" + reserveBytes
+                    + " and the checkpoints of the node's other replicas");
+        }
+        return admitted;
+    }
+
+    void close() {
+        budget.removeClaim(shardId);
+    }
+}

@@ -1,0 +1,227 @@
+package io.hotshard.testkit;
+
+import static io.hotshard.testkit.CounterApplication.DELETE;
+import static io.hotshard.testkit.CounterApplication.DELETE_LATER;
+import static io.hotshard.testkit.CounterApplication.INCREMENT;
+import static io.hotshard.testkit.CounterApplication.INCREMENT_ALL_LATER;
+import static io.hotshard.testkit.CounterApplication.READ;
+import static io.hotshard.testkit.Scenario.HOME;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.cluster.backup.BackupMessage.OpenSession;
+import io.hotshard.testkit.CounterApplication.Command;
+import io.hotshard.testkit.CounterApplication.Counts;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A replica keeps the disk space for its next checkpoint, so that its log can always be compacted. */
+final class CheckpointSpaceTest {
+    private static final int KIB = 1024;
+    private static final int ROW_COUNT = 400;
+    private static final long CHECKPOINT_INTERVAL_BYTES = 128 * KIB;
+
+    @AutoClose
+    private final Scenario scenario = Scenario.startWithRetention(Scenario.HOUR_MS, CHECKPOINT_INTERVAL_BYTES);
+
+    /** With a slow disk, the checkpoint cannot keep pace, and only refusals protect its space. */
+    @ParameterizedTest(name = "diskSlowdown={0}")
+    @ValueSource(ints = {1, 20})
+    void resumesWritesAfterBurstOfOverwrites(int diskSlowdown) {
+        writeRows(0, ROW_COUNT);
+        for (ReplicaHost host : scenario.getHosts(HOME)) {
+            host.getFiles().setCapacityBytes(1_500 * KIB);
+            host.setDiskSlowdown(diskSlowdown);
+        }
+        for (int callIndex = 0; callIndex < 2_000; callIndex++) {
+            sendCall(INCREMENT, 2 * callIndex % ROW_COUNT, 2, KIB);
+            scenario.cluster.runFor(1);
+        }
+        scenario.cluster.runFor(10_000);
+
+        writeRows(0, 1);
+        checkNoReplicaReopened();
+        scenario.checkConvergence();
+    }
+
+    @Test
+    void checkpointKeepsPaceWithLog() {
+        writeRows(0, ROW_COUNT);
+        long maxLogBytes = 0;
+        for (int callIndex = 0; callIndex < 1_500; callIndex++) {
+            sendCall(INCREMENT, 10 * callIndex % ROW_COUNT, 10, KIB).awaitResult();
+            maxLogBytes =
+                    Math.max(maxLogBytes, scenario.getLeader(HOME).findStatus().logBytes());
+        }
+        long rowBytes = scenario.getLeader(HOME).findStatus().rowMemoryBytes();
+        assertTrue(maxLogBytes < 6 * rowBytes, "maxLogBytes=" + maxLogBytes + " rowBytes=" + rowBytes);
+    }
+
+    @Test
+    void givesUpLogOfAbsentFollowerBeforeRefusingWrites() {
+        ReplicaHost leader = scenario.getLeader(HOME);
+        getFollower().closeReplica();
+        leader.getFiles().setCapacityBytes(700 * KIB);
+        for (int callIndex = 0; callIndex < 1_000; callIndex++) {
+            writeRows(0, 1);
+            scenario.cluster.runFor(10);
+        }
+        assertEquals(leader, scenario.getLeader(HOME));
+        checkNoReplicaReopened();
+    }
+
+    @Test
+    void releasesLogOfBackupSessionThatStepDownEnds() {
+        ReplicaHost leader = scenario.getLeader(HOME);
+        ScriptedNetwork.HeldFrames partition = scenario.isolateHomeLeader();
+        sendCall(INCREMENT, 0, 1, KIB);
+        scenario.cluster.runFor(200);
+        leader.deliverInput(replica -> replica.receiveBackupRequest(new OpenSession(1), _ -> {}));
+        scenario.waitForSuccessor(leader);
+        leader.getNode().setClockSlowdown(1);
+        partition.dropFrames();
+        scenario.cluster.runFor(1_000);
+
+        for (int callIndex = 0; callIndex < 800; callIndex++) {
+            writeRows(0, 1);
+        }
+        scenario.cluster.runFor(1_000);
+        long logBytes = leader.findStatus().logBytes();
+        assertTrue(logBytes < 2 * CHECKPOINT_INTERVAL_BYTES, "logBytes=" + logBytes);
+    }
+
+    @Test
+    void acceptsDeletionsWhileCheckpointDoesNotFit() {
+        writeRows(0, ROW_COUNT);
+        scenario.cluster.runFor(5_000);
+        fillDisks();
+        assertEquals(
+                ErrorCode.OVERLOADED,
+                sendCall(INCREMENT, 0, 1, KIB).awaitError().code());
+        assertEquals(
+                ErrorCode.OVERLOADED,
+                sendCall(DELETE, ROW_COUNT, 1, 0).awaitError().code());
+
+        deleteRows(10, ROW_COUNT);
+        scenario.cluster.runFor(5_000);
+
+        writeRows(10, 80);
+        assertEquals(1, sendCall(READ, 0, 1, 0).awaitCount());
+        checkNoReplicaReopened();
+        scenario.checkConvergence();
+    }
+
+    @Test
+    void freesCheckpointOfDeletedRows() {
+        writeRows(0, ROW_COUNT);
+        scenario.cluster.runFor(5_000);
+        deleteRows(0, ROW_COUNT);
+        scenario.cluster.runFor(5_000);
+        for (ReplicaHost host : scenario.getHosts(HOME)) {
+            long usedBytes = host.getFiles().getUsedBytes();
+            assertTrue(usedBytes < 300 * KIB, host + " has usedBytes=" + usedBytes);
+        }
+    }
+
+    @Test
+    void runsScheduledDeletionsAndDefersScheduledGrowthOnFullDisk() {
+        writeRows(0, ROW_COUNT);
+        scenario.cluster.runFor(5_000);
+        sendCall(INCREMENT_ALL_LATER, ROW_COUNT, 3, KIB).awaitResult();
+        sendCall(DELETE_LATER, 0, 1, 0).awaitResult();
+        fillDisks();
+        assertEquals(0, sendCall(READ, 0, 1, 0).awaitCount());
+        assertEquals(0, sendCall(READ, ROW_COUNT, 1, 0).awaitCount());
+
+        limitDisks(10_000 * KIB);
+        scenario.cluster.runFor(1_000);
+        assertEquals(1, sendCall(READ, ROW_COUNT, 1, 0).awaitCount());
+    }
+
+    @Test
+    void followerRefusesTransferUntilItFits() {
+        writeRows(0, ROW_COUNT);
+        scenario.cluster.runFor(5_000);
+        ReplicaHost follower = getFollower();
+        follower.closeReplica();
+        follower.getFiles().restoreFiles(Map.of());
+        follower.getFiles().setCapacityBytes(200 * KIB);
+        follower.openReplica();
+        scenario.cluster.runFor(30_000);
+        assertEquals(2, follower.getOpenCount());
+        String refusal = String.valueOf(follower.findStatus().writeRefusal());
+        assertTrue(refusal.contains("too little to receive the leader's checkpoint"), refusal);
+
+        follower.getFiles().setCapacityBytes(2_000 * KIB);
+        scenario.checkConvergence();
+    }
+
+    @Test
+    void followerWithSmallDiskCatchesUpOnceRowsAreDeleted() {
+        ReplicaHost follower = getFollower();
+        follower.getFiles().setCapacityBytes(500 * KIB);
+        for (int key = 0; key < 2 * ROW_COUNT; key++) {
+            writeRows(key, 1);
+            scenario.cluster.runFor(5);
+        }
+        scenario.cluster.runFor(20_000);
+        assertFalse(scenario.cluster.isHealthy());
+
+        deleteRows(50, 2 * ROW_COUNT);
+        scenario.cluster.runFor(20_000);
+
+        assertTrue(scenario.cluster.isHealthy(), scenario.cluster::describeShards);
+        checkNoReplicaReopened();
+        scenario.checkConvergence();
+    }
+
+    private void checkNoReplicaReopened() {
+        scenario.getHosts(HOME).forEach(host -> assertEquals(1, host.getOpenCount(), "openCount of " + host));
+    }
+
+    private ReplicaHost getFollower() {
+        List<ReplicaHost> hosts = scenario.getHosts(HOME);
+        return hosts.stream()
+                .filter(host -> host != scenario.getLeader(HOME))
+                .findFirst()
+                .orElseThrow();
+    }
+
+    /** Leaves less than the reserve, also after the replicas have deleted their spare files. */
+    private void fillDisks() {
+        for (int round = 0; round < 2; round++) {
+            limitDisks(24 * KIB);
+            scenario.cluster.runFor(2_500);
+        }
+    }
+
+    private void limitDisks(long usableBytes) {
+        for (ReplicaHost host : scenario.getHosts(HOME)) {
+            host.getFiles().setCapacityBytes(host.getFiles().getUsedBytes() + usableBytes);
+        }
+    }
+
+    private void writeRows(int firstKey, int rowCount) {
+        for (int key = firstKey; key < firstKey + rowCount; key++) {
+            sendCall(INCREMENT, key, 1, KIB).awaitResult();
+        }
+    }
+
+    private void deleteRows(int firstKey, int endKey) {
+        for (int key = firstKey; key < endKey; key += 50) {
+            sendCall(DELETE, key, 50, 0).awaitResult();
+        }
+    }
+
+    private DirectCall sendCall(
+            TransactionFunction<Command, Counts> function, int firstKey, int rowCount, int rowBytes) {
+        return scenario.sendPaddedCall(function, HOME, scenario.getCounterIds(HOME, firstKey, rowCount), rowBytes);
+    }
+}
