@@ -33,6 +33,18 @@ Each replica reports a `DiskClaim` to its node's `DiskBudget`, and `DiskMonitor`
 - The first chunk of a transfer names its size. The follower reserves that space or refuses, and the leader asks again after 5 s.
 - The directory has a budget of its own, since it must accept writes when data shards have filled the disk.
 
+### Disks that are already full
+a1e7bf5d left disks with 996 MiB of log, no checkpoint and 1 MiB free. Space cannot be kept there, only won back. Effects are
+whole rows, so a checkpoint that starts after some segments needs only the rows whose last write is in them. If no whole
+checkpoint fits, `IncrementPlanner` reads the log and picks the most segments whose rows fit. Those rows and deletions go to
+an **increment**, a further rows file of the same checkpoint. That repeats until writes resume, and the next whole checkpoint
+replaces all increments. The manifest's version is 3.
+
+- Rejected by reasoning: a replica that deletes its files and rewrites them from memory gives up a voter's data. A whole
+  checkpoint without the rows that the log rewrites needs no new format, but does not fit if most rows are cold.
+- The first version lost space in every round. It stored the rows of a segment that it did not free, and each restart stored the
+  results of the remaining log again. The manifest now names the index through which it holds the results.
+
 ## Cost
 Writes are refused as soon as the checkpoint's space is all that is left, not only once one is due. A backup or a catch-up
 on such a disk can lose its log, and start again. A shard with a full disk executes a call before it refuses it. Scheduled
@@ -51,6 +63,8 @@ The script passed after the first version, but its output showed a follower with
 ## Limits
 - A follower that the quorum needs takes entries even into its checkpoint's space. The leader refuses new writes then.
 - With calls of several MiB, the copy advances by at most 1 MiB per batch. Refusals then bound the log.
+- An increment needs free space for the live rows of the oldest segment, up to 16 MiB, and for the results that are only in
+  memory. With less, and with under R/8 for deletions, an operator must free that much.
 
 ## Tests
-`CheckpointSpaceTest`.
+`CheckpointSpaceTest` and `IncrementalCheckpointTest`.

@@ -1,9 +1,11 @@
 package io.hotshard.cluster;
 
 import io.hotshard.replication.Replica;
+import io.hotshard.storage.checkpoint.ChangedRows;
 import io.hotshard.storage.checkpoint.ShardStore;
 import io.hotshard.storage.log.LogPosition;
 import io.hotshard.storage.log.SegmentedLog;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when a replica takes a checkpoint, and spreads the copying so that calls keep most of the thread. The old
@@ -23,6 +25,9 @@ final class CheckpointScheduler {
     /** The permit's holder can be a leader whose commits wait for a follower that itself waits for a permit. */
     private static final long START_TIMEOUT_NS = 10_000_000_000L;
 
+    /** How long a plan waits for space before a new one reads the whole log again. */
+    private static final long PLAN_TIMEOUT_NS = 60_000_000_000L;
+
     /** An early checkpoint writes at most this many times the log bytes that it frees. */
     private static final int MAX_WRITE_AMPLIFICATION = 8;
 
@@ -35,6 +40,8 @@ final class CheckpointScheduler {
     private final DiskMonitor disk;
     private final LogActivity activity;
     private boolean hasPermit;
+    private @Nullable IncrementPlanner planner;
+    private long planDeadlineNs;
     private long nextStepNs;
     private long startDeadlineNs;
     private long nextStartNs = Long.MIN_VALUE;
@@ -81,18 +88,24 @@ final class CheckpointScheduler {
             deleteUnneededFiles();
         }
         boolean isRunning =
-                store.isCheckpointInProgress() || (nowNs >= nextStartNs && tryStartCheckpoint(appliedPosition));
+                store.isCheckpointInProgress() || (nowNs >= nextStartNs && tryStartCheckpoint(appliedPosition, nowNs));
         replica.setFreeingSpace(isFreeingSpace(nowNs));
         if (!isRunning) {
-            nextStepNs = nowNs + START_CHECK_INTERVAL_NS;
+            // The completion of each read prompts a planner's next step.
+            nextStepNs = nowNs + (planner == null || planner.isComplete() ? START_CHECK_INTERVAL_NS : 0);
             return Long.MAX_VALUE;
         }
         nextStepNs = nowNs + (activity.isIdle(nowNs) || disk.isLow() ? SHORT_STEP_INTERVAL_NS : STEP_INTERVAL_NS);
         return copyRows(appliedPosition) ? nextStepNs : Long.MAX_VALUE;
     }
 
+    void close() {
+        discardPlanner();
+        releasePermit();
+    }
+
     /** Returns whether another replica waits for the permit. */
-    boolean releasePermit() {
+    private boolean releasePermit() {
         if (!hasPermit) {
             return false;
         }
@@ -113,21 +126,73 @@ final class CheckpointScheduler {
         return nowNs < startDeadlineNs;
     }
 
-    private boolean tryStartCheckpoint(LogPosition appliedPosition) {
-        if (!isCheckpointDue(appliedPosition.index()) || !budget.tryAcquirePermit()) {
+    private boolean tryStartCheckpoint(LogPosition appliedPosition, long nowNs) {
+        if (!isCheckpointDue(appliedPosition.index())) {
+            discardPlanner();
             return false;
         }
         if (disk.getMissingCheckpointBytes() > 0) {
-            budget.releasePermit();
             log.deleteSpareFiles();
+            return tryStartIncrement(appliedPosition, nowNs);
+        }
+        discardPlanner();
+        if (!tryAcquirePermit()) {
             return false;
         }
-        hasPermit = true;
+        store.startCheckpoint(appliedPosition, replica.createCheckpointMetadata(appliedPosition.index()));
+        disk.recordCheckpointStart(Long.MAX_VALUE);
+        return true;
+    }
+
+    /** Continues to plan an incremental checkpoint, if a whole one will not fit. Returns whether it has started one. */
+    private boolean tryStartIncrement(LogPosition appliedPosition, long nowNs) {
+        long endIndex = replica.getCommitIndex();
+        long checkpointIndex = store.getCheckpointPosition().index();
+        if (planner != null && planner.getCheckpointIndex() != checkpointIndex) {
+            discardPlanner();
+        }
+        if (planner == null) {
+            // During a replay, the entries that supersede the others are still to come.
+            if (appliedPosition.index() < endIndex
+                    || log.getBytesAfter(checkpointIndex) - log.getBytesAfter(endIndex) < log.getSegmentBytes()
+                    || disk.willCheckpointFit()) {
+                return false;
+            }
+            planner = new IncrementPlanner(log, checkpointIndex, endIndex);
+            planDeadlineNs = nowNs + PLAN_TIMEOUT_NS;
+        }
+        planner.continueReading();
+        if (!planner.isComplete() || !tryAcquirePermit()) {
+            return false;
+        }
+        LogPosition position = planner.selectStartPosition(disk.getIncrementSpaceBytes());
+        if (position == null) {
+            releasePermit();
+            if (nowNs >= planDeadlineNs) {
+                discardPlanner();
+            }
+            return false;
+        }
+        ChangedRows changes = planner.getChanges();
+        planner = null;
+        store.startIncrementalCheckpoint(
+                position, appliedPosition, replica.createCheckpointMetadata(position.index()), changes);
+        disk.recordCheckpointStart(changes.getSelectedBytes());
+        return true;
+    }
+
+    private void discardPlanner() {
+        if (planner != null) {
+            planner.close();
+            planner = null;
+        }
+    }
+
+    private boolean tryAcquirePermit() {
+        hasPermit = budget.tryAcquirePermit();
         appendedBytesAtStart = log.getAppendedBytes();
         appendedBytesAtStep = appendedBytesAtStart;
-        store.startCheckpoint(appliedPosition, replica.createCheckpointMetadata());
-        disk.recordCheckpointStart(0);
-        return true;
+        return hasPermit;
     }
 
     /** Copies one step, and more if the copy lags behind the log. Returns whether it could continue at once. */
@@ -170,7 +235,7 @@ final class CheckpointScheduler {
      */
     private boolean isCheckpointDue(long appliedIndex) {
         long checkpointIndex = store.getCheckpointPosition().index();
-        if (appliedIndex <= checkpointIndex
+        if (appliedIndex < checkpointIndex
                 || appliedIndex < store.getCheckpointEndPosition().index()
                 || checkpointIndex < log.getStartPosition().index()
                 || appliedIndex > log.getLastIndex()) {

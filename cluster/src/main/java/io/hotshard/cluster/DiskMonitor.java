@@ -47,8 +47,8 @@ final class DiskMonitor implements TransferAdmission {
     /** The size of the checkpoint that was admitted last. */
     private long transferBytes;
 
-    /** The part of its rows that the running checkpoint omits, or -1 if none is running. */
-    private long omittedBytes = -1;
+    /** A bound on the rows that the running checkpoint writes, or -1 if none is running. */
+    private long maxRowBytes = -1;
 
     DiskMonitor(int shardId, long reserveBytes, SegmentedLog log, ShardStore store, Disk disk, DiskBudget budget) {
         this.shardId = shardId;
@@ -113,9 +113,9 @@ final class DiskMonitor implements TransferAdmission {
             return createTransferClaim(transferBytes, sizes, 0);
         }
         long checkpointBytes = estimateCheckpointBytes(sizes);
-        long pendingBytes = omittedBytes < 0 || !store.isCheckpointInProgress()
+        long pendingBytes = maxRowBytes < 0 || !store.isCheckpointInProgress()
                 ? 0
-                : Math.max(0, checkpointBytes - omittedBytes - sizes.writtenBytes());
+                : Math.max(0, Math.min(checkpointBytes, maxRowBytes) - sizes.writtenBytes());
         return new DiskClaim(
                 checkpointBytes,
                 pendingBytes,
@@ -242,14 +242,29 @@ final class DiskMonitor implements TransferAdmission {
         return estimateCheckpointBytes(store.getSizes()) + marginBytes - freeBytes;
     }
 
-    void recordCheckpointStart(long omittedRowBytes) {
-        omittedBytes = omittedRowBytes;
+    /** Returns whether a checkpoint will fit once the running tasks have ended, and all optional retention. */
+    boolean willCheckpointFit() {
+        long freeBytes = space.getMaxSpareBytes() + space.checkpointBytes();
+        return freeBytes - estimateCheckpointBytes(store.getSizes()) >= reserveBytes / 8;
+    }
+
+    /** Returns the space for the rows of an incremental checkpoint. */
+    long getIncrementSpaceBytes() {
+        long freeBytes = Math.max(0, space.getFreeBytes());
+        return freeBytes
+                - Math.min(reserveBytes, freeBytes) / 32
+                - store.getSizes().unwrittenResultBytes();
+    }
+
+    /** maxRowBytes is Long.MAX_VALUE unless the checkpoint is incremental. */
+    void recordCheckpointStart(long maxRowBytes) {
+        this.maxRowBytes = maxRowBytes;
         budget.setClaim(shardId, createClaim());
     }
 
     /** Measures again at once, because the latest measurement includes the checkpoint. */
     void recordCheckpointEnd() {
-        omittedBytes = -1;
+        maxRowBytes = -1;
         nextMeasurementNs = Long.MIN_VALUE;
     }
 

@@ -348,7 +348,7 @@ public final class ShardReplica implements AutoCloseable {
     @Override
     public void close() {
         context.heap().closeAccounts();
-        checkpoints.releasePermit();
+        checkpoints.close();
         disk.close();
         resources.chargeNodeBudget(0);
         load.clearRate();

@@ -373,10 +373,8 @@ public final class RaftReplica implements Replica {
     }
 
     @Override
-    public byte[] createCheckpointMetadata() {
-        return context.membership
-                .findConfigurationAt(getAppliedPosition().index())
-                .encodeBytes();
+    public byte[] createCheckpointMetadata(long index) {
+        return context.membership.findConfigurationAt(index).encodeBytes();
     }
 
     @Override

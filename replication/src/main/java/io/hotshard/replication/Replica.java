@@ -109,8 +109,8 @@ public interface Replica {
     /** Returns the first voter of the latest configuration, or -1 if this replica has none. */
     int getPreferredLeaderNodeId();
 
-    /** Returns what a checkpoint that starts at the applied position must store for replication. */
-    byte[] createCheckpointMetadata();
+    /** Returns what a checkpoint that starts at index must store for replication. */
+    byte[] createCheckpointMetadata(long index);
 
     /** While false, this replica does not stand for election. It still votes. */
     void setElectable(boolean electable);

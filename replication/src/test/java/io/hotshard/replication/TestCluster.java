@@ -276,7 +276,8 @@ final class TestCluster {
     }
 
     private static boolean isConfirmedBy(TestNode leader, TestNode node) {
-        Registration registration = Configuration.decodeBytes(leader.replica.createCheckpointMetadata())
+        Registration registration = Configuration.decodeBytes(leader.replica.createCheckpointMetadata(
+                        leader.replica.getAppliedPosition().index()))
                 .registry()
                 .findRegistration(node.nodeId);
         return registration != null && registration.isConfirmed();

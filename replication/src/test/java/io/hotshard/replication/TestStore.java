@@ -132,7 +132,8 @@ final class TestStore implements StateMachine, CheckpointTransfer {
         if (pendingStart == null) {
             pendingStart = applied;
             pendingDigest = getDigest(applied.index());
-            pendingMetadata = node.replica.createCheckpointMetadata();
+            pendingMetadata = node.replica.createCheckpointMetadata(
+                    node.replica.getAppliedPosition().index());
             pendingEnd = null;
         } else if (pendingEnd == null) {
             pendingEnd = applied;

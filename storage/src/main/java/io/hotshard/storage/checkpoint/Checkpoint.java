@@ -1,6 +1,5 @@
 package io.hotshard.storage.checkpoint;
 
-import io.hotshard.storage.files.FileDigest;
 import io.hotshard.storage.files.SharedFile;
 import io.hotshard.storage.log.LogPosition;
 import io.hotshard.storage.results.ResultFile;
@@ -11,23 +10,27 @@ import java.util.List;
 record Checkpoint(
         LogPosition startPosition,
         LogPosition endPosition,
+        long resultsIndex,
         byte[] metadata,
-        SharedFile rowsFile,
-        FileDigest rowsDigest,
+        List<RowsFile> rowsFiles,
         List<ResultFile> resultFiles) {
 
     /** Returns the checkpoint that manifest describes, stored in files in the order of {@link Manifest#listFiles}. */
     static Checkpoint create(Manifest manifest, List<SharedFile> files) {
+        List<RowsFile> rowsFiles = new ArrayList<>();
+        for (Manifest.FileEntry entry : manifest.rowsEntries()) {
+            rowsFiles.add(new RowsFile(files.get(rowsFiles.size()), entry.digest()));
+        }
         List<ResultFile> resultFiles = new ArrayList<>();
         for (Manifest.ResultEntry entry : manifest.resultEntries()) {
-            resultFiles.add(new ResultFile(files.get(1 + resultFiles.size()), entry.descriptor()));
+            resultFiles.add(new ResultFile(files.get(rowsFiles.size() + resultFiles.size()), entry.descriptor()));
         }
         return new Checkpoint(
                 manifest.startPosition(),
                 manifest.endPosition(),
+                manifest.resultsIndex(),
                 manifest.metadata(),
-                files.getFirst(),
-                manifest.rowsDigest(),
+                rowsFiles,
                 resultFiles);
     }
 
@@ -36,7 +39,10 @@ record Checkpoint(
         List<Manifest.ResultEntry> resultEntries = resultFiles.stream()
                 .map(file -> new Manifest.ResultEntry(file.getFile().getName(), file.getDescriptor()))
                 .toList();
-        return new Manifest(startPosition, endPosition, metadata, rowsFile.getName(), rowsDigest, resultEntries);
+        List<Manifest.FileEntry> rowsEntries = rowsFiles.stream()
+                .map(file -> new Manifest.FileEntry(file.file().getName(), file.digest()))
+                .toList();
+        return new Manifest(startPosition, endPosition, resultsIndex, metadata, rowsEntries, resultEntries);
     }
 
     /** Returns this checkpoint without the result files whose request IDs are all older than timestampMs. */
@@ -44,23 +50,27 @@ record Checkpoint(
         List<ResultFile> remainingFiles = resultFiles.stream()
                 .filter(file -> file.getDescriptor().maxTimestampMs() >= timestampMs)
                 .toList();
-        return new Checkpoint(startPosition, endPosition, metadata, rowsFile, rowsDigest, remainingFiles);
+        return new Checkpoint(startPosition, endPosition, resultsIndex, metadata, rowsFiles, remainingFiles);
+    }
+
+    long computeRowsFileBytes() {
+        return rowsFiles.stream().mapToLong(file -> file.digest().sizeBytes()).sum();
     }
 
     long computeSizeBytes() {
-        return rowsDigest.sizeBytes()
+        return computeRowsFileBytes()
                 + resultFiles.stream()
                         .mapToLong(file -> file.getDescriptor().digest().sizeBytes())
                         .sum();
     }
 
     void retainFiles() {
-        rowsFile.retain();
+        rowsFiles.forEach(file -> file.file().retain());
         resultFiles.forEach(file -> file.getFile().retain());
     }
 
     void releaseFiles() {
-        rowsFile.release();
+        rowsFiles.forEach(file -> file.file().release());
         resultFiles.forEach(file -> file.getFile().release());
     }
 }

@@ -30,8 +30,14 @@ final class CheckpointLoader {
             loader.readFile(entry.fileName(), entry.descriptor().digest(), (_, _) -> {});
             ResultFileFormat.checkVersion(files, entry.fileName());
         }
-        try (RowsFileDecoder decoder = new RowsFileDecoder(manifest.rowsFileName())) {
-            loader.readFile(manifest.rowsFileName(), manifest.rowsDigest(), decoder::decodeBytes);
+        Manifest.FileEntry firstEntry = manifest.rowsEntries().getFirst();
+        try (RowsFileDecoder decoder = new RowsFileDecoder(firstEntry.fileName())) {
+            for (Manifest.FileEntry entry : manifest.rowsEntries()) {
+                if (!entry.equals(firstEntry)) {
+                    decoder.startIncrement(entry.fileName());
+                }
+                loader.readFile(entry.fileName(), entry.digest(), decoder::decodeBytes);
+            }
             decoder.verifyBlocks();
             return decoder.takeRows();
         }

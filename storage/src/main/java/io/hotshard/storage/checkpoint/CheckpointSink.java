@@ -53,9 +53,11 @@ final class CheckpointSink implements CheckpointTransfer.Sink {
         final SharedFile file;
         final FileAppender appender;
         final FileDigest expectedDigest;
+        final FileKind kind;
         long remainingBytes;
 
-        IncomingFile(SharedFile file, FileDigest expectedDigest) {
+        IncomingFile(SharedFile file, FileKind kind, FileDigest expectedDigest) {
+            this.kind = kind;
             this.file = file;
             this.appender = new FileAppender(file.getName());
             this.expectedDigest = expectedDigest;
@@ -148,12 +150,19 @@ final class CheckpointSink implements CheckpointTransfer.Sink {
     }
 
     private void appendChunk(IncomingFile target, byte[] chunk, Consumer<Boolean> onCompleted) {
+        boolean startsFile = chunk.length > 0 && target.remainingBytes == target.expectedDigest.sizeBytes();
+        if (startsFile && target.kind == FileKind.ROWS && target != incomingFiles.getFirst()) {
+            Disk.Task<Boolean> start = _ -> {
+                decoder.startIncrement("a received increment");
+                return true;
+            };
+            disk.submit(Disk.Queue.READ, start, _ -> {});
+        }
         target.remainingBytes -= chunk.length;
         if (target.remainingBytes == 0) {
             incompleteFiles.removeFirst();
         }
-        Consumer<Boolean> onWritten =
-                target == incomingFiles.getFirst() ? startDecoding(chunk, onCompleted) : onCompleted;
+        Consumer<Boolean> onWritten = target.kind == FileKind.ROWS ? startDecoding(chunk, onCompleted) : onCompleted;
         target.file.submitWrite(
                 files -> {
                     target.appender.append(files, chunk, chunk.length);
@@ -202,9 +211,10 @@ final class CheckpointSink implements CheckpointTransfer.Sink {
     private void allocateFiles(Manifest manifest) {
         List<SharedFile> files = new ArrayList<>();
         for (Manifest.FileEntry entry : manifest.listFiles()) {
-            SharedFile file = allocator.allocateFile(files.isEmpty() ? FileKind.ROWS : FileKind.RESULTS);
+            FileKind kind = files.size() < manifest.rowsEntries().size() ? FileKind.ROWS : FileKind.RESULTS;
+            SharedFile file = allocator.allocateFile(kind);
             files.add(file);
-            incomingFiles.add(new IncomingFile(file, entry.digest()));
+            incomingFiles.add(new IncomingFile(file, kind, entry.digest()));
         }
         incompleteFiles.addAll(incomingFiles);
         checkpoint = Checkpoint.create(manifest, files);

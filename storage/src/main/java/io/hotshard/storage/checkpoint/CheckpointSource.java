@@ -14,7 +14,7 @@ import java.util.function.Consumer;
  * Streams a checkpoint. No chunk spans two of the stream's parts:
  *
  * <pre>
- * stream: (int manifestLength, manifest), rows file, result file*
+ * stream: (int manifestLength, manifest), rows file, increment*, result file*
  * </pre>
  *
  * A file that does not match its digest fails the disk task, which stops this replica; reopening it then finds the

@@ -16,7 +16,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link ShardStore} whose checkpoint is a {@link Manifest}, a file of {@link RowBlock}s, and result files that
+ * A {@link ShardStore} whose checkpoint is a {@link Manifest}, files of {@link RowBlock}s, and result files that
  * successive checkpoints share.
  *
  * <p>All files are written, published and deleted on the BACKGROUND queue, so manifests become durable in the order of
@@ -63,6 +63,7 @@ public final class CheckpointedShardStore implements ShardStore {
             durableCheckpointBytes = durableCheckpoint.computeSizeBytes();
             checkpointRowBytes = rows.getUsedBytes();
             results.restoreSnapshot(durableCheckpoint.resultFiles());
+            results.ignoreBatchesThrough(durableCheckpoint.resultsIndex());
         }
     }
 
@@ -136,10 +137,14 @@ public final class CheckpointedShardStore implements ShardStore {
 
     @Override
     public StoreSizes getSizes() {
+        long rowsFileBytes = durableCheckpoint == null ? 0 : durableCheckpoint.computeRowsFileBytes();
+        // An increment leaves the rows that it replaces or deletes in the earlier files.
+        boolean hasIncrements =
+                durableCheckpoint != null && durableCheckpoint.rowsFiles().size() > 1;
         return new StoreSizes(
-                durableCheckpoint == null ? 0 : durableCheckpoint.rowsDigest().sizeBytes(),
+                rowsFileBytes,
                 durableCheckpointBytes,
-                Math.max(0, checkpointRowBytes - rows.getUsedBytes()),
+                Math.max(0, Math.max(checkpointRowBytes, hasIncrements ? rowsFileBytes : 0) - rows.getUsedBytes()),
                 results.getUnwrittenBytes(),
                 publishingBytes
                         + (writer == null ? 0 : writer.getWrittenBytes())
@@ -150,15 +155,44 @@ public final class CheckpointedShardStore implements ShardStore {
 
     @Override
     public void startCheckpoint(LogPosition appliedPosition, byte[] metadata) {
+        startWriter(appliedPosition, appliedPosition, metadata, List.of(), null);
+    }
+
+    @Override
+    public void startIncrementalCheckpoint(
+            LogPosition startPosition, LogPosition appliedPosition, byte[] metadata, ChangedRows changes) {
+        startWriter(
+                startPosition,
+                appliedPosition,
+                metadata,
+                durableCheckpoint == null ? List.of() : durableCheckpoint.rowsFiles(),
+                changes);
+    }
+
+    private void startWriter(
+            LogPosition startPosition,
+            LogPosition appliedPosition,
+            byte[] metadata,
+            List<RowsFile> baseFiles,
+            @Nullable ChangedRows changes) {
         if (isCheckpointInProgress()) {
-            throw new IllegalStateException("a checkpoint is in progress at appliedPosition=" + appliedPosition);
+            throw new IllegalStateException("a checkpoint is in progress at startPosition=" + startPosition);
         }
         if (appliedPosition.index() < getCheckpointEndPosition().index()) {
             throw new IllegalStateException("the rows are inconsistent at appliedPosition=" + appliedPosition
                     + ", before checkpointEndPosition=" + getCheckpointEndPosition());
         }
         SharedFile rowsFile = allocator.allocateFile(FileKind.ROWS);
-        writer = new CheckpointWriter(appliedPosition, metadata, rows, rowsFile, results.captureSnapshot(), sizes);
+        writer = new CheckpointWriter(
+                startPosition,
+                appliedPosition,
+                metadata,
+                rows,
+                baseFiles,
+                changes,
+                rowsFile,
+                results.captureSnapshot(),
+                sizes);
     }
 
     @Override
@@ -219,6 +253,9 @@ public final class CheckpointedShardStore implements ShardStore {
         if (sink != null) {
             sink.freeDecodedRows();
         }
+        if (writer != null) {
+            writer.freeMemory();
+        }
         rows.close();
         results.close();
     }
@@ -238,11 +275,10 @@ public final class CheckpointedShardStore implements ShardStore {
 
     private void replaceDurableCheckpoint(Checkpoint checkpoint) {
         if (durableCheckpoint != null) {
-            if (!durableCheckpoint.rowsFile().equals(checkpoint.rowsFile())) {
-                obsoleteFiles.addFile(
-                        durableCheckpoint.rowsFile(),
-                        durableCheckpoint.rowsDigest().sizeBytes());
-            }
+            durableCheckpoint.rowsFiles().stream()
+                    .filter(file -> !checkpoint.rowsFiles().contains(file))
+                    .forEach(file ->
+                            obsoleteFiles.addFile(file.file(), file.digest().sizeBytes()));
             durableCheckpoint.releaseFiles();
         }
         durableCheckpoint = checkpoint;
@@ -272,6 +308,7 @@ public final class CheckpointedShardStore implements ShardStore {
             rows = receivedRows;
             checkpointRowBytes = rows.getUsedBytes();
             results.restoreSnapshot(checkpoint.resultFiles());
+            results.ignoreBatchesThrough(checkpoint.resultsIndex());
             replaceDurableCheckpoint(checkpoint);
         }
 

@@ -21,24 +21,29 @@ import java.util.List;
  * <pre>
  * manifest:   int CRC32C of all later bytes, int magic, int version, position start, position end,
  *             varint metadataLength, metadata,
- *             string rowsFileName, digest, varint resultFileCount, resultFile[resultFileCount]
+ *             string rowsFileName, digest, varint resultFileCount, resultFile[resultFileCount],
+ *             from version 3 on: varint resultsIndex, varint incrementCount, (string name, digest)[incrementCount]
  * position:   varint term, varint index
  * digest:     varint sizeBytes, int CRC32C
  * resultFile: string name, digest, varint minTimestampMs, varint maxTimestampMs, long hashSeed, varint blockCount
  * </pre>
+ *
+ * The first of rowsEntries is the rows file. The others are its increments, which are applied in order. The result
+ * files hold the results through resultsIndex, which exceeds the start only after an increment.
  */
 record Manifest(
         LogPosition startPosition,
         LogPosition endPosition,
+        long resultsIndex,
         byte[] metadata,
-        String rowsFileName,
-        FileDigest rowsDigest,
+        List<FileEntry> rowsEntries,
         List<ResultEntry> resultEntries) {
     static final String FILE_NAME = "checkpoint";
     static final String TEMPORARY_FILE_NAME = "checkpoint.tmp";
     static final int MAX_BYTES = 256 << 20;
     private static final int MAGIC = 0x50435348; // "HSCP"
-    private static final int VERSION = 2;
+    private static final int FIRST_VERSION = 2;
+    private static final int VERSION = 3;
     private static final int HEADER_BYTES = 3 * Integer.BYTES;
 
     record ResultEntry(String fileName, ResultFileDescriptor descriptor) {}
@@ -64,14 +69,20 @@ record Manifest(
                 || input.readInt() != MAGIC) {
             throw new DamagedFileException(FILE_NAME, "checksum or magic mismatch with sizeBytes=" + bytes.length);
         }
-        UnsupportedFormatException.checkVersion(FILE_NAME, input.readInt(), VERSION, VERSION);
-        return new Manifest(
-                readPosition(input),
-                readPosition(input),
-                input.readBytes(input.readLength()),
-                input.readString(),
-                readDigest(input),
-                readResultEntries(input));
+        int version = input.readInt();
+        UnsupportedFormatException.checkVersion(FILE_NAME, version, FIRST_VERSION, VERSION);
+        LogPosition startPosition = readPosition(input);
+        LogPosition endPosition = readPosition(input);
+        byte[] metadata = input.readBytes(input.readLength());
+        List<FileEntry> rowsEntries = new ArrayList<>(List.of(readFileEntry(input)));
+        List<ResultEntry> resultEntries = readResultEntries(input);
+        long resultsIndex = version == FIRST_VERSION ? startPosition.index() : input.readVarLong();
+        for (int remainingCount = version == FIRST_VERSION ? 0 : input.readLength();
+                remainingCount > 0;
+                remainingCount--) {
+            rowsEntries.add(readFileEntry(input));
+        }
+        return new Manifest(startPosition, endPosition, resultsIndex, metadata, rowsEntries, resultEntries);
     }
 
     byte[] encode() {
@@ -83,10 +94,12 @@ record Manifest(
         writePosition(endPosition, output);
         output.writeVarLong(metadata.length);
         output.writeBytes(metadata);
-        output.writeString(rowsFileName);
-        writeDigest(rowsDigest, output);
+        writeFileEntry(rowsEntries.getFirst(), output);
         output.writeVarLong(resultEntries.size());
         resultEntries.forEach(entry -> writeResultEntry(entry, output));
+        output.writeVarLong(resultsIndex);
+        output.writeVarLong(rowsEntries.size() - 1);
+        rowsEntries.stream().skip(1).forEach(entry -> writeFileEntry(entry, output));
         output.setInt(checksumOffset, computeChecksum(output.getArray(), output.getLength()));
         return output.toByteArray();
     }
@@ -100,10 +113,9 @@ record Manifest(
         files.syncDirectory();
     }
 
-    /** Returns the rows file and then the result files. */
+    /** Returns the rows files and then the result files. */
     List<FileEntry> listFiles() {
-        List<FileEntry> entries = new ArrayList<>();
-        entries.add(new FileEntry(rowsFileName, rowsDigest));
+        List<FileEntry> entries = new ArrayList<>(rowsEntries);
         resultEntries.forEach(entry ->
                 entries.add(new FileEntry(entry.fileName(), entry.descriptor().digest())));
         return entries;
@@ -111,6 +123,15 @@ record Manifest(
 
     private static int computeChecksum(byte[] bytes, int length) {
         return BlockChecksum.compute(0, bytes, Integer.BYTES, length - Integer.BYTES);
+    }
+
+    private static void writeFileEntry(FileEntry entry, ByteWriter output) {
+        output.writeString(entry.fileName());
+        writeDigest(entry.digest(), output);
+    }
+
+    private static FileEntry readFileEntry(ByteReader input) {
+        return new FileEntry(input.readString(), readDigest(input));
     }
 
     private static void writeResultEntry(ResultEntry entry, ByteWriter output) {

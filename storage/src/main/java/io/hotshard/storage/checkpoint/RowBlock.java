@@ -7,7 +7,6 @@ import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.files.BlockChecksum;
 import io.hotshard.storage.files.DamagedFileException;
 import io.hotshard.storage.files.FileAppender;
-import io.hotshard.storage.rows.RowLoader;
 import io.hotshard.storage.rows.RowStore;
 import java.io.IOException;
 
@@ -26,9 +25,24 @@ import java.io.IOException;
  * </pre>
  *
  * An omitted field repeats that of the previous row. Each block starts from a previous key of zeros. With isRun, the value is a
- * run of rows, as {@link RowStore#scanRuns} passes it. Version 1 has no such bit, and valueLength * 4.
+ * run of rows, as {@link RowStore#scanRuns} passes it. Version 1 has no such bit, and valueLength * 4. An increment
+ * has no runs, and there the bit marks a deleted row.
  */
 final class RowBlock {
+    /** Receives the decoded rows. */
+    @FunctionalInterface
+    interface RowSink {
+        void acceptRow(
+                long partitionHash,
+                int tableId,
+                long firstKey,
+                long secondKey,
+                byte[] value,
+                int offset,
+                int length,
+                boolean isRun);
+    }
+
     private static final int MAGIC = 0x57525348; // "HSRW"
     private static final int FIRST_VERSION = 1;
     private static final int VERSION = 2;
@@ -116,8 +130,8 @@ final class RowBlock {
         return copiedBytes;
     }
 
-    /** If the block is complete, verifies it, passes its rows to loader, starts the next block and returns true. */
-    boolean decodeIfComplete(String fileName, long blockIndex, RowLoader loader) throws DamagedFileException {
+    /** If the block is complete, verifies it, passes its rows to sink, starts the next block and returns true. */
+    boolean decodeIfComplete(String fileName, long blockIndex, RowSink sink) throws DamagedFileException {
         if (bytes.getLength() < expectedBytes) {
             return false;
         }
@@ -138,13 +152,13 @@ final class RowBlock {
         if (BlockChecksum.compute(blockIndex, bytes.getArray(), HEADER_BYTES, length) != expectedChecksum) {
             throw new DamagedFileException(fileName, "checksum mismatch in blockIndex=" + blockIndex);
         }
-        decodeRows(input, version == FIRST_VERSION ? FLAG_BITS - 1 : FLAG_BITS, loader);
+        decodeRows(input, version == FIRST_VERSION ? FLAG_BITS - 1 : FLAG_BITS, sink);
         bytes.clear();
         expectedBytes = HEADER_BYTES;
         return true;
     }
 
-    private void decodeRows(ByteReader input, int flagBits, RowLoader loader) {
+    private void decodeRows(ByteReader input, int flagBits, RowSink sink) {
         setPreviousKey(0, 0, 0, 0);
         while (input.hasRemaining()) {
             int header = input.readVarInt();
@@ -158,11 +172,8 @@ final class RowBlock {
             secondKey += input.readSignedVarLong();
             int length = header >>> flagBits;
             int offset = input.skipBytes(length);
-            if (flagBits == FLAG_BITS && (header & IS_RUN) != 0) {
-                loader.appendRun(partitionHash, tableId, firstKey, secondKey, input.getArray(), offset, length);
-            } else {
-                loader.appendRow(partitionHash, tableId, firstKey, secondKey, input.getArray(), offset, length);
-            }
+            boolean isRun = flagBits == FLAG_BITS && (header & IS_RUN) != 0;
+            sink.acceptRow(partitionHash, tableId, firstKey, secondKey, input.getArray(), offset, length, isRun);
         }
     }
 

@@ -1,11 +1,13 @@
 package io.hotshard.storage.checkpoint;
 
+import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.storage.files.FileAppender;
 import io.hotshard.storage.files.FileDigest;
 import io.hotshard.storage.files.SharedFile;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,9 @@ final class RowCopier implements RowStore.RunVisitor {
     private static final int ROW_OVERHEAD_BYTES = 24;
 
     private final RowStore rows;
+    private final @Nullable ChangedRows changes;
+    private final boolean copiesDeletions;
+    private final ByteWriter changedValue = new ByteWriter();
     private final SharedFile file;
     private final FileAppender appender;
     private final CopySizes sizes;
@@ -35,8 +40,11 @@ final class RowCopier implements RowStore.RunVisitor {
     private long writtenBytes;
     private @Nullable FileDigest digest;
 
-    RowCopier(RowStore rows, SharedFile file, CopySizes sizes) {
+    /** With changes, it copies only the rows that they have selected. */
+    RowCopier(RowStore rows, @Nullable ChangedRows changes, boolean copiesDeletions, SharedFile file, CopySizes sizes) {
         this.rows = rows;
+        this.changes = changes;
+        this.copiesDeletions = copiesDeletions;
         this.file = file;
         this.appender = new FileAppender(file.getName());
         this.sizes = sizes;
@@ -49,9 +57,13 @@ final class RowCopier implements RowStore.RunVisitor {
     /** Requires {@link #canCopy}. */
     void copyNextRows() {
         remainingStepBytes = sizes.stepBytes();
-        // copyValue clears the flag if it stops before the last row.
+        // stopIfStepEnded clears the flag if it stops before the last row.
         isScanComplete = true;
-        rows.scanRuns(nextPartitionHash, nextTableId, nextFirstKey, nextSecondKey, sizes.stepBytes(), this);
+        if (changes == null) {
+            rows.scanRuns(nextPartitionHash, nextTableId, nextFirstKey, nextSecondKey, sizes.stepBytes(), this);
+        } else {
+            changes.scanKeys(nextPartitionHash, nextTableId, nextFirstKey, nextSecondKey, this::copyChangedRow);
+        }
         if (isScanComplete || idleBlocks.getFirst().getSizeBytes() >= sizes.blockBytes() - sizes.stepBytes()) {
             submitBlock(idleBlocks.removeFirst(), nextBlockIndex++, isScanComplete);
         }
@@ -86,14 +98,45 @@ final class RowCopier implements RowStore.RunVisitor {
         return copyValue(partitionHash, tableId, firstKey, secondKey, run, length, true);
     }
 
+    private boolean copyChangedRow(
+            long partitionHash, int tableId, long firstKey, long secondKey, byte[] keyValue, int length) {
+        if (stopIfStepEnded(partitionHash, tableId, firstKey, secondKey)) {
+            return false;
+        }
+        if (Objects.requireNonNull(changes).isSelected(keyValue, length)) {
+            changedValue.clear();
+            boolean isDeleted = rows.get(partitionHash, tableId, firstKey, secondKey, changedValue) == RowStore.ABSENT;
+            if (!isDeleted || copiesDeletions) {
+                return copyValue(
+                        partitionHash,
+                        tableId,
+                        firstKey,
+                        secondKey,
+                        changedValue.getArray(),
+                        changedValue.getLength(),
+                        isDeleted);
+            }
+        }
+        remainingStepBytes -= ROW_OVERHEAD_BYTES;
+        return true;
+    }
+
+    /** If the step has ended, makes the given key the first of the next step, and returns true. */
+    private boolean stopIfStepEnded(long partitionHash, int tableId, long firstKey, long secondKey) {
+        if (remainingStepBytes > 0) {
+            return false;
+        }
+        nextPartitionHash = partitionHash;
+        nextTableId = tableId;
+        nextFirstKey = firstKey;
+        nextSecondKey = secondKey;
+        isScanComplete = false;
+        return true;
+    }
+
     private boolean copyValue(
             long partitionHash, int tableId, long firstKey, long secondKey, byte[] value, int length, boolean isRun) {
-        if (remainingStepBytes <= 0) {
-            nextPartitionHash = partitionHash;
-            nextTableId = tableId;
-            nextFirstKey = firstKey;
-            nextSecondKey = secondKey;
-            isScanComplete = false;
+        if (stopIfStepEnded(partitionHash, tableId, firstKey, secondKey)) {
             return false;
         }
         idleBlocks.getFirst().addRow(partitionHash, tableId, firstKey, secondKey, value, length, isRun);

@@ -8,14 +8,16 @@ import io.hotshard.storage.rows.RowStore;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Builds a row store from the bytes of a rows file, in pieces of any size. Thread-safe, so that a transfer can be
+ * Builds a row store from the bytes of a rows file and its increments, in pieces of any size. Thread-safe, so that a transfer can be
  * aborted while a disk task decodes.
  */
 final class RowsFileDecoder implements AutoCloseable {
-    private final String fileName;
     private final OffHeapRowStore rows = new OffHeapRowStore();
     private final RowLoader loader = rows.startLoading();
     private final RowBlock block = RowBlock.createForReading();
+    private final RowBlock.RowSink sink = this::storeRow;
+    private String fileName;
+    private boolean isIncrement;
     private long blockIndex;
     private @Nullable DamagedFileException damage;
     private @Nullable UnsupportedFormatException versionError;
@@ -30,7 +32,7 @@ final class RowsFileDecoder implements AutoCloseable {
         try {
             for (int offset = 0; offset < length && ownsRows && damage == null && versionError == null; ) {
                 offset += block.receiveBytes(source, offset, length - offset);
-                if (block.decodeIfComplete(fileName, blockIndex, loader)) {
+                if (block.decodeIfComplete(fileName, blockIndex, sink)) {
                     blockIndex++;
                 }
             }
@@ -39,6 +41,49 @@ final class RowsFileDecoder implements AutoCloseable {
         } catch (UnsupportedFormatException e) {
             versionError = e;
         }
+    }
+
+    /** Ends the current file, and continues with an increment. */
+    synchronized void startIncrement(String incrementFileName) {
+        if (damage == null && block.getSizeBytes() > 0) {
+            damage = createTruncationError();
+        }
+        if (ownsRows) {
+            finishLoading();
+        }
+        isIncrement = true;
+        fileName = incrementFileName;
+        blockIndex = 0;
+    }
+
+    private void storeRow(
+            long partitionHash,
+            int tableId,
+            long firstKey,
+            long secondKey,
+            byte[] value,
+            int offset,
+            int length,
+            boolean isRun) {
+        if (isIncrement && isRun) {
+            rows.delete(partitionHash, tableId, firstKey, secondKey, null);
+        } else if (isIncrement) {
+            rows.put(partitionHash, tableId, firstKey, secondKey, value, offset, length, null);
+        } else if (isRun) {
+            loader.appendRun(partitionHash, tableId, firstKey, secondKey, value, offset, length);
+        } else {
+            loader.appendRow(partitionHash, tableId, firstKey, secondKey, value, offset, length);
+        }
+    }
+
+    private void finishLoading() {
+        if (!isIncrement) {
+            loader.finishLoading();
+        }
+    }
+
+    private DamagedFileException createTruncationError() {
+        return new DamagedFileException(fileName, "it ends within blockIndex=" + blockIndex);
     }
 
     /**
@@ -53,13 +98,13 @@ final class RowsFileDecoder implements AutoCloseable {
             throw damage;
         }
         if (block.getSizeBytes() > 0) {
-            throw new DamagedFileException(fileName, "it ends within blockIndex=" + blockIndex);
+            throw createTruncationError();
         }
     }
 
     /** Hands the store to the caller, who has verified the file. */
     synchronized RowStore takeRows() {
-        loader.finishLoading();
+        finishLoading();
         ownsRows = false;
         return rows;
     }

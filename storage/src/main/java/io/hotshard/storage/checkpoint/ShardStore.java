@@ -43,6 +43,17 @@ public interface ShardStore extends CheckpointTransfer, AutoCloseable {
     void startCheckpoint(LogPosition appliedPosition, byte[] metadata);
 
     /**
+     * Starts a checkpoint that keeps the durable one's rows files, and adds only the rows that changes have selected. It
+     * needs less space than a whole one. It holds the results through appliedPosition.
+     *
+     * @param startPosition a committed, applied position after that of the durable checkpoint
+     * @param changes must select every key that is written through startPosition, unless a later committed, applied entry
+     *     writes it again; the store takes them over
+     */
+    void startIncrementalCheckpoint(
+            LogPosition startPosition, LogPosition appliedPosition, byte[] metadata, ChangedRows changes);
+
+    /**
      * Does about 100 microseconds of checkpoint work, between batches. The checkpoint becomes durable only after
      * commitIndex reaches its end position. Returns whether another call could make progress at once.
      */

@@ -3,7 +3,7 @@ package io.hotshard.storage.checkpoint;
 /**
  * The disk space of a store's checkpoints.
  *
- * @param rowsFileBytes the rows file of the durable checkpoint
+ * @param rowsFileBytes the rows files of the durable checkpoint
  * @param checkpointBytes all files of the durable checkpoint
  * @param removedRowBytes by how much the row memory has shrunk since the durable checkpoint
  * @param unwrittenResultBytes the results that only memory and the log hold

@@ -54,6 +54,7 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
     /** At least the timestamp of every result outside the present lane's open generation, files included. */
     private long otherMaxTimestampMs = Long.MIN_VALUE;
 
+    private long ignoredIndex = -1;
     private long commitIndex;
     private long expiryFloorMs;
 
@@ -185,6 +186,10 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
 
     @Override
     public void closeBatch(long logIndex) {
+        if (logIndex <= ignoredIndex) {
+            rollBackUncommitted();
+            return;
+        }
         for (int index = 0; index < mutableGenerations.size(); index++) {
             mutableGenerations.get(index).closeBatch(logIndex);
         }
@@ -252,6 +257,11 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
     @Override
     public long getMemoryBytes() {
         return allocator.getAllocatedBytes() + oldIdIndexer.getMemoryBytes();
+    }
+
+    /** Discards the results of the batches through logIndex when they close, since the restored files hold them. */
+    public void ignoreBatchesThrough(long logIndex) {
+        ignoredIndex = logIndex;
     }
 
     /** Returns about how many bytes of result files a snapshot would have to wait for. */

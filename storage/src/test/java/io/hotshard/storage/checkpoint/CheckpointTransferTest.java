@@ -62,7 +62,7 @@ final class CheckpointTransferTest {
 
     @Test
     void sourceRetainsFilesUntilItIsClosed() throws IOException {
-        String rowsName = Manifest.read(leader.files).rowsFileName();
+        String rowsName = Manifest.read(leader.files).rowsEntries().getFirst().fileName();
         CheckpointTransfer.Source source = leader.store.openSource();
         leader.runRandomSteps(700);
         leader.writeCheckpoint();
