@@ -14,7 +14,9 @@ That does not repair a cluster in which no node has a version history any more. 
 configured jar. The history starts again if no node that answers has one, and all nodes have the same jar, or a majority
 has had it for ten attempts. The node must have heard from the directory, so emptied nodes whose peers are down still wait.
 
-**Cost.** In that state nothing can check the jar against the data. It is the one that `add-node` copied.
+**Cost.** In that state nothing can check the jar against the data. It is the one that `add-node` copied. If a1e7bf5d had
+also emptied a replica that could not catch up, the restart for the upgrade leaves no verified majority, so those shards
+need `recover` as well.
 
 **Tests.** `ApplicationDistributionTest`: `givesApplicationToNodeThatIsAddedAfterInitialNodesAreGone`,
 `restartsHistoryThatNoRunningNodeHas` and `asksNodesThatClusterFileDoesNotList`.
