@@ -23,6 +23,10 @@ final class AnswerScheduler {
     /** So many replies fill their packets, and gain nothing by waiting. */
     private static final int FULL_ANSWER_BYTES = 64 * 1024;
 
+    // Each stream gets an equal part of these, since a node can have 10,000 of them for each shard.
+    private static final int MAX_TOTAL_DELAYED_BYTES = 16 * 1024 * 1024;
+    private static final int MAX_TOTAL_RETAINED_BYTES = 8 * 1024 * 1024;
+
     private final int shardId;
     private final ServiceTimer serviceTimer;
     private final StreamList dueStreams = new StreamList();
@@ -34,6 +38,8 @@ final class AnswerScheduler {
 
     private long intervalNs;
     private boolean overloaded;
+    private int fullAnswerBytes = FULL_ANSWER_BYTES;
+    private int maxRetainedBytes = MAX_TOTAL_RETAINED_BYTES;
     /** Each answer advances it by its share of the interval, and none leaves while it is in the future. */
     private long nextAnswerNs = Long.MIN_VALUE;
     /** Answers above the limit wait for the next commit or this time, since packets are cheaper in bursts. */
@@ -48,13 +54,18 @@ final class AnswerScheduler {
         intervalNs = value;
     }
 
+    void setStreamCount(int streamCount) {
+        fullAnswerBytes = Math.min(FULL_ANSWER_BYTES, MAX_TOTAL_DELAYED_BYTES / Math.max(1, streamCount));
+        maxRetainedBytes = MAX_TOTAL_RETAINED_BYTES / Math.max(1, streamCount);
+    }
+
     void setOverloaded(boolean value) {
         overloaded = value;
     }
 
     void scheduleNow(InboundStream<?> stream) {
         dueStreams.addNode(stream.dueNode);
-        if (stream.getReplies().getLength() >= FULL_ANSWER_BYTES) {
+        if (stream.getReplies().getLength() >= fullAnswerBytes) {
             fullStreams.addNode(stream.fullNode);
         }
     }
@@ -148,6 +159,7 @@ final class AnswerScheduler {
         stream.answerDeadlineNs = Long.MAX_VALUE;
         stream.sendAnswer(
                 shardId,
-                stream.issueStatus(busy, overloaded, intervalNs, serviceTimer.getServiceDurationNs(nowNs), nowNs));
+                stream.issueStatus(busy, overloaded, intervalNs, serviceTimer.getServiceDurationNs(nowNs), nowNs),
+                maxRetainedBytes);
     }
 }

@@ -11,7 +11,8 @@ import java.util.Arrays;
 
 /** What a receiver keeps of one sender: its position, its credits, and the replies that await the next answer. */
 final class InboundStream<C extends StreamConnection> {
-    private static final int MAX_RETAINED_REPLY_BYTES = 32 * 1024;
+    /** A larger array is kept only while the answers fill a quarter of it. */
+    private static final int MAX_UNDERUSED_ARRAY_BYTES = 32 * 1024;
     /** Leaves space in a frame for the replies of one more batch. */
     private static final int FULL_FRAME_BYTES = Frames.MAX_NODE_FRAME_BYTES / 8;
 
@@ -148,7 +149,8 @@ final class InboundStream<C extends StreamConnection> {
                 (int) Math.min(Integer.MAX_VALUE, serviceDurationNs / 1_000_000));
     }
 
-    void sendAnswer(int shardId, StreamStatus status) {
+    /** Keeps an array of at most maxRetainedBytes for the next answer. */
+    void sendAnswer(int shardId, StreamStatus status, int maxRetainedBytes) {
         int minCredit = Math.min(status.highCredit(), status.normalCredit());
         maxUnawaitedCallCount =
                 status.busy() || status.overloaded() ? 0 : Math.min(MAX_UNAWAITED_CALL_COUNT, minCredit / 2);
@@ -156,7 +158,8 @@ final class InboundStream<C extends StreamConnection> {
             connection.sendFrame(takeFrame(fullFrames.removeFirst(), shardId, status));
         }
         byte[] frame = takeFrame(replies, shardId, status);
-        if (replies.getArray().length > Math.max(MAX_RETAINED_REPLY_BYTES, 4 * frame.length)) {
+        if (replies.getArray().length
+                > Math.min(maxRetainedBytes, Math.max(MAX_UNDERUSED_ARRAY_BYTES, 4 * frame.length))) {
             replies = createAnswer();
         }
         connection.sendFrame(frame);

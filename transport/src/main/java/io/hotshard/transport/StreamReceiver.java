@@ -191,6 +191,7 @@ public final class StreamReceiver<C extends StreamConnection> {
         if (stream == null) {
             stream = new InboundStream<>(connection, nowNs);
             streamsByConnection.put(connection, stream);
+            answers.setStreamCount(streamsByConnection.size());
         }
         return stream;
     }
@@ -205,6 +206,7 @@ public final class StreamReceiver<C extends StreamConnection> {
             }
         }
         streamsByConnection.values().removeIf(stream -> stream.isExpired(nowNs));
+        answers.setStreamCount(streamsByConnection.size());
     }
 
     private void updateOverload(long nowNs) {
