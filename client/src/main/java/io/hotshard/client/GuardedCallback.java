@@ -5,7 +5,7 @@ import io.hotshard.client.core.CallException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps an exception in an application's callback from affecting the other calls of the batch. */
+/** Keeps whatever an application's callback throws from affecting the other calls of the batch. */
 record GuardedCallback<T>(CallCallback<T> delegate) implements CallCallback<T> {
     private static final Logger LOGGER = LoggerFactory.getLogger(GuardedCallback.class);
 
@@ -13,7 +13,8 @@ record GuardedCallback<T>(CallCallback<T> delegate) implements CallCallback<T> {
     public void handleResult(T result) {
         try {
             delegate.handleResult(result);
-        } catch (RuntimeException | AssertionError e) {
+        } catch (Throwable e) {
+            CoreDriver.reportIfOutOfMemory(e);
             LOGGER.error("a callback threw in handleResult", e);
         }
     }
@@ -22,7 +23,8 @@ record GuardedCallback<T>(CallCallback<T> delegate) implements CallCallback<T> {
     public void handleError(CallException error) {
         try {
             delegate.handleError(error);
-        } catch (RuntimeException | AssertionError e) {
+        } catch (Throwable e) {
+            CoreDriver.reportIfOutOfMemory(e);
             LOGGER.error("a callback threw in handleError", e);
         }
     }

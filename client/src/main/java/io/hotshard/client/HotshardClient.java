@@ -22,12 +22,13 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ShardRange;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.util.concurrent.Future;
 import java.time.Duration;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -52,6 +53,8 @@ public final class HotshardClient implements AutoCloseable {
     private final EventLoop eventLoop;
     private final boolean ownsEventLoop;
     private final CoreDriver driver;
+    private final Set<CoreDriver> exportDrivers = ConcurrentHashMap.newKeySet();
+    private volatile boolean closed;
 
     private HotshardClient(ClusterFile cluster, ClientOptions options, EventLoopGroup group, boolean ownsEventLoop) {
         this.cluster = cluster;
@@ -182,11 +185,17 @@ public final class HotshardClient implements AutoCloseable {
         Map<Integer, String> seedAddresses = Futures.awaitResult(driver.invokeCore(ClientCore::getContactAddresses));
         CoreDriver adminDriver =
                 new CoreDriver(cluster, seedAddresses, cluster.adminToken(), ClientOptions.DEFAULT, eventLoop);
+        exportDrivers.add(adminDriver);
         try {
+            // Either close() finds adminDriver, or this test finds closed.
+            if (closed) {
+                throw CoreDriver.createClosedError();
+            }
             Iterator<ShardRange> ranges = rangeSelector.apply(awaitDirectory(adminDriver));
             new TableExport<>(adminDriver, table, defaultTimeoutNs).exportRows(ranges, maxParallelRanges, consumer);
         } finally {
-            adminDriver.closeCore().awaitUninterruptibly();
+            exportDrivers.remove(adminDriver);
+            awaitClose(adminDriver.closeCore());
         }
     }
 
@@ -201,12 +210,13 @@ public final class HotshardClient implements AutoCloseable {
      * until each node has answered or failed, and returns the number of connected nodes.
      */
     public int connectToAllNodes() {
-        return connectToNodes(ClientCore::connectToAllNodes);
+        return connectToNodes("allNodes", ClientCore::connectToAllNodes);
     }
 
     /** Like {@link #connectToAllNodes}, for only the replicas of one partition and one of its relays. */
     public int connectToPartition(PartitionKind kind, long partitionId) {
-        return connectToNodes(core -> core.connectToPartition(kind.hashPartition(partitionId)));
+        long partitionHash = kind.hashPartition(partitionId);
+        return connectToNodes("partition " + partitionHash, core -> core.connectToPartition(partitionHash));
     }
 
     /**
@@ -214,19 +224,13 @@ public final class HotshardClient implements AutoCloseable {
      * of which that node is a relay or a replica. Applications do not need it.
      */
     public HotshardClient setLocalNodeId(int nodeId) {
-        var unused = driver.invokeCore(core -> {
-            core.setLocalNodeId(nodeId);
-            return core;
-        });
+        var unused = driver.configureCore("localNodeId", core -> core.setLocalNodeId(nodeId));
         return this;
     }
 
-    private int connectToNodes(Consumer<ClientCore> starter) {
+    private int connectToNodes(String settingKey, Consumer<ClientCore> starter) {
         getDirectory();
-        Futures.awaitResult(driver.invokeCore(core -> {
-            starter.accept(core);
-            return core;
-        }));
+        Futures.awaitResult(driver.configureCore(settingKey, starter));
         Futures.awaitResult(driver.waitUntil(core -> !core.isConnecting(), defaultTimeoutNs));
         return Futures.awaitResult(driver.invokeCore(ClientCore::countConnectedNodes));
     }
@@ -235,19 +239,24 @@ public final class HotshardClient implements AutoCloseable {
         return eventLoop;
     }
 
-    /** Fails the pending calls with UNAVAILABLE and closes the connections. On the event loop it does not wait. */
+    /** Fails the pending calls and exports with UNAVAILABLE and closes the connections. On the event loop it does not wait. */
     @Override
     public void close() {
-        if (eventLoop.isShuttingDown()) {
-            return;
+        closed = true;
+        for (CoreDriver exportDriver : exportDrivers) {
+            var unused = exportDriver.closeCore();
         }
-        Future<?> closed = driver.closeCore();
-        if (!eventLoop.inEventLoop()) {
-            closed.awaitUninterruptibly(defaultTimeoutNs, TimeUnit.NANOSECONDS);
+        CompletableFuture<Void> closure = driver.closeCore();
+        if (!eventLoop.inEventLoop() && !eventLoop.isShuttingDown()) {
+            awaitClose(closure);
         }
         if (ownsEventLoop) {
             shutDownGroup(eventLoop.parent());
         }
+    }
+
+    private void awaitClose(CompletableFuture<Void> closure) {
+        Futures.awaitResult(closure.copy().completeOnTimeout(null, defaultTimeoutNs, TimeUnit.NANOSECONDS));
     }
 
     private HotshardClient awaitConnection() {

@@ -26,12 +26,15 @@ import java.net.UnknownHostException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Sockets on one event loop. Frames are written at {@link #flushConnections}, in one system call per connection. */
@@ -49,10 +52,17 @@ final class NettyConnector implements Connector {
     private final EventLoop eventLoop;
     private final @Nullable SslContext tlsContext;
     private final Runnable eventCallback;
+    private final Consumer<Throwable> failureCallback;
+    private final Set<SocketConnection> openConnections = new HashSet<>();
     private final Queue<SocketConnection> unflushedConnections = new ArrayDeque<>();
 
-    /** eventCallback runs after each group of events that has been delivered to a listener. */
-    NettyConnector(EventLoop eventLoop, @Nullable SslContext tlsContext, Runnable eventCallback) {
+    /** eventCallback runs after each group of events that has been delivered to a listener. failureCallback gets whatever a listener throws. */
+    NettyConnector(
+            EventLoop eventLoop,
+            @Nullable SslContext tlsContext,
+            Runnable eventCallback,
+            Consumer<Throwable> failureCallback) {
+        this.failureCallback = failureCallback;
         this.eventLoop = eventLoop;
         this.tlsContext = tlsContext;
         this.eventCallback = eventCallback;
@@ -61,6 +71,7 @@ final class NettyConnector implements Connector {
     @Override
     public Connection openConnection(int nodeId, String address, Listener listener) {
         SocketConnection connection = new SocketConnection(listener);
+        openConnections.add(connection);
         CompletableFuture.supplyAsync(() -> resolveAddresses(address), RESOLVER)
                 .thenAcceptAsync(connection::connectSocket, eventLoop)
                 .exceptionallyAsync(
@@ -70,6 +81,11 @@ final class NettyConnector implements Connector {
                         },
                         eventLoop);
         return connection;
+    }
+
+    /** No listener gets another event. */
+    void closeConnections() {
+        List.copyOf(openConnections).forEach(SocketConnection::close);
     }
 
     void flushConnections() {
@@ -98,6 +114,7 @@ final class NettyConnector implements Connector {
         private boolean unflushed;
         private boolean closed;
         private boolean hasReceivedFrame;
+        private boolean hasFrameInCurrentRead;
 
         SocketConnection(Listener listener) {
             this.listener = listener;
@@ -124,6 +141,7 @@ final class NettyConnector implements Connector {
         @Override
         public void close() {
             closed = true;
+            openConnections.remove(this);
             if (channel != null) {
                 channel.close();
             }
@@ -139,11 +157,16 @@ final class NettyConnector implements Connector {
         @Override
         public void channelRead(ChannelHandlerContext context, Object frame) {
             hasReceivedFrame = true;
-            listener.receiveFrame((byte[]) frame);
+            hasFrameInCurrentRead = true;
+            notifyListener(() -> listener.receiveFrame((byte[]) frame));
         }
 
         @Override
         public void channelReadComplete(ChannelHandlerContext context) {
+            if (!hasFrameInCurrentRead) {
+                notifyListener(listener::recordPartialFrame);
+            }
+            hasFrameInCurrentRead = false;
             eventCallback.run();
         }
 
@@ -208,7 +231,18 @@ final class NettyConnector implements Connector {
             };
         }
 
+        private void notifyListener(Runnable event) {
+            try {
+                if (!closed) {
+                    event.run();
+                }
+            } catch (Throwable failure) {
+                failureCallback.accept(failure);
+            }
+        }
+
         private void reportFailure(Throwable cause) {
+            CoreDriver.reportIfOutOfMemory(cause);
             reportClose(ConnectionFailures.describeFailure(cause));
         }
 
@@ -216,7 +250,7 @@ final class NettyConnector implements Connector {
         private void reportClose(String reason) {
             if (!closed) {
                 eventLoop.execute(() -> {
-                    listener.handleClose(reason);
+                    notifyListener(() -> listener.handleClose(reason));
                     eventCallback.run();
                 });
             }

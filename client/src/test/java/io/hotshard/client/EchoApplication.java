@@ -23,6 +23,12 @@ public final class EchoApplication {
     public static final TransactionFunction<Message, Message> ECHO = defineEcho("echo", Priority.NORMAL);
     public static final TransactionFunction<Message, Message> URGENT_ECHO = defineEcho("urgentEcho", Priority.HIGH);
 
+    public static final TransactionFunction<Message, Message> BULK_ECHO = TransactionFunction.define(
+                    "bulkEcho", Message.class, Message.class)
+            .homeIn(ACCOUNT, Message::accountId)
+            .makeBulk()
+            .writes((context, message) -> Result.ok(message));
+
     private EchoApplication() {}
 
     /** Returns the arguments of the current call of calls. */

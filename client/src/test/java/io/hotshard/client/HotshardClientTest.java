@@ -91,6 +91,16 @@ class HotshardClientTest {
     }
 
     @Test
+    void waitsForReplyThatArrivesSlowly() {
+        Message message = new Message(7, "x".repeat(200));
+        node.byteIntervalMs.set(20);
+        assertEquals(
+                message,
+                client.call(ECHO, message, null, Duration.ofSeconds(20)).getValue());
+        assertEquals(1, node.echoedCallCount.get());
+    }
+
+    @Test
     void refusesToBlockEventLoop() {
         Throwable failure = client.getEventLoop()
                 .submit(() -> client.call(ECHO, MESSAGE))

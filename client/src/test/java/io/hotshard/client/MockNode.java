@@ -19,6 +19,8 @@ import io.hotshard.protocol.Hello;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.ReplyFrame;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
@@ -41,7 +43,15 @@ final class MockNode implements AutoCloseable {
 
     final AtomicInteger exportedPageCount = new AtomicInteger();
     final AtomicInteger callFrameCount = new AtomicInteger();
+    final AtomicInteger echoedCallCount = new AtomicInteger();
     final AtomicBoolean closeOnNextCall = new AtomicBoolean();
+
+    /** Calls and exports are dropped while this is set. */
+    final AtomicBoolean unresponsive = new AtomicBoolean();
+
+    final AtomicInteger droppedFrameCount = new AtomicInteger();
+    /** If positive, replies are sent one byte at a time with this interval. */
+    final AtomicInteger byteIntervalMs = new AtomicInteger();
 
     private final EventLoopGroup group = Transports.createEventLoopGroup(1, "mock-node");
     private final String address;
@@ -102,12 +112,34 @@ final class MockNode implements AutoCloseable {
             if (type == FrameType.HELLO) {
                 token = Hello.decodeFrame(frame).token();
                 context.write(answerHello());
+            } else if (unresponsive.get()) {
+                droppedFrameCount.incrementAndGet();
             } else if (type == FrameType.EXPORT) {
                 context.write(exportPage(frame));
             } else if (closeOnNextCall.getAndSet(false)) {
                 context.close();
+            } else if (byteIntervalMs.get() > 0) {
+                // The bytes of a second answer would be interleaved with the first.
+                if (type == FrameType.CALLS && callFrameCount.get() == 0) {
+                    writeSlowly(context, echoCalls(frame));
+                } else if (type == FrameType.CALLS) {
+                    echoCalls(frame);
+                }
             } else {
                 context.write(echoCalls(frame));
+            }
+        }
+
+        private void writeSlowly(ChannelHandlerContext context, byte[] frame) {
+            ByteBuf bytes = Unpooled.buffer().writeIntLE(frame.length).writeBytes(frame);
+            ChannelHandlerContext socket = context.pipeline().context(FrameEncoder.class);
+            for (long index = 0; bytes.isReadable(); index++) {
+                ByteBuf nextByte = Unpooled.buffer(1).writeByte(bytes.readByte());
+                context.executor()
+                        .schedule(
+                                () -> socket.writeAndFlush(nextByte),
+                                index * byteIntervalMs.get(),
+                                TimeUnit.MILLISECONDS);
             }
         }
 
@@ -142,6 +174,7 @@ final class MockNode implements AutoCloseable {
                     return ReplyFrame.refuseFrame(
                             frame, new CallError(ErrorCode.UNKNOWN_FUNCTION, Outcome.NOT_APPLIED, ""));
                 }
+                echoedCallCount.incrementAndGet();
                 byte[] reply = EchoApplication.encodeReply(EchoApplication.decodeMessage(calls));
                 ReplyFrame.writeReply(writer, calls.getCallId(), reply, reply.length);
             }

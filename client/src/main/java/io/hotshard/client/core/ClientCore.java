@@ -372,7 +372,10 @@ public final class ClientCore {
         }
         call.retryTimeNs = nowNs + ShardRoute.ATTEMPT_TIMEOUT_NS;
         ShardRoute route = routes.getRoute(call);
-        return route.getRetryBudget(call).tryAcquireRetry(nowNs) && !route.repeatAttempt(call, node);
+        // On a slow link, a second reply would only queue behind the first.
+        boolean awaitsLink =
+                node.isReceivingFrame(nowNs) && node == route.getTracker().getDestination();
+        return !awaitsLink && route.getRetryBudget(call).tryAcquireRetry(nowNs) && !route.repeatAttempt(call, node);
     }
 
     private void failUnsentCall(PendingCall<?> call, long nowNs) {

@@ -67,6 +67,9 @@ final class ConnectionPool {
     private final Map<Integer, NodeConnection> nodesById = new LinkedHashMap<>();
     private final Set<Long> connectedPartitionHashes = new LinkedHashSet<>();
     private final Map<NodeConnection, Long> relayRanksByNode = new HashMap<>();
+    /** The nodes of an earlier directory that a cluster restored from copies does not have. */
+    private final Map<Integer, String> formerAddressesByNodeId = new HashMap<>();
+
     private final Set<Integer> failedSeedNodeIds = new HashSet<>();
 
     // The nodes whose first connections may still be in progress, and those that wait for one of these to end.
@@ -118,7 +121,10 @@ final class ConnectionPool {
      */
     @Nullable
     NodeConnection openRelay(int shardId, @Nullable NodeConnection leader, int leaderLoad, long nowNs) {
-        List<Integer> relayNodeIds = Objects.requireNonNull(directory).getRelayNodeIds(shardId);
+        if (shardId >= Objects.requireNonNull(directory).getShardCount()) {
+            return null;
+        }
+        List<Integer> relayNodeIds = directory.getRelayNodeIds(shardId);
         if (relayNodeIds.contains(localNodeId)
                 || directory.getReplicaNodeIds(shardId).contains(localNodeId)) {
             return null;
@@ -238,12 +244,21 @@ final class ConnectionPool {
         return connection;
     }
 
+    long getMonotonicNs() {
+        return clock.getMonotonicNs();
+    }
+
     long drawReconnectTimeNs(int failureCount) {
         return clock.getMonotonicNs() + RECONNECT_BACKOFF.drawDelayNs(failureCount, random);
     }
 
     void handleDirectory(Directory candidate) {
         if (directory == null || candidate.getVersion() > directory.getVersion()) {
+            for (int nodeId = candidate.getNodeCount();
+                    directory != null && nodeId < directory.getNodeCount();
+                    nodeId++) {
+                formerAddressesByNodeId.put(nodeId, getAddress(nodeId));
+            }
             directory = candidate;
             contactNodeIds = Stream.concat(
                             candidate.getServingNodeIds().stream(),
@@ -335,11 +350,11 @@ final class ConnectionPool {
      */
     private String getAddress(int nodeId) {
         String seedAddress = seedAddresses.get(nodeId);
-        return seedAddress != null
-                        && (directory == null
-                                || nodeId >= directory.getNodeCount()
-                                || !failedSeedNodeIds.contains(nodeId))
+        if (directory == null || nodeId >= directory.getNodeCount()) {
+            return Objects.requireNonNull(seedAddress != null ? seedAddress : formerAddressesByNodeId.get(nodeId));
+        }
+        return seedAddress != null && !failedSeedNodeIds.contains(nodeId)
                 ? seedAddress
-                : Objects.requireNonNull(directory).getNodeAddress(nodeId);
+                : directory.getNodeAddress(nodeId);
     }
 }

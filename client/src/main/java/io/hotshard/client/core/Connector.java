@@ -17,6 +17,9 @@ public interface Connector {
     interface Listener {
         void receiveFrame(byte[] frame);
 
+        /** Bytes have arrived that complete no frame. */
+        default void recordPartialFrame() {}
+
         /** Reports that the connection closed or could not be opened. Later events are ignored. */
         void handleClose(String reason);
     }

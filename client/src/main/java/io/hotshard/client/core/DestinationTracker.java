@@ -67,6 +67,7 @@ final class DestinationTracker {
 
     private boolean relayProbed;
     private boolean isClientOverloaded;
+    private boolean hasAdminCalls;
     private long nextDetourProbeNs = NO_DETOUR;
     private long waitStartNs;
     private long meanAnswerWaitNs;
@@ -148,10 +149,20 @@ final class DestinationTracker {
         relayProbed = false;
     }
 
+    /** A relayed call has only an application's rights. No node redirects an administrator, so this lasts. */
+    void useDirectPath(long nowNs) {
+        hasAdminCalls = true;
+        selectionEndNs = Long.MIN_VALUE;
+        if (relay != null) {
+            nextDetourProbeNs = NO_DETOUR;
+            releaseRelay(nowNs);
+        }
+    }
+
     /** See {@link LeaderTracker#poll}. */
     long poll(long nowNs, int searchCount) {
         isClientOverloaded = searchCount > LeaderTracker.MAX_UNLIMITED_SEARCH_COUNT;
-        if (relay == null && nowNs >= nextSelectionNs && (nowNs < selectionEndNs || pool.expectsCrowd(shardId))) {
+        if (relay == null && nowNs >= nextSelectionNs && (nowNs < selectionEndNs || expectsCrowd())) {
             selectRelay(nowNs);
         }
         if (relay != null && relay.isReady() && nowNs >= relayDeadlineNs) {
@@ -170,7 +181,10 @@ final class DestinationTracker {
                 startSelection(nowNs);
             }
             case OFFER -> {
-                if (relay == null && !isClientOverloaded && nowNs - waitStartNs >= DETOUR_DELAY_NS) {
+                if (relay == null
+                        && !isClientOverloaded
+                        && nowNs - waitStartNs >= DETOUR_DELAY_NS
+                        && !isLeaderSending(nowNs)) {
                     relay = node;
                     nodes.add(node);
                     nextDetourProbeNs = nowNs;
@@ -178,10 +192,8 @@ final class DestinationTracker {
                 }
             }
             case RELEASE -> {
-                if (node == relay && nextDetourProbeNs == NO_DETOUR && !pool.expectsCrowd(shardId)) {
-                    relay = null;
-                    selectionEndNs = Long.MIN_VALUE;
-                    handoverEndNs = nowNs + HANDOVER_DRAIN_NS;
+                if (node == relay && nextDetourProbeNs == NO_DETOUR && !expectsCrowd()) {
+                    releaseRelay(nowNs);
                 }
             }
             case DECLINE -> {
@@ -222,6 +234,22 @@ final class DestinationTracker {
         return relay != null && relay.isReady();
     }
 
+    private boolean expectsCrowd() {
+        return !hasAdminCalls && pool.expectsCrowd(shardId);
+    }
+
+    private void releaseRelay(long nowNs) {
+        relay = null;
+        selectionEndNs = Long.MIN_VALUE;
+        handoverEndNs = nowNs + HANDOVER_DRAIN_NS;
+    }
+
+    /** A detour would share the slow link, and the abandoned replies would still precede its own. */
+    private boolean isLeaderSending(long nowNs) {
+        NodeConnection leader = leaderTracker.getLeader();
+        return leader != null && leader.isReceivingFrame(nowNs);
+    }
+
     private long getRelayTimeoutNs() {
         return Math.max(
                 MIN_RELAY_TIMEOUT_NS, Math.min(MAX_RELAY_TIMEOUT_NS, TIMEOUT_TO_ANSWER_WAIT_RATIO * meanAnswerWaitNs));
@@ -238,7 +266,9 @@ final class DestinationTracker {
     }
 
     private void handleRelayTimeout(NodeConnection unresponsiveRelay, long nowNs) {
-        if (relayProbed) {
+        if (unresponsiveRelay.isReceivingFrame(nowNs)) {
+            relayDeadlineNs = nowNs + getRelayTimeoutNs();
+        } else if (relayProbed) {
             leaveFailedRelay(unresponsiveRelay, nowNs);
             selectRelay(nowNs);
         } else {

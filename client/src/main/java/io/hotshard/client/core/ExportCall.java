@@ -64,6 +64,11 @@ public final class ExportCall extends PendingCall<ByteReader> {
     }
 
     @Override
+    boolean requiresAdminToken() {
+        return true;
+    }
+
+    @Override
     int getArgumentBytes() {
         return 0;
     }

@@ -64,6 +64,11 @@ public final class FunctionCall<T> extends PendingCall<T> {
     }
 
     @Override
+    boolean requiresAdminToken() {
+        return function != null && function.isBulk();
+    }
+
+    @Override
     int getArgumentBytes() {
         return call.arguments.length;
     }

@@ -21,6 +21,9 @@ final class NodeConnection implements ReplicaNode {
     /** How long a node can leave a frame unacknowledged, while it sends nothing else. */
     static final long RESPONSE_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(3);
 
+    /** The longest pause within a frame on a link that is only slow. It allows for a retransmission. */
+    private static final long MAX_FRAME_PAUSE_NS = TimeUnit.SECONDS.toNanos(1);
+
     private final ConnectionPool pool;
     private final int nodeId;
     private Connector.@Nullable Connection connection;
@@ -38,6 +41,7 @@ final class NodeConnection implements ReplicaNode {
     private long reconnectTimeNs;
     private long responseDeadlineNs = Long.MAX_VALUE;
     private long relayRetryTimeNs = Long.MIN_VALUE;
+    private long receivingUntilNs = Long.MIN_VALUE;
     private int maxDeclinedLoad;
 
     NodeConnection(ConnectionPool pool, int nodeId) {
@@ -72,6 +76,11 @@ final class NodeConnection implements ReplicaNode {
 
     boolean isWritable() {
         return ready && Objects.requireNonNull(connection).isWritable();
+    }
+
+    /** Returns whether part of a frame has arrived recently, so that replies can be waiting for a slow link. */
+    boolean isReceivingFrame(long nowNs) {
+        return nowNs < receivingUntilNs;
     }
 
     CallTable getCalls() {
@@ -158,6 +167,7 @@ final class NodeConnection implements ReplicaNode {
         connection = null;
         listener = null;
         failedToConnect = !ready;
+        receivingUntilNs = Long.MIN_VALUE;
         ready = false;
         directoryRequested = false;
         responseDeadlineNs = Long.MAX_VALUE;
@@ -210,6 +220,15 @@ final class NodeConnection implements ReplicaNode {
                 handleFrame(frame);
             } catch (MalformedDataException e) {
                 closeConnection("malformed frame: " + e.getMessage());
+            }
+        }
+
+        @Override
+        public void recordPartialFrame() {
+            if (listener == this && ready) {
+                long nowNs = pool.getMonotonicNs();
+                receivingUntilNs = nowNs + MAX_FRAME_PAUSE_NS;
+                responseDeadlineNs = Math.max(responseDeadlineNs, nowNs + RESPONSE_TIMEOUT_NS);
             }
         }
 

@@ -38,6 +38,16 @@ public abstract sealed class PendingCall<T> permits FunctionCall, ExportCall {
     /** UNKNOWN from the first attempt that was sent and not definitely refused. It never changes back. */
     Outcome outcome = Outcome.NOT_APPLIED;
 
+    // The links of IncompleteCalls.
+    @Nullable
+    IncompleteCalls owner;
+
+    @Nullable
+    PendingCall<?> previous;
+
+    @Nullable
+    PendingCall<?> next;
+
     PendingCall(CallCallback<T> callback) {
         this.callback = callback;
     }
@@ -48,6 +58,8 @@ public abstract sealed class PendingCall<T> permits FunctionCall, ExportCall {
 
     abstract Priority getPriority();
 
+    abstract boolean requiresAdminToken();
+
     abstract int getArgumentBytes();
 
     abstract @Nullable RequestId getRequestId();
@@ -56,7 +68,7 @@ public abstract sealed class PendingCall<T> permits FunctionCall, ExportCall {
 
     /** Fails a call that {@link ClientCore} does not hold, or no longer holds. */
     public final void reportError(ErrorCode code, String message) {
-        callback.handleError(new CallException(code, outcome, message, getRequestId(), 0));
+        deliverError(new CallException(code, outcome, message, getRequestId(), 0));
     }
 
     final void reportError(CallError error) {
@@ -65,7 +77,7 @@ public abstract sealed class PendingCall<T> permits FunctionCall, ExportCall {
                 || error.code() == ErrorCode.INVALID_ARGUMENT
                 || error.code() == ErrorCode.TOO_LARGE;
         Outcome finalOutcome = stored ? error.outcome() : outcome;
-        callback.handleError(
+        deliverError(
                 new CallException(error.code(), finalOutcome, error.message(), getRequestId(), error.retryDelayMs()));
     }
 
@@ -73,11 +85,25 @@ public abstract sealed class PendingCall<T> permits FunctionCall, ExportCall {
         T result;
         try {
             result = decodeResult(reader);
-        } catch (RuntimeException e) {
+        } catch (OutOfMemoryError e) {
+            throw e;
+        } catch (Throwable e) {
             outcome = Outcome.UNKNOWN;
             reportError(ErrorCode.FUNCTION_FAILED, "the result does not match the client's declaration: " + e);
             return;
         }
+        markComplete();
         callback.handleResult(result);
+    }
+
+    private void deliverError(CallException error) {
+        markComplete();
+        callback.handleError(error);
+    }
+
+    private void markComplete() {
+        if (owner != null) {
+            owner.removeCall(this);
+        }
     }
 }

@@ -89,6 +89,9 @@ final class ShardRoute {
 
     void enqueueCall(PendingCall<?> call, long nowNs) {
         call.shardId = shardId;
+        if (call.requiresAdminToken()) {
+            tracker.useDirectPath(nowNs);
+        }
         getQueue(call.getPriority()).addCall(call, nowNs);
     }
 

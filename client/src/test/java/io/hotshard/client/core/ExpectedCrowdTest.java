@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 
+import io.hotshard.client.EchoApplication;
+import io.hotshard.client.EchoApplication.Message;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.RelayCandidates;
@@ -58,6 +60,20 @@ class ExpectedCrowdTest {
         cluster.nodeStates[2] = FakeCluster.NodeState.UNRESPONSIVE;
 
         assertEquals(LEADER_NODE_ID, sendCall().nodeId);
+    }
+
+    @Test
+    void sendsBulkCallToLeader() {
+        prepareClient();
+        assertNotEquals(LEADER_NODE_ID, sendCall().nodeId);
+
+        FakeCluster.Completion completion =
+                cluster.submitCall(EchoApplication.BULK_ECHO, new Message(1, "bulk"), FakeCluster.TIMEOUT_MS);
+        cluster.advanceMs(1_000);
+
+        assertNotNull(completion.result);
+        assertEquals(2, cluster.attempts.size());
+        assertEquals(LEADER_NODE_ID, cluster.attempts.get(1).connection().nodeId);
     }
 
     private void prepareClient() {

@@ -253,4 +253,27 @@ class FailoverTest {
         assertEquals(calls.size(), cluster.attempts.size());
         assertTrue(cluster.attempts.stream().allMatch(attempt -> attempt.connection().nodeId == nodeId));
     }
+
+    @Test
+    void takesNoDetourWhileLeaderSendsFrame() {
+        FakeCluster slowCluster = FakeCluster.startConnected(ClientOptions.DEFAULT);
+        slowCluster.leaderScript = attempt -> null;
+        FakeCluster.Completion completion = slowCluster.submitCall(1);
+        slowCluster.advanceMs(50);
+        FakeCluster.Attempt attempt = slowCluster.attempts.get(0);
+        FakeCluster.FakeConnection follower = slowCluster.connections.stream()
+                .filter(connection -> connection.nodeId == 1)
+                .findFirst()
+                .orElseThrow();
+        for (int round = 0; round < 50; round++) {
+            attempt.connection().sendPartialFrame();
+            follower.sendToClient(RelayFrame.encodeNotice(RelayFrame.Kind.OFFER, 0, 0));
+            slowCluster.advanceMs(100);
+        }
+        attempt.sendReply(attempt.encodeEcho());
+        slowCluster.advanceMs(1);
+
+        assertEquals(List.of(attempt), slowCluster.attempts);
+        assertEquals(attempt.message(), completion.result);
+    }
 }

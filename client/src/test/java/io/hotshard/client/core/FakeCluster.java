@@ -124,7 +124,10 @@ final class FakeCluster implements Connector, Clock {
     private long eventCount;
 
     FakeCluster(ClientOptions options, long seed) {
-        Map<Integer, String> seeds = Map.of(0, ADDRESSES.get(0), 1, ADDRESSES.get(1), 2, ADDRESSES.get(2));
+        this(options, seed, Map.of(0, ADDRESSES.get(0), 1, ADDRESSES.get(1), 2, ADDRESSES.get(2)));
+    }
+
+    FakeCluster(ClientOptions options, long seed, Map<Integer, String> seeds) {
         client = new ClientCore(seeds, null, TOKEN, options, this, this, new SplittableRandom(seed));
     }
 
@@ -241,6 +244,10 @@ final class FakeCluster implements Connector, Clock {
 
         void sendToClient(byte[] frame) {
             transmit(() -> listener.receiveFrame(frame));
+        }
+
+        void sendPartialFrame() {
+            transmit(listener::recordPartialFrame);
         }
 
         void closeFromNode() {
