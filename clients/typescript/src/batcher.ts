@@ -14,7 +14,7 @@ const MAX_BATCH_BYTES = 8 * 1024;
 
 export interface RoutedAttempt {
   readonly nodeUrl: string;
-  readonly attempt: Attempt;
+  readonly ending: Promise<Attempt>;
 }
 
 interface BatchedCall {
@@ -40,20 +40,33 @@ export class Batcher {
     this.#nodes = nodes;
   }
 
-  async sendAttempt(request: Request, signal: AbortSignal): Promise<RoutedAttempt> {
+  /** A retry joins a batch for one of triedUrls only if that node is selected again. */
+  startAttempt(request: Request, signal: AbortSignal, triedUrls: ReadonlySet<string>): RoutedAttempt {
     const { requestId, call } = request;
     if (call && (this.#openBatch || this.#isBusy())) {
       const text = `{"function":${JSON.stringify(call.functionName)},"requestId":"${requestId}","arguments":${call.argumentsJson}}`;
       const byteCount = Buffer.byteLength(text) + 1;
       // A node refuses a whole batch if one call's arguments are not an object, or are nested a thousand deep.
       if (byteCount < MAX_BATCH_BYTES / 8 && call.argumentsJson.startsWith("{")) {
-        return this.#addCall(this.#reserveBytes(byteCount), text, signal);
+        const batch = this.#reserveBytes(byteCount, triedUrls);
+        // If one call has made the whole batch invalid, each call's own request shows which.
+        const ending = this.#addCall(batch, text, signal).then((attempt) =>
+          isInvalidBatch(attempt) ? this.#sendSingleCall(batch.nodeUrl, request, signal) : attempt,
+        );
+        return { nodeUrl: batch.nodeUrl, ending };
       }
     }
-    const nodeUrl = this.#nodes.selectNode(performance.now());
+    const nodeUrl = this.#nodes.selectNode(performance.now(), triedUrls);
+    return { nodeUrl, ending: this.#sendSingleCall(nodeUrl, request, signal) };
+  }
+
+  async #sendSingleCall(nodeUrl: string, request: Request, signal: AbortSignal): Promise<Attempt> {
+    if (signal.aborted) {
+      return { code: "TIMEOUT", outcome: "NOT_APPLIED", detail: "not sent", retryDelayMs: 0 };
+    }
     const attempt = await this.#transport.sendAttempt(nodeUrl, request, signal);
     this.#handleRequestEnd();
-    return { nodeUrl, attempt };
+    return attempt;
   }
 
   #isBusy(): boolean {
@@ -66,15 +79,22 @@ export class Batcher {
     }
   }
 
-  #reserveBytes(byteCount: number): Batch {
+  #reserveBytes(byteCount: number, triedUrls: ReadonlySet<string>): Batch {
     if (
       this.#openBatch &&
       (this.#openBatch.calls.size === MAX_BATCH_CALLS || this.#openBatch.byteCount + byteCount > MAX_BATCH_BYTES)
     ) {
       this.#sendOpenBatch();
     }
+    let nodeUrl = this.#openBatch?.nodeUrl;
+    if (nodeUrl === undefined || triedUrls.has(nodeUrl)) {
+      nodeUrl = this.#nodes.selectNode(performance.now(), triedUrls);
+    }
+    if (nodeUrl !== this.#openBatch?.nodeUrl) {
+      this.#sendOpenBatch();
+    }
     this.#openBatch ??= {
-      nodeUrl: this.#nodes.selectNode(performance.now()),
+      nodeUrl,
       calls: new Set(),
       timer: setTimeout(
         () => this.#sendOpenBatch(),
@@ -86,11 +106,11 @@ export class Batcher {
     return this.#openBatch;
   }
 
-  #addCall(batch: Batch, text: string, signal: AbortSignal): Promise<RoutedAttempt> {
+  #addCall(batch: Batch, text: string, signal: AbortSignal): Promise<Attempt> {
     return new Promise((resolve) => {
       const finishAttempt = (attempt: Attempt) => {
         signal.removeEventListener("abort", abortAttempt);
-        resolve({ nodeUrl: batch.nodeUrl, attempt });
+        resolve(attempt);
       };
       const call = { text, finishAttempt };
       const abortAttempt = () => {
@@ -121,4 +141,8 @@ export class Batcher {
         });
     }
   }
+}
+
+function isInvalidBatch(attempt: Attempt): boolean {
+  return "code" in attempt && (attempt.httpStatus === 400 || attempt.httpStatus === 413);
 }

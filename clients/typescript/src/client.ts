@@ -1,16 +1,16 @@
-import { setTimeout as sleep } from "node:timers/promises";
 import { Batcher } from "./batcher.js";
 import { validateCluster, type ClusterConfig } from "./cluster.js";
-import { HotshardError, type Outcome } from "./errors.js";
+import { HotshardError } from "./errors.js";
 import { formatJson } from "./json.js";
 import { NodeDiscovery } from "./node-discovery.js";
 import { NodeSelector } from "./node-selector.js";
+import { MAX_DELAY_MS, PendingCall } from "./pending-call.js";
 import { createRequestId, isRequestId } from "./request-id.js";
-import { computeRetryDelayMs, isRetryable, RetryBudget } from "./retry.js";
+import { RetryBudget } from "./retry.js";
 import { Transport, type Request } from "./transport.js";
 
-/** The largest delay of setTimeout. */
-const MAX_OPTION_VALUE = 2 ** 31 - 1;
+/** A call with a short timeout still has time for attempts on this many nodes. */
+const MIN_ATTEMPTS_PER_TIMEOUT = 3;
 
 /** The types of one function. An application's type maps each function's name to one of these. */
 export interface FunctionSignature {
@@ -44,6 +44,7 @@ export class HotshardClient<Application extends Record<keyof Application, Functi
   readonly #batcher: Batcher;
   readonly #discovery: NodeDiscovery;
   readonly #timeoutMs: number;
+  readonly #attemptTimeoutMs: number;
   readonly #maxPendingCalls: number;
   readonly #retryBudget = new RetryBudget();
   readonly #pendingCalls = new Set<AbortController>();
@@ -55,7 +56,8 @@ export class HotshardClient<Application extends Record<keyof Application, Functi
     this.#maxPendingCalls = requirePositive("maxPendingCalls", maxPendingCalls);
     const urls = validateCluster(cluster).nodes.map((node) => node.httpUrl);
     this.#nodes = new NodeSelector(urls);
-    this.#transport = new Transport(cluster, requirePositive("attemptTimeoutMs", attemptTimeoutMs), this.#nodes);
+    this.#attemptTimeoutMs = requirePositive("attemptTimeoutMs", attemptTimeoutMs);
+    this.#transport = new Transport(cluster, attemptTimeoutMs, this.#nodes);
     this.#batcher = new Batcher(this.#transport, this.#nodes);
     this.#discovery = new NodeDiscovery(urls, this.#transport, this.#nodes);
   }
@@ -95,7 +97,10 @@ export class HotshardClient<Application extends Record<keyof Application, Functi
     this.#pendingCalls.add(call);
     this.#retryBudget.recordNewCall();
     try {
-      return await this.#sendWithRetries(request, call.signal);
+      const context = { nodes: this.#nodes, batcher: this.#batcher, retryBudget: this.#retryBudget };
+      const timeSliceMs = timeoutMs / MIN_ATTEMPTS_PER_TIMEOUT;
+      const hedgeDelayMs = timeSliceMs < this.#attemptTimeoutMs ? timeSliceMs : undefined;
+      return await new PendingCall(context, request, call, hedgeDelayMs).sendWithRetries();
     } finally {
       this.#pendingCalls.delete(call);
       signal?.removeEventListener("abort", cancelCall);
@@ -116,49 +121,11 @@ export class HotshardClient<Application extends Record<keyof Application, Functi
       throw new HotshardError("OVERLOADED", "NOT_APPLIED", requestId, detail);
     }
   }
-
-  /** The reason of signal is the error code with which the call ends. */
-  async #sendWithRetries(request: Request, signal: AbortSignal): Promise<object> {
-    let outcome: Outcome = "NOT_APPLIED";
-    let detail = "";
-    for (let retryIndex = 0; !signal.aborted; retryIndex++) {
-      const { nodeUrl, attempt } = await this.#batcher.sendAttempt(request, signal);
-      if ("value" in attempt) {
-        this.#nodes.recordSuccess(nodeUrl);
-        return attempt.value;
-      }
-      // A refusal says nothing about earlier attempts. FUNCTION_FAILED does, because it is stored like a result.
-      if (attempt.outcome === "UNKNOWN" || attempt.code === "FUNCTION_FAILED") {
-        outcome = attempt.outcome;
-      }
-      if (!isRetryable(attempt.code)) {
-        throw new HotshardError(attempt.code, outcome, request.requestId, attempt.detail);
-      }
-      const attemptDetail = `attempt ${retryIndex + 1}, to ${nodeUrl}: ${attempt.detail}`;
-      // The compiler assumes that signal is unchanged since the loop's condition.
-      if (signal.aborted as boolean) {
-        // The cause is in the previous attempt, if this one was interrupted.
-        detail = retryIndex === 0 ? attemptDetail : `${detail}; ${attemptDetail}`;
-        break;
-      }
-      detail = attemptDetail;
-      if (attempt.code !== "OVERLOADED") {
-        this.#nodes.recordFailure(nodeUrl, performance.now());
-      }
-      // A failover must not exhaust the budget: an unavailable node does no work for the attempt.
-      if (attempt.code !== "UNAVAILABLE" && !this.#retryBudget.tryAcquireRetry(performance.now())) {
-        throw new HotshardError(attempt.code, outcome, request.requestId, `the retry budget is empty after ${detail}`);
-      }
-      const delayMs = computeRetryDelayMs(retryIndex, attempt.retryDelayMs);
-      await sleep(Math.min(delayMs, MAX_OPTION_VALUE), undefined, { signal }).catch(() => undefined);
-    }
-    throw new HotshardError(signal.reason as "TIMEOUT" | "CANCELLED", outcome, request.requestId, detail);
-  }
 }
 
 function requirePositive(name: string, value: number): number {
-  if (!(value >= 1 && value <= MAX_OPTION_VALUE)) {
-    throw new RangeError(`${name}=${value} is outside 1..${MAX_OPTION_VALUE}`);
+  if (!(value >= 1 && value <= MAX_DELAY_MS)) {
+    throw new RangeError(`${name}=${value} is outside 1..${MAX_DELAY_MS}`);
   }
   return value;
 }

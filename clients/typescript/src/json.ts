@@ -1,3 +1,4 @@
+import { types } from "node:util";
 import { parse, parseNumberAndBigInt, stringify, type NumberStringifier } from "lossless-json";
 
 /** Such a number may already be rounded. With an exponent, a double accepts it and an integer field refuses it. */
@@ -10,15 +11,40 @@ const UNSAFE_INTEGER_FORMAT: NumberStringifier = {
 const NEGATIVE_ZERO_FORMAT: NumberStringifier = { test: (value) => Object.is(value, -0), stringify: () => "-0" };
 
 /** The default, null, would silently drop an optional field such as a price limit. Only a double accepts "NaN". */
-function replaceNonFiniteValue(key: string, value: unknown): unknown {
-  if (value instanceof Date && Number.isNaN(value.getTime())) {
-    throw new RangeError(`field ${key} is an invalid Date`);
-  }
+function replaceNonFiniteValue(value: unknown): unknown {
   return typeof value === "number" && !Number.isFinite(value) ? String(value) : value;
 }
 
+/** Returns the value to send for a field. Throws if JSON would change or drop it. */
+function convertValue(this: unknown, key: string, source: unknown): unknown {
+  if (types.isDate(source) && Number.isNaN(source.getTime())) {
+    throw new RangeError(`field ${key} is an invalid Date`);
+  }
+  const value =
+    isObject(source) && typeof source.toJSON === "function" ? (source as { toJSON(): unknown }).toJSON() : source;
+  if (types.isBoxedPrimitive(value) && !(types.isNumberObject(value) && !Number.isFinite(value.valueOf()))) {
+    return convertValue.call(this, key, (value as object).valueOf());
+  }
+  if (!hasJsonForm(value, Array.isArray(this))) {
+    throw new TypeError(`field ${key} has type ${getTypeName(value)}, which JSON would change or drop`);
+  }
+  return replaceNonFiniteValue(value);
+}
+
+/** An undefined property is an absent field, but an undefined element would become null. */
+function hasJsonForm(value: unknown, isElement: boolean): boolean {
+  if (isObject(value)) {
+    return Array.isArray(value) || (getTypeName(value) === "Object" && !(Symbol.iterator in value));
+  }
+  return value === undefined ? !isElement : typeof value !== "function" && typeof value !== "symbol";
+}
+
+function getTypeName(value: unknown): string {
+  return Object.prototype.toString.call(value).slice("[object ".length, -1);
+}
+
 export function formatJson(value: object): string {
-  return stringify(value, replaceNonFiniteValue, undefined, [UNSAFE_INTEGER_FORMAT, NEGATIVE_ZERO_FORMAT]) ?? "null";
+  return stringify(value, convertValue, undefined, [UNSAFE_INTEGER_FORMAT, NEGATIVE_ZERO_FORMAT]) ?? "null";
 }
 
 /** Integers become bigints. The server writes every double with a decimal point, so doubles become numbers. */

@@ -2,8 +2,9 @@ const EXCLUSION_MS = 5000;
 /** Fewer than half of the nodes can exceed this multiple of the mean load. */
 const MAX_LOAD_RATIO = 2;
 // A node's cost is its number of requests in progress, or else one of these.
-const BUSY_COST = Number.MAX_SAFE_INTEGER - 1;
-const FAILED_COST = Number.MAX_SAFE_INTEGER;
+const BUSY_COST = Number.MAX_SAFE_INTEGER - 2;
+const FAILED_COST = Number.MAX_SAFE_INTEGER - 1;
+const FAILED_AND_TRIED_COST = Number.MAX_SAFE_INTEGER;
 
 interface LoadReport {
   readonly load: number;
@@ -21,6 +22,7 @@ export class NodeSelector {
   readonly #excludedUntilMs = new Map<string, number>();
   readonly #loadReports = new Map<string, LoadReport>();
   #totalLoad = 0;
+  #hasAcceptedToken = false;
   #index: number;
 
   constructor(urls: readonly string[]) {
@@ -37,20 +39,42 @@ export class NodeSelector {
     this.#totalLoad = 0;
   }
 
-  selectNode(nowMs: number): string {
+  /** Among nodes that failed recently, triedUrls come last. */
+  selectNode(nowMs: number, triedUrls?: ReadonlySet<string>): string {
     const firstIndex = this.#index + 1;
     let minCost = Infinity;
     for (let offset = 0; offset < this.#urls.length && minCost > 0; offset++) {
       const index = (firstIndex + offset) % this.#urls.length;
-      const cost = this.#computeCost(this.#urls[index] as string, nowMs);
+      const cost = this.#computeCost(this.#urls[index] as string, nowMs, triedUrls);
       if (cost < minCost) {
         minCost = cost;
         this.#index = index;
       }
     }
     const spareUrl =
-      minCost === FAILED_COST ? this.#spareUrls.find((url) => this.#computeCost(url, nowMs) < FAILED_COST) : undefined;
+      minCost >= FAILED_COST
+        ? this.#spareUrls.find((url) => this.#computeCost(url, nowMs, triedUrls) < minCost)
+        : undefined;
     return spareUrl ?? (this.#urls[this.#index] as string);
+  }
+
+  hasOtherNode(urls: ReadonlySet<string>): boolean {
+    return this.#urls.some((url) => !urls.has(url)) || this.#spareUrls.some((url) => !urls.has(url));
+  }
+
+  /** Returns whether a node outside urls has not failed recently. */
+  hasUsableNode(urls: ReadonlySet<string>, nowMs: number): boolean {
+    const isUsable = (url: string) => !urls.has(url) && this.#computeCost(url, nowMs, urls) < FAILED_COST;
+    return this.#urls.some(isUsable) || this.#spareUrls.some(isUsable);
+  }
+
+  /** Returns whether any node has ever accepted the client's token. */
+  hasAcceptedToken(): boolean {
+    return this.#hasAcceptedToken;
+  }
+
+  recordAcceptedToken(): void {
+    this.#hasAcceptedToken = true;
   }
 
   beginRequest(url: string): void {
@@ -73,15 +97,16 @@ export class NodeSelector {
 
   recordSuccess(url: string): void {
     this.#excludedUntilMs.delete(url);
+    this.recordAcceptedToken();
   }
 
   #countRequests(url: string): number {
     return this.#requestCounts.get(url) ?? 0;
   }
 
-  #computeCost(url: string, nowMs: number): number {
+  #computeCost(url: string, nowMs: number, triedUrls: ReadonlySet<string> | undefined): number {
     if (nowMs < (this.#excludedUntilMs.get(url) ?? 0)) {
-      return FAILED_COST;
+      return triedUrls?.has(url) ? FAILED_AND_TRIED_COST : FAILED_COST;
     }
     return this.#isBusy(url, nowMs) ? BUSY_COST : this.#countRequests(url);
   }

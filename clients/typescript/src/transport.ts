@@ -21,6 +21,10 @@ export interface Failure {
   readonly outcome: Outcome;
   readonly detail: string;
   readonly retryDelayMs: number;
+  /** The status of Hotshard's response, if there was one. It is 200 for a line of a batch. */
+  readonly httpStatus?: number;
+  /** Whether the node refused the request for a reason of its own, so that another node can accept it. */
+  readonly isNodeRefusal?: boolean;
 }
 
 export type Attempt = { readonly value: Record<string, unknown> } | Failure;
@@ -214,5 +218,9 @@ function parseFailure(body: unknown, retryAfterSeconds: number, response: http.I
     outcome: body.outcome,
     detail: String(body.message),
     retryDelayMs: retryDelaySeconds > 0 ? retryDelaySeconds * 1000 : 0,
+    httpStatus: response.statusCode,
+    // A node keeps the connection open after a shard's OVERLOADED.
+    isNodeRefusal:
+      response.statusCode === 401 || (response.statusCode === 429 && response.headers.connection === "close"),
   };
 }

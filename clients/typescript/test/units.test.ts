@@ -34,6 +34,17 @@ test("sends a value exactly or refuses it", () => {
   assert.ok(isRequestId(deriveRequestId(0, "a\ud83d\ude00")));
 });
 
+test("refuses a value that JSON would change or drop", () => {
+  const values: unknown[] = [new Map([[1, 2]]), new Set([1]), () => 1, Symbol(), Object(NaN), Promise.resolve(1), /a/];
+  for (const value of [...values, new Uint8Array(1), new Error("text"), { toJSON: () => new Set() }]) {
+    assert.throws(() => formatJson({ order: { limit: value } }), /field limit has type \w+, which JSON would/);
+    assert.throws(() => formatJson([value]), TypeError);
+  }
+  assert.throws(() => formatJson([undefined]), /field 0 has type Undefined/);
+  const boxedValues = [Object(1), Object("a"), Object(2n)] as unknown[];
+  assert.equal(formatJson({ a: undefined, b: boxedValues, c: { toJSON: () => NaN } }), '{"b":[1,"a",2],"c":"NaN"}');
+});
+
 test("limits retries to a burst, then to a share of new calls and of time", () => {
   const budget = new RetryBudget();
   const countRetries = (nowMs: number): number => (budget.tryAcquireRetry(nowMs) ? 1 + countRetries(nowMs) : 0);
