@@ -105,9 +105,9 @@ public final class AdminClient {
         return new Location(shard.shardId(), leaderNodeId, shard.replicas().getNodeIds());
     }
 
-    /** Returns the newest cluster state that any node has. */
+    /** Returns the newest cluster state that any responsive node has. */
     public ClusterState getClusterState() throws IOException {
-        return surveyor.surveyNodes().state();
+        return surveyor.surveyResponsiveNodes().state();
     }
 
     public @Nullable SettingRecord findSetting(String name) throws IOException {
@@ -220,11 +220,12 @@ public final class AdminClient {
         }
     }
 
+    /** Another node can be cut off from the controller, so the directory's leader gets the command first. */
     private Response postToAnyNode(String path, String json) throws IOException {
-        IOException lastError = new IOException("no node is known");
-        for (ClusterFile.Node node : surveyor.getNodes()) {
+        IOException lastError = new IOException("only removed nodes answered");
+        for (int nodeId : surveyor.surveyResponsiveNodes().listCommandNodeIds()) {
             try {
-                return commandHttp.sendPost(node, path, Map.of(), json);
+                return commandHttp.sendPost(surveyor.getNode(nodeId), path, Map.of(), json);
             } catch (IOException e) {
                 lastError = e;
             }

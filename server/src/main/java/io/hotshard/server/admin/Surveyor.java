@@ -7,13 +7,16 @@ import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.client.net.ConnectionFailures;
+import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.NodeRecord;
 import io.hotshard.cluster.directory.StateDelta;
+import io.hotshard.protocol.Frames;
 import io.hotshard.server.admin.ClusterStatus.NodeSummary;
 import java.io.IOException;
 import java.net.HttpURLConnection;
-import java.util.Collection;
+import java.net.SocketTimeoutException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -22,16 +25,31 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 
 /** Discovers the nodes of a cluster and collects their reports. Methods block. Thread-safe. */
 final class Surveyor {
     /** The reports of the nodes that answered, and the newest cluster state among them. */
-    record Survey(ClusterState state, Map<Integer, NodeStatus> reports) {}
+    record Survey(ClusterState state, Map<Integer, NodeStatus> reports) {
+        /** Returns the nodes that answered and are not removed, with the directory's leader first. */
+        List<Integer> listCommandNodeIds() {
+            int leaderNodeId = new ShardAssessment(state.getShard(DirectoryShard.SHARD_ID), reports)
+                    .findLeader()
+                    .map(ShardStatus::nodeId)
+                    .orElse(Frames.NO_NODE);
+            return state.getNodes().stream()
+                    .filter(node -> !node.isRemoved() && reports.containsKey(node.nodeId()))
+                    .map(NodeRecord::nodeId)
+                    .sorted(Comparator.comparing(nodeId -> nodeId != leaderNodeId))
+                    .toList();
+        }
+    }
 
     private static final ObjectMapper MAPPER =
             new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
 
     private static final int MAX_CONCURRENT_REQUESTS = 256;
+    private static final long UNRESPONSIVE_SKIP_NS = TimeUnit.SECONDS.toNanos(30);
 
     private final ClusterFile cluster;
     private final NodeHttpClient http;
@@ -41,6 +59,9 @@ final class Surveyor {
 
     /** The nodes that refused the token of their latest request. */
     private final Set<Integer> refusingNodeIds = ConcurrentHashMap.newKeySet();
+
+    /** When each node last left a request unanswered, unless it has answered since. */
+    private final Map<Integer, Long> timeoutTimesNsByNodeId = new ConcurrentHashMap<>();
 
     Surveyor(ClusterFile cluster, NodeHttpClient http) {
         this.cluster = cluster;
@@ -88,6 +109,24 @@ final class Surveyor {
         return surveyNodes(new ConcurrentHashMap<>());
     }
 
+    /** Does not wait again for a node that has just timed out, unless no other node answers. */
+    Survey surveyResponsiveNodes() throws IOException {
+        Map<Integer, String> errors = new ConcurrentHashMap<>();
+        timeoutTimesNsByNodeId.forEach((nodeId, timeNs) -> {
+            if (System.nanoTime() - timeNs < UNRESPONSIVE_SKIP_NS) {
+                errors.put(nodeId, "timed out recently");
+            }
+        });
+        if (errors.isEmpty()) {
+            return surveyNodes();
+        }
+        try {
+            return surveyNodes(errors);
+        } catch (IOException | HotshardException e) {
+            return surveyNodes();
+        }
+    }
+
     NodeStatus getNodeStatus(int nodeId) throws IOException {
         return MAPPER.readValue(fetchBody(nodeId, AdminPaths.STATUS), NodeStatus.class);
     }
@@ -95,10 +134,6 @@ final class Surveyor {
     Verdict getVerdict(NodeRecord node) throws IOException {
         return MAPPER.readValue(
                 http.sendGet(convertNode(node), AdminPaths.VERDICT).requireOk().body(), Verdict.class);
-    }
-
-    Collection<ClusterFile.Node> getNodes() {
-        return nodesById.values();
     }
 
     ClusterFile.Node getNode(int nodeId) {
@@ -169,7 +204,11 @@ final class Surveyor {
     private void collectReport(int nodeId, Map<Integer, NodeStatus> reports, Map<Integer, String> errors) {
         try {
             reports.put(nodeId, getNodeStatus(nodeId));
+            timeoutTimesNsByNodeId.remove(nodeId);
         } catch (IOException | IllegalArgumentException e) {
+            if (e instanceof SocketTimeoutException) {
+                timeoutTimesNsByNodeId.put(nodeId, System.nanoTime());
+            }
             errors.put(nodeId, ConnectionFailures.describeFailure(e));
         }
     }

@@ -32,6 +32,7 @@ final class CallCommand extends ClusterCommand {
 
     private static final String NOT_APPLIED_FIELD = "\"outcome\":\"NOT_APPLIED\"";
     private static final String UNKNOWN_OUTCOME_FIELD = "\"outcome\":\"UNKNOWN\"";
+    private static final String UNAVAILABLE_FIELD = "\"error\":\"UNAVAILABLE\"";
     private static final String REQUEST_EXPIRED_FIELD = "\"error\":\"REQUEST_EXPIRED\"";
 
     @Parameters(index = "0", paramLabel = "FUNCTION", description = "The function's name.")
@@ -51,21 +52,38 @@ final class CallCommand extends ClusterCommand {
         String path = "/v1/functions/" + URLEncoder.encode(functionName, StandardCharsets.UTF_8);
         List<String> errors = new ArrayList<>();
         boolean hasUnansweredAttempt = false;
-        for (ClusterFile.Node node :
-                cluster.nodes().stream().limit(MAX_ATTEMPTED_NODES).toList()) {
+        Response refusal = null;
+        int attemptCount = 0;
+        for (ClusterFile.Node node : cluster.nodes()) {
             boolean isSent = false;
             try {
                 http.checkLiveness(node);
                 isSent = true;
                 Response response =
                         http.sendPostOnce(node, path, Map.of("Idempotency-Key", requestId.toString()), argumentsJson);
-                return printResponse(response, requestId, hasUnansweredAttempt);
+                // A node that is cut off is unavailable, but so is every node during the outage of a shard.
+                boolean isFirstUnavailable = isUnavailable(response) && (refusal == null || !isUnavailable(refusal));
+                if (!isFirstUnavailable && response.statusCode() != HttpURLConnection.HTTP_UNAUTHORIZED) {
+                    return printResponse(response, requestId, hasUnansweredAttempt);
+                }
+                refusal = refusal == null || isFirstUnavailable ? response : refusal;
+                hasUnansweredAttempt |= response.getText().contains(UNKNOWN_OUTCOME_FIELD);
             } catch (IOException e) {
                 errors.add(node.httpUrl() + ": " + ConnectionFailures.describeFailure(e));
                 hasUnansweredAttempt |= isSent;
             }
+            if (isSent && ++attemptCount == MAX_ATTEMPTED_NODES) {
+                break;
+            }
+        }
+        if (refusal != null && (isUnavailable(refusal) || !hasUnansweredAttempt)) {
+            return printResponse(refusal, requestId, hasUnansweredAttempt);
         }
         throw new IOException("no node answered " + errors + "; retry with --request-id " + requestId);
+    }
+
+    private static boolean isUnavailable(Response response) {
+        return response.getText().contains(UNAVAILABLE_FIELD) && !response.isOk();
     }
 
     /** A response's outcome covers only its own attempt, and a node that did not answer may have executed the call. */
