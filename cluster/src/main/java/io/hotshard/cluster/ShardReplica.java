@@ -256,7 +256,7 @@ public final class ShardReplica implements AutoCloseable {
     }
 
     /**
-     * Switches to a newer version of the application. Calls that have started end under their own version. A replica
+     * Switches to a newer version of the application. A call that waits is decoded again under it. A replica
      * executes nothing, and avoids leading, while its version is below one that its shard has executed.
      */
     public void updateCatalog(Catalog catalog) {
