@@ -51,8 +51,8 @@ public interface TransactionContext {
     long getTimeMs();
 
     /**
-     * Returns a positive ID that no other transaction of the home partition has. Later requests get higher IDs, and
-     * a function that runs again for the same request gets the same ID, so it can be the key of a borrowed row.
+     * Returns a positive ID that no other transaction of the home partition has. It can be part of the key of a lendable
+     * row. IDs increase in commit order, except that a call keeps its ID while it waits for a row with such a key.
      */
     long getTransactionId();
 

@@ -81,6 +81,25 @@ final class CounterApplication implements Application {
                 return incrementCounters(context, command);
             });
 
+    /**
+     * Also adds an entry to the home partition, whose key is the transaction ID and whose count is its number. With
+     * padding, it copies the entry to the buyer's partition, under twice that key.
+     */
+    static final TransactionFunction<Command, Counts> APPEND_ENTRY = defineFunction("appendEntry")
+            .writes((context, command) -> {
+                long entryNumber = readCount(context, new CounterId(command.homeId(), 0)) + 1;
+                context.put(COUNTERS, new Counter(command.homeId(), 0, entryNumber, ""));
+                context.put(COUNTERS, new Counter(command.homeId(), context.getTransactionId(), entryNumber, ""));
+                if (!command.padding().isEmpty()) {
+                    context.put(
+                            COUNTERS, new Counter(command.buyerId(), 2 * context.getTransactionId(), entryNumber, ""));
+                }
+                return incrementCounters(context, command);
+            });
+
+    static final TransactionFunction<Command, Counts> APPEND_ENTRY_LATER = defineFunction("appendEntryLater")
+            .writes((context, command) -> scheduleCalls(context, APPEND_ENTRY, command));
+
     /** Schedules one increment for each counter. */
     static final TransactionFunction<Command, Counts> INCREMENT_LATER =
             defineFunction("incrementLater").writes((context, command) -> scheduleCalls(context, INCREMENT, command));
@@ -120,6 +139,8 @@ final class CounterApplication implements Application {
                 REQUIRE_COUNTER,
                 INCREMENT_AND_THROW,
                 BUY,
+                APPEND_ENTRY,
+                APPEND_ENTRY_LATER,
                 INCREMENT_LATER,
                 THROW_LATER,
                 DELETE,

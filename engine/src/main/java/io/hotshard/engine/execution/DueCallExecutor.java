@@ -20,7 +20,7 @@ final class DueCallExecutor {
     /** What the row of a scheduled call takes besides the arguments: its key, the home partition and the function ID. */
     private static final int ROW_OVERHEAD_BYTES = 3 * Long.BYTES + Integer.BYTES;
 
-    private final FunctionRunner runner;
+    private final IdOrderingRunner<DueCall> runner;
     private final Transaction transaction;
     private final WriteApplier writeApplier;
     private final Scheduler scheduler;
@@ -38,7 +38,7 @@ final class DueCallExecutor {
             Ownership ownership,
             ParkedCalls parkedCalls,
             CallStatistics statistics) {
-        this.runner = runner;
+        this.runner = new IdOrderingRunner<>(runner, transaction, call -> scheduler.tryDecodeCall(call, call.catalog));
         this.transaction = transaction;
         this.writeApplier = writeApplier;
         this.scheduler = scheduler;
@@ -58,7 +58,7 @@ final class DueCallExecutor {
     void executeCall(DueCall call, Catalog catalog) {
         if (scheduler.tryDecodeCall(call, catalog) && ownership.isServed(call.partitionHash)) {
             Requests.clearResult(result);
-            Status status = runner.runFunction(call, transaction, result);
+            Status status = runner.runFunction(call, result);
             call.arguments = null;
             if (transaction.getLendableAccesses().hasMissingRows()) {
                 parkedCalls.parkCall(call, transaction.getLendableAccesses().getKeys());

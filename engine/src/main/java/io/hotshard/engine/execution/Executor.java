@@ -53,6 +53,7 @@ public final class Executor {
     private static final int MAX_QUEUED_DUE_CALLS = 1024;
 
     private final FunctionRunner runner;
+    private final IdOrderingRunner<ClientCall> clientRunner;
     private final CallPrefetcher prefetcher;
     private final ShardMetadata metadata;
     private final Loans loans;
@@ -117,6 +118,7 @@ public final class Executor {
         this.versionLookups = new VersionLookups(requests, parkedCalls::removeCall);
         this.rowCache = new RowCache(pipeline.getEffects());
         this.transaction = new Transaction(rows, metadata, loans, scheduler, rowCache);
+        this.clientRunner = new IdOrderingRunner<>(runner, transaction, decoder::tryRestoreArguments);
         this.writeApplier = new WriteApplier(
                 transaction.getAccessSet(), transaction.getLendableAccesses(), pipeline.getEffects(), rowCache);
         this.dueCalls =
@@ -419,7 +421,7 @@ public final class Executor {
             requests.completeCall(call, result);
             return;
         }
-        Status status = runner.runFunction(call, transaction, result);
+        Status status = clientRunner.runFunction(call, result);
         predictor.recordExecution(call, transaction);
         if (transaction.getLendableAccesses().hasMissingRows()) {
             parkClientCall(call);

@@ -49,6 +49,18 @@ public final class LendableAccesses {
         return !isEmpty() && loans.findSoleOwnerShardId(getKeys()) != Frames.NO_SHARD;
     }
 
+    /** Returns whether value is the partition ID or a key of a borrowed row. */
+    public boolean hasBorrowedKeyWith(long value) {
+        for (int index = 0; index < accessSet.getAccessCount(); index++) {
+            RowAccess access = accessSet.getAccess(index);
+            if (access.borrowedRow != null
+                    && (access.secondKey == value || access.firstKey == value || access.partitionId == value)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Returns false only if every borrowed row can grow. */
     boolean mayHaveFullOwner() {
         return loans.hasSeenFullOwner();
