@@ -113,6 +113,9 @@ final class Follower implements Role {
     void handleAppend(int senderNodeId, Append append) {
         boolean newest = append.sequence() > lastSequence;
         acceptLeader(senderNodeId, append.header(), append.sequence());
+        if (newest) {
+            context.confirmedTime.confirmTime(append.confirmedTimeMs());
+        }
         if (context.isInstallingCheckpoint()) {
             responseDue = true;
         } else if (matchesLog(append.previous())) {
@@ -254,6 +257,7 @@ final class Follower implements Role {
                 rejectionHint,
                 checkpointReceiver == null ? TransferProgress.NONE : checkpointReceiver.getProgress(),
                 context.clock.getWallTimeMs(),
+                context.confirmedTime.readClockLagMs(),
                 context.canStandForElection() && !context.isLastResort(),
                 context.isOutOfMemory(),
                 context.getDiskState(),

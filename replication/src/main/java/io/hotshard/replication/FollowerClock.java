@@ -18,6 +18,7 @@ final class FollowerClock {
 
     private long pendingRequestNs;
     private long reportedTimeMs = Quorum.NO_VALUE;
+    private long reportedLagMs;
     private long requestNs;
     private long responseNs = Long.MIN_VALUE;
     private long lastRoundTripNs;
@@ -36,10 +37,11 @@ final class FollowerClock {
         }
     }
 
-    void handleResponse(long sequence, long wallTimeMs, long monotonicNs) {
+    void handleResponse(long sequence, long wallTimeMs, long clockLagMs, long monotonicNs) {
         if (sequence > pendingSequence) {
             pendingSequence = NO_SEQUENCE;
             reportedTimeMs = wallTimeMs;
+            reportedLagMs = clockLagMs;
             requestNs = pendingRequestNs;
             responseNs = monotonicNs;
             roundTripNs = Math.min(lastRoundTripNs, responseNs - requestNs);
@@ -55,6 +57,12 @@ final class FollowerClock {
     /** Returns Quorum.NO_VALUE without a recent report. */
     long getMaxTimeMs(long monotonicNs) {
         return advanceReport(Math.ceilDiv(monotonicNs - requestNs, NANOS_PER_MILLI), monotonicNs);
+    }
+
+    /** Like {@link #getMinTimeMs}, but the follower's {@link ConfirmedTime} counts if its wall clock is behind that. */
+    long getAdvancedTimeMs(long monotonicNs) {
+        long minTimeMs = getMinTimeMs(monotonicNs);
+        return minTimeMs == Quorum.NO_VALUE ? minTimeMs : minTimeMs + reportedLagMs;
     }
 
     /** Returns the upper bound from the last report, however old it is, or Long.MAX_VALUE before the first. */

@@ -39,8 +39,15 @@ sealed interface Message {
      * Carries the entries after previous. Without entries it is a heartbeat, which the follower answers at once.
      *
      * @param sequence increases with each frame that the leader creates, and doubles as the read round
+     * @param confirmedTimeMs see {@link ConfirmedTime}
      */
-    record Append(Header header, long sequence, LogPosition previous, long commitIndex, List<LogEntry> entries)
+    record Append(
+            Header header,
+            long sequence,
+            LogPosition previous,
+            long commitIndex,
+            long confirmedTimeMs,
+            List<LogEntry> entries)
             implements Message {}
 
     /** One chunk of the checkpoint at position. An empty chunk is the last. See {@link TransferAdmission}. */
@@ -77,6 +84,7 @@ sealed interface Message {
             @Nullable LogPosition rejectionHint,
             TransferProgress transferProgress,
             long wallTimeMs,
+            long clockLagMs,
             boolean electable,
             boolean outOfMemory,
             DiskState diskState,

@@ -150,6 +150,7 @@ final class MessageCodec {
         writer.writeLong(append.sequence());
         writePosition(writer, append.previous());
         writer.writeLong(append.commitIndex());
+        writer.writeLong(append.confirmedTimeMs());
         writer.writeInt(append.entries().size());
         for (LogEntry entry : append.entries()) {
             writer.writeLong(entry.term());
@@ -162,6 +163,7 @@ final class MessageCodec {
         long sequence = readCounter(reader);
         LogPosition previous = readPosition(reader);
         long commitIndex = readCounter(reader);
+        long confirmedTimeMs = reader.readLong();
         int entryCount = reader.readInt();
         if (entryCount < 0 || previous.term() > header.term()) {
             throw new MalformedDataException(
@@ -182,7 +184,7 @@ final class MessageCodec {
             }
             minTerm = term;
         }
-        return new Append(header, sequence, previous, commitIndex, entries);
+        return new Append(header, sequence, previous, commitIndex, confirmedTimeMs, entries);
     }
 
     private static void checkConfiguration(LogEntry entry) {
@@ -256,6 +258,7 @@ final class MessageCodec {
         writer.writeLong(response.transferProgress().receivedCount());
         writer.writeLong(response.transferProgress().writtenCount());
         writer.writeLong(response.wallTimeMs());
+        writer.writeLong(response.clockLagMs());
         writer.writeBoolean(response.electable());
         writer.writeBoolean(response.outOfMemory());
         writer.writeByte(response.diskState().ordinal());
@@ -274,6 +277,7 @@ final class MessageCodec {
                 reader.readBoolean() ? readPosition(reader) : null,
                 new TransferProgress(readCounter(reader), readCounter(reader), readCounter(reader)),
                 reader.readLong(),
+                readCounter(reader),
                 reader.readBoolean(),
                 reader.readBoolean(),
                 reader.readEnum(DISK_STATES),

@@ -50,7 +50,12 @@ final class QuorumClock {
         }
         long maxTimeMs =
                 computeQuorumTimeMs(ownTimeMs, follower -> follower.getClock().getMaxTimeMs(nowNs));
-        return ownTimeMs <= maxTimeMs ? Math.max(ownTimeMs, minTimeMs) : minTimeMs;
+        long timeMs = ownTimeMs <= maxTimeMs ? Math.max(ownTimeMs, minTimeMs) : minTimeMs;
+        if (hasAllReports(nowNs)) {
+            context.confirmedTime.confirmTime(minTimeMs);
+            return timeMs;
+        }
+        return Math.max(timeMs, computeAdvancedTimeMs(ownTimeMs, nowNs));
     }
 
     /** See {@link Replica#getMaxClockTimeMs}. */
@@ -82,6 +87,32 @@ final class QuorumClock {
         boolean isUndecided = possibleTimeMs > minTimeMs + TimeUnit.NANOSECONDS.toMillis(context.heartbeatIntervalNs);
         waitDeadlineNs = isUndecided ? Math.min(waitDeadlineNs, nowNs + context.electionTimeoutNs) : NO_DEADLINE;
         return isUndecided && nowNs < waitDeadlineNs;
+    }
+
+    private boolean hasAllReports(long nowNs) {
+        for (Replicator replicator : replicators.getAll()) {
+            if (!replicator.isLearner() && replicator.getClock().getMinTimeMs(nowNs) == Quorum.NO_VALUE) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /**
+     * Returns the time that a majority has reached, each voter by its wall clock or by its {@link ConfirmedTime}, and at
+     * least one by its wall clock.
+     */
+    private long computeAdvancedTimeMs(long ownTimeMs, long nowNs) {
+        long maxWallTimeMs = ownTimeMs;
+        for (Replicator replicator : replicators.getAll()) {
+            if (!replicator.isLearner()) {
+                maxWallTimeMs = Math.max(maxWallTimeMs, replicator.getClock().getMinTimeMs(nowNs));
+            }
+        }
+        long advancedTimeMs = computeQuorumTimeMs(
+                ownTimeMs + context.confirmedTime.readClockLagMs(),
+                follower -> follower.getClock().getAdvancedTimeMs(nowNs));
+        return Math.min(advancedTimeMs, maxWallTimeMs);
     }
 
     /** A clock is not part of the data directory, so unverified voters count. */

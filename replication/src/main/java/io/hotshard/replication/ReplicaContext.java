@@ -20,6 +20,7 @@ final class ReplicaContext {
     final Log log;
     final CheckpointTransfer checkpoints;
     final ProtocolClock clock;
+    final ConfirmedTime confirmedTime;
     final Applier applier;
     final Membership membership;
     final long electionTimeoutNs;
@@ -69,6 +70,7 @@ final class ReplicaContext {
         electionTimeoutNs = TimeUnit.MILLISECONDS.toNanos(options.electionTimeoutMs());
         heartbeatIntervalNs = electionTimeoutNs / 5;
         this.clock = new ProtocolClock(clock, electionTimeoutNs / 10);
+        this.confirmedTime = new ConfirmedTime(this.clock);
         incarnation = drawId();
         applier =
                 new Applier(log, stateMachine, clock, checkpoints.getCheckpointPosition(), checkpointEndPosition.get());

@@ -277,7 +277,8 @@ final class Replicator {
         lastResponseNs = context.getNowNs();
         if (response.sequence() >= answeredSequence) {
             answeredSequence = response.sequence();
-            clock.handleResponse(response.sequence(), response.wallTimeMs(), context.clock.readMonotonicNs());
+            clock.handleResponse(
+                    response.sequence(), response.wallTimeMs(), response.clockLagMs(), context.clock.readMonotonicNs());
             electable = response.electable();
             outOfMemory = response.outOfMemory();
             competingLoad = response.competingLoad();
@@ -442,7 +443,14 @@ final class Replicator {
 
     private Append createAppend(LogPosition previous, List<LogEntry> entries) {
         sentCommitIndex = context.applier.getCommitIndex();
-        return new Append(context.createHeader(), context.allocateSequence(), previous, sentCommitIndex, entries);
+        long confirmedTimeMs = context.confirmedTime.readRecentTimeMs(context.electionTimeoutNs);
+        return new Append(
+                context.createHeader(),
+                context.allocateSequence(),
+                previous,
+                sentCommitIndex,
+                confirmedTimeMs,
+                entries);
     }
 
     private AppendFrame sendFrame(AppendFrame frame) {

@@ -42,7 +42,7 @@ final class CodecFuzzTest {
         return List.of(
                 new VoteRequest(header, true, position),
                 new VoteResponse(header, 2, true, true, false, true),
-                new Append(header, 1, position, 3, entries),
+                new Append(header, 1, position, 3, 900, entries),
                 new CheckpointChunk(header, 1, 2, position, 100, true, 3, new byte[3]),
                 new TransferRefusal(header, 2),
                 new AppendResponse(
@@ -54,6 +54,7 @@ final class CodecFuzzTest {
                         position,
                         new TransferProgress(1, 2, 1),
                         1_000,
+                        20,
                         true,
                         false,
                         DiskState.FULL,

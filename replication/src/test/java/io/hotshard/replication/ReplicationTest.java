@@ -263,6 +263,7 @@ final class ReplicationTest {
                         null,
                         Message.TransferProgress.NONE,
                         0,
+                        0,
                         true,
                         false,
                         DiskState.AVAILABLE,
@@ -283,7 +284,7 @@ final class ReplicationTest {
         Header header = new Header(9, new Identity(1, 3, true), CommitPoint.ORIGIN);
         LogPosition previous = RaftLog.getLastPosition(follower.log);
         List<LogEntry> entries = List.of(new LogEntry(9, previous.index() + 1, RaftLog.BATCH, new byte[3]));
-        byte[] frame = MessageCodec.encodeFrame(7, new Append(header, 1, previous, 0, entries));
+        byte[] frame = MessageCodec.encodeFrame(7, new Append(header, 1, previous, 0, 0, entries));
         ReplicaStatus expectedStatus = follower.replica.getStatus();
         for (int length = 0; length <= frame.length + 1; length++) {
             byte[] malformedFrame = Arrays.copyOf(frame, length);

@@ -66,7 +66,7 @@ final class RefusalTest {
             long fanId = scenario.createWallets(0, 1)[0];
             List<SimulatedNode> nodes = scenario.cluster.getNodes();
             nodes.get(1).setWallOffsetMs(-HOUR_MS);
-            nodes.get(2).crashProcess(false);
+            nodes.get(2).setWallOffsetMs(-HOUR_MS);
             scenario.cluster.runFor(65_000);
 
             RequestId requestId = createRequestId(scenario, 0, "fresh");
@@ -80,7 +80,7 @@ final class RefusalTest {
                     "ahead of the shard's time",
                     scenario.depositOneCent(fanId, createRequestId(scenario, HOUR_MS, "future")));
 
-            nodes.get(2).startProcess();
+            nodes.get(2).setWallOffsetMs(0);
             requireOk(scenario.depositOneCent(fanId, requestId));
             assertEquals(BALANCE_CENTS + 1, scenario.readBalance(fanId));
         }
