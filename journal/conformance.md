@@ -67,9 +67,9 @@ RFC 6585's statuses 429 and 431, RFC 3986's host grammar and the `Idempotency-Ke
 
 - `derive` fills the random bits of a UUIDv7 with a hash. An ID grants nothing without the token.
 - An unknown method gets 404 or 405, and an unknown coding 400, where the RFCs recommend 501 (9110 9.1; 9112 6.1).
-- Against a MUST: preconditions such as `If-Match` are ignored (9110 13), since no resource has a validator. An empty list
-  element in `Transfer-Encoding` is refused (5.6.1.2). An `https:` target is served on a plaintext port (7.4).
-- A client's half-close ends the connection, although 9112 9.6 notes that it may still expect the response.
+- Against a MUST: preconditions other than `If-Match` are ignored (9110 13), since no resource has a validator.
+  An `https:` target is served on a plaintext port (7.4).
+- After a client's half-close, a response that exceeds the socket's buffer is truncated (9112 9.6).
 
 ## Expiring certificates
 

@@ -5,6 +5,7 @@ import io.hotshard.client.ClusterFile;
 import io.hotshard.client.HotshardClient;
 import io.hotshard.client.core.ClientOptions;
 import io.hotshard.client.net.Transports;
+import io.hotshard.engine.heap.HeapBudget;
 import io.hotshard.protocol.NodeIdentity;
 import io.hotshard.server.http.FrontEndCatalogs;
 import io.hotshard.server.http.FunctionRoutes;
@@ -33,7 +34,8 @@ final class StubHttpServer implements AutoCloseable {
         HttpRouter router = new HttpRouter(new NodeIdentity(null, 0), stub.token(), stub.token());
         new FunctionRoutes(() -> new FrontEndCatalogs(catalog), clients::get, () -> 0, new HttpCallMonitor())
                 .addTo(router);
-        HttpAdmission admission = new HttpAdmission(new ConnectionLimit(Integer.MAX_VALUE));
+        HttpAdmission admission = new HttpAdmission(
+                new ConnectionLimit(Integer.MAX_VALUE), new HeapBudget(HeapBudget.DEFAULT_HEAP_BYTES));
         Channel listener = new ServerBootstrap()
                 .group(loops)
                 .channel(Transports.getServerChannelType())

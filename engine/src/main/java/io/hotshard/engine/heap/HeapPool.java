@@ -13,6 +13,10 @@ public enum HeapPool {
     EXPORTS(3),
     /** Requests for pages that wait for their execution. */
     EXPORT_REQUESTS(1),
+    /** The bodies of HTTP requests, until their calls have ended. */
+    HTTP_REQUESTS(8),
+    /** HTTP responses that their sockets have not accepted yet. */
+    HTTP_RESPONSES(12),
     /** Messages for other shards that are not acknowledged yet. */
     LINK_SENDS(4),
     /** Messages of other shards that are not delivered yet. */

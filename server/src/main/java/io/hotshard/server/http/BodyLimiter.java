@@ -12,6 +12,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.LastHttpContent;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,8 +51,9 @@ final class BodyLimiter extends ChannelDuplexHandler {
 
     @Override
     public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
-        if (message instanceof HttpResponse response
-                && !response.status().equals(HttpResponseStatus.CONTINUE)
+        if (message instanceof LastHttpContent
+                && !(message instanceof HttpResponse response
+                        && response.status().equals(HttpResponseStatus.CONTINUE))
                 && --unansweredRequestCount == 0) {
             releasePermit();
         }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.InvalidArgumentException;
@@ -28,7 +29,13 @@ public final class CallBatch {
     /** A sender stops adding calls here, so that the body usually needs no permit of {@link BodyLimiter}. */
     private static final int FULL_BODY_BYTES = BodyLimiter.MAX_SMALL_BODY_BYTES - 1024;
 
-    private static final JsonFactory JSON = new JsonFactory();
+    /** The limits on names and numbers apply when each call's arguments are parsed. */
+    private static final JsonFactory JSON = JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder()
+                    .maxNameLength(HttpPipeline.MAX_BODY_BYTES)
+                    .maxNumberLength(HttpPipeline.MAX_BODY_BYTES)
+                    .build())
+            .build();
 
     private final ByteWriter body = new ByteWriter();
     private int callCount;
@@ -62,7 +69,7 @@ public final class CallBatch {
     /** Checks only the envelope, so that a call with bad arguments fails alone. */
     static List<JsonCall> parseCalls(byte[] json) {
         List<JsonCall> calls = new ArrayList<>();
-        try (JsonParser parser = JSON.createParser(json)) {
+        try (JsonParser parser = JSON.createParser(maskSurrogateEscapes(json))) {
             requireForm(parser.nextToken() == JsonToken.START_ARRAY, "the body must be an array of calls");
             requireForm(parser.currentTokenLocation().getByteOffset() >= 0, "the body must be UTF-8");
             while (parser.nextToken() != JsonToken.END_ARRAY) {
@@ -94,6 +101,17 @@ public final class CallBatch {
         line.writeBytes(response.body());
         writeText(line, "}\n");
         return line.toByteArray();
+    }
+
+    /** Jackson refuses an unpaired surrogate even in a field name that it skips. The result has the same offsets. */
+    private static byte[] maskSurrogateEscapes(byte[] json) {
+        byte[] masked = json.clone();
+        for (int offset = 0; offset + 2 < json.length; offset += json[offset] == '\\' ? 2 : 1) {
+            if (json[offset] == '\\' && json[offset + 1] == 'u' && Character.toLowerCase(json[offset + 2]) == 'd') {
+                masked[offset + 2] = '0';
+            }
+        }
+        return masked;
     }
 
     private static JsonCall parseCall(JsonParser parser, byte[] json) throws IOException {

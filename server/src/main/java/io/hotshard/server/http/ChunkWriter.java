@@ -1,16 +1,18 @@
 package io.hotshard.server.http;
 
-import io.hotshard.api.codec.ByteWriter;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.concurrent.Future;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,34 +25,49 @@ final class ChunkWriter {
     private static final long MAX_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final ChannelHandlerContext context;
+    private final HttpMemory memory;
     private final long startNs;
-    private final Consumer<LastHttpContent> lastChunkWriter;
-    private final ByteWriter chunk = new ByteWriter();
+    private final Function<LastHttpContent, ChannelFuture> lastChunkWriter;
+    private final List<byte[]> chunk = new ArrayList<>();
+    private long unsentBytes;
     private int remainingPartCount;
     private @Nullable Future<?> writeTimer;
 
-    private ChunkWriter(ChannelHandlerContext context, int partCount, Consumer<LastHttpContent> lastChunkWriter) {
+    private ChunkWriter(
+            ChannelHandlerContext context,
+            HttpMemory memory,
+            int partCount,
+            Function<LastHttpContent, ChannelFuture> lastChunkWriter) {
         this.context = context;
+        this.memory = memory;
         this.startNs = context.executor().ticker().nanoTime();
         this.remainingPartCount = partCount;
         this.lastChunkWriter = lastChunkWriter;
     }
 
-    /** Neither parts nor any part is empty. */
+    /** parts are the lines of a {@link CallBatch}, of which there is at least one. */
     static void writeParts(
             ChannelHandlerContext context,
+            HttpMemory memory,
             List<CompletableFuture<byte[]>> parts,
-            Consumer<LastHttpContent> lastChunkWriter) {
-        ChunkWriter writer = new ChunkWriter(context, parts.size(), lastChunkWriter);
-        parts.forEach(part -> part.thenAccept(writer::addPart));
+            Function<LastHttpContent, ChannelFuture> lastChunkWriter) {
+        ChunkWriter writer = new ChunkWriter(context, memory, parts.size(), lastChunkWriter);
+        for (int index = 0; index < parts.size(); index++) {
+            int partIndex = index;
+            parts.get(index).thenAccept(part -> writer.addPart(partIndex, part));
+        }
     }
 
-    private void addPart(byte[] part) {
+    private void addPart(int index, byte[] part) {
         if (!context.executor().inEventLoop()) {
-            context.executor().execute(() -> addPart(part));
+            context.executor().execute(() -> addPart(index, part));
             return;
         }
-        chunk.writeBytes(part);
+        byte[] line = memory.canHoldResult(part.length, unsentBytes)
+                ? part
+                : CallBatch.formatLine(index, HttpMemory.createDroppedResultResponse());
+        addUnsentBytes(line.length);
+        chunk.add(line);
         if (--remainingPartCount == 0) {
             writeChunk();
         } else if (writeTimer == null) {
@@ -64,12 +81,17 @@ final class ChunkWriter {
             writeTimer.cancel(false);
             writeTimer = null;
         }
-        byte[] bytes = chunk.toByteArray();
+        ByteBuf bytes = Unpooled.wrappedBuffer(chunk.toArray(byte[][]::new));
+        int byteCount = bytes.readableBytes();
         chunk.clear();
-        if (remainingPartCount > 0) {
-            context.writeAndFlush(new DefaultHttpContent(Unpooled.wrappedBuffer(bytes)));
-        } else {
-            lastChunkWriter.accept(new DefaultLastHttpContent(Unpooled.wrappedBuffer(bytes)));
-        }
+        ChannelFuture write = remainingPartCount > 0
+                ? context.writeAndFlush(new DefaultHttpContent(bytes))
+                : lastChunkWriter.apply(new DefaultLastHttpContent(bytes));
+        write.addListener(_ -> addUnsentBytes(-byteCount));
+    }
+
+    private void addUnsentBytes(int deltaBytes) {
+        unsentBytes += deltaBytes;
+        memory.addResponseBytes(deltaBytes);
     }
 }

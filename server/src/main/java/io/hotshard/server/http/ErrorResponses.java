@@ -4,6 +4,7 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
 import io.hotshard.client.core.CallException;
+import io.hotshard.server.node.FatalFailures;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
@@ -41,6 +42,7 @@ final class ErrorResponses {
             return createResponse(failure.getCause());
         }
         if (!(failure instanceof HotshardException error)) {
+            FatalFailures.reportIfOutOfMemory(failure);
             LOGGER.error("an HTTP route failed", failure);
             return ApiResponse.createJson(
                     HttpResponseStatus.INTERNAL_SERVER_ERROR,

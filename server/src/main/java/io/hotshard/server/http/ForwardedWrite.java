@@ -16,7 +16,11 @@ import org.jspecify.annotations.Nullable;
  * result by that encoding, so each version's distinct encoding is looked up. Only the current one can execute.
  */
 record ForwardedWrite(
-        JsonCall json, RequestId requestId, FrontEndCatalogs catalogs, FunctionRoutes.FunctionCaller caller) {
+        JsonCall json,
+        RequestId requestId,
+        FrontEndCatalogs catalogs,
+        FunctionRoutes.FunctionCaller caller,
+        ResponseDeadline deadline) {
     /** Returns the binary result. */
     CompletableFuture<byte[]> fetchResult() {
         EncodedCall call;
@@ -42,7 +46,7 @@ record ForwardedWrite(
     private CompletableFuture<byte[]> lookUpOtherCalls(
             @Nullable EncodedCall currentCall, Supplier<CompletableFuture<byte[]>> onAbsent) {
         List<EncodedCall> calls = new ArrayList<>();
-        return catalogs.others()
+        CompletableFuture<byte[]> result = catalogs.others()
                 .visitCatalogs(requestId.getTimestampMs(), catalog -> {
                     EncodedCall call = json.tryEncodeWrite(catalog);
                     if (call != null
@@ -52,10 +56,12 @@ record ForwardedWrite(
                     }
                 })
                 .thenCompose(_ -> lookUpResult(calls, onAbsent));
+        return deadline.limitWait(result);
     }
 
     private CompletableFuture<byte[]> lookUpResult(
             List<EncodedCall> calls, Supplier<CompletableFuture<byte[]>> onAbsent) {
+        deadline.requireRemainingTime();
         if (calls.isEmpty()) {
             return onAbsent.get();
         }

@@ -91,15 +91,17 @@ public final class FunctionRoutes {
     private CompletableFuture<ApiResponse> serveCall(JsonCall call) {
         FrontEndCatalogs catalogs = catalogSupplier.get();
         long startNs = System.nanoTime();
+        ResponseDeadline deadline = new ResponseDeadline(startNs);
         return CompletableFuture.completedFuture(call)
-                .thenCompose(_ -> fetchResult(call, catalogs))
+                .thenCompose(_ -> fetchResult(call, catalogs, deadline))
                 .whenComplete(
                         (_, failure) -> monitor.recordCall(call, startNs, failure == null ? null : failure.getCause()))
-                .thenCompose(result -> catalogs.formatResult(call.getFunctionName(), call.getParsedRequestId(), result))
+                .thenCompose(result -> deadline.limitWait(
+                        catalogs.formatResult(call.getFunctionName(), call.getParsedRequestId(), result)))
                 .thenApply(json -> new ApiResponse(HttpResponseStatus.OK, ApiResponse.JSON_CONTENT_TYPE, json));
     }
 
-    private CompletableFuture<byte[]> fetchResult(JsonCall call, FrontEndCatalogs catalogs) {
+    private CompletableFuture<byte[]> fetchResult(JsonCall call, FrontEndCatalogs catalogs, ResponseDeadline deadline) {
         TransactionFunction<?, ?> function = catalogs.current().findFunction(call.getFunctionName());
         if (function != null && function.isReadOnly()) {
             return caller.forwardCall(call.encodeCall(catalogs.current()), null);
@@ -112,6 +114,6 @@ public final class FunctionRoutes {
             call.getFunction(catalogs.current());
             throw invalidId;
         }
-        return new ForwardedWrite(call, requestId, catalogs, caller).fetchResult();
+        return new ForwardedWrite(call, requestId, catalogs, caller, deadline).fetchResult();
     }
 }

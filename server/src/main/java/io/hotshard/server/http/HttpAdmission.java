@@ -3,6 +3,7 @@ package io.hotshard.server.http;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
+import io.hotshard.engine.heap.HeapBudget;
 import io.hotshard.server.net.ConnectionLimit;
 import io.netty.channel.Channel;
 import io.netty.util.AttributeKey;
@@ -14,10 +15,12 @@ public final class HttpAdmission {
     private static final AttributeKey<Boolean> CLIENT = AttributeKey.valueOf(HttpAdmission.class, "client");
 
     private final ConnectionLimit connections;
+    private final HttpMemory memory;
     private final AtomicInteger activeRequestCount = new AtomicInteger();
     private volatile boolean stopped;
 
-    public HttpAdmission(ConnectionLimit connections) {
+    public HttpAdmission(ConnectionLimit connections, HeapBudget heapBudget) {
+        this.memory = new HttpMemory(heapBudget);
         this.connections = connections;
     }
 
@@ -30,6 +33,10 @@ public final class HttpAdmission {
         return activeRequestCount.get() > 0;
     }
 
+    HttpMemory getMemory() {
+        return memory;
+    }
+
     void addChannel(Channel channel) {
         connections.addPendingChannel(channel);
     }
@@ -39,10 +46,10 @@ public final class HttpAdmission {
      * becomes a client's with its first function call, so a node at its limit still answers operators.
      */
     @Nullable
-    HotshardException startRequest(Channel channel, String uri) {
+    HotshardException startRequest(Channel channel, boolean isCall) {
         // The count precedes the check, so a stopping node either sees the request or refuses it.
         activeRequestCount.incrementAndGet();
-        if (!uri.contains(FunctionRoutes.BATCH_PATH)) {
+        if (!isCall) {
             return null;
         }
         if (stopped) {
@@ -53,6 +60,12 @@ public final class HttpAdmission {
                 return new HotshardException(ErrorCode.OVERLOADED, Outcome.NOT_APPLIED, connections.describeRefusal());
             }
             channel.attr(CLIENT).set(true);
+        }
+        if (!memory.canStartCall()) {
+            return new HotshardException(
+                    ErrorCode.OVERLOADED,
+                    Outcome.NOT_APPLIED,
+                    "the node's memory for HTTP requests in progress or for unread responses is full");
         }
         return null;
     }

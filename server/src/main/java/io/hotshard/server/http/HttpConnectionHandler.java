@@ -5,7 +5,9 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelOutboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpResponse;
@@ -26,7 +28,8 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +44,8 @@ import org.slf4j.LoggerFactory;
 final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnectionHandler.class);
     private static final int LINGER_SECONDS = 2;
+    /** An estimate for the headers and futures of a request in progress. */
+    private static final int REQUEST_OVERHEAD_BYTES = 1024;
 
     private enum State {
         IDLE,
@@ -52,19 +57,27 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
 
     private final HttpRouter router;
     private final HttpAdmission admission;
+    private final HttpMemory memory;
     private final Queue<Object> waitingMessages = new ArrayDeque<>();
     private State state = State.IDLE;
+    private long idleTimeoutNs = HttpPipeline.FIRST_REQUEST_TIMEOUT.toNanos();
     private long idleDeadlineNs;
+    /** Whether a byte has arrived since the connection last became idle. */
+    private boolean receivingRequest;
+
+    private boolean inputEnded;
     private @Nullable Future<?> idleTimer;
 
     HttpConnectionHandler(HttpRouter router, HttpAdmission admission) {
         this.router = router;
         this.admission = admission;
+        this.memory = admission.getMemory();
     }
 
     @Override
     public void handlerAdded(ChannelHandlerContext context) {
-        idleDeadlineNs = context.executor().ticker().nanoTime() + HttpPipeline.FIRST_REQUEST_TIMEOUT.toNanos();
+        context.channel().config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
+        restartIdleTimeout(context);
         closeIfIdle(context);
     }
 
@@ -98,6 +111,30 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
         }
     }
 
+    /** Precedes the decoder, and gives a request the whole timeout from its first byte. */
+    final class RequestStartDetector extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object bytes) {
+            if (state == State.IDLE && !receivingRequest) {
+                receivingRequest = true;
+                restartIdleTimeout(context);
+            }
+            context.fireChannelRead(bytes);
+        }
+    }
+
+    /** A peer that has closed its sending side can still expect its responses (RFC 9112, 9.6). */
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            inputEnded = true;
+            if (state == State.IDLE || state == State.CLOSING) {
+                context.close();
+            }
+        }
+        context.fireUserEventTriggered(event);
+    }
+
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         FatalFailures.reportIfOutOfMemory(cause);
@@ -117,7 +154,11 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     }
 
     private void serveRequest(ChannelHandlerContext context, FullHttpRequest request) {
-        Throwable refusal = admission.startRequest(context.channel(), request.uri());
+        boolean isCall = HttpRouter.hasPathPrefix(request.uri(), FunctionRoutes.BATCH_PATH);
+        Throwable refusal = admission.startRequest(context.channel(), isCall);
+        // Calls hold their arguments until they end, also after the connection has closed.
+        int requestBytes = REQUEST_OVERHEAD_BYTES + request.content().readableBytes();
+        memory.addRequestBytes(requestBytes);
         Throwable failure = refusal != null ? refusal : request.decoderResult().cause();
         boolean keepAlive = failure == null && HttpUtil.isKeepAlive(request);
         boolean omitBody = request.method().equals(HttpMethod.HEAD);
@@ -126,14 +167,37 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
                 ? router.routeRequest(request)
                 : CompletableFuture.completedFuture(ErrorResponses.createDecoderRefusal(failure));
         source.thenAcceptAsync(
-                        response -> writeResponse(context, response, requestVersion, keepAlive, omitBody),
+                        response -> {
+                            releaseAfterParts(response, requestBytes);
+                            boolean dropped = isCall && !memory.canHoldResult(response.body().length, 0);
+                            writeResponse(
+                                    context,
+                                    dropped ? HttpMemory.createDroppedResultResponse() : response,
+                                    requestVersion,
+                                    keepAlive,
+                                    omitBody);
+                        },
                         context.executor())
                 .exceptionally(cause -> {
+                    FatalFailures.reportIfOutOfMemory(cause);
                     LOGGER.error("cannot send an HTTP response", cause);
                     admission.finishRequest();
                     context.close();
                     return null;
                 });
+    }
+
+    /** CompletableFuture.allOf would keep completed parts reachable. */
+    private void releaseAfterParts(ApiResponse response, int requestBytes) {
+        AtomicInteger remainingCount =
+                new AtomicInteger(response.streamedParts().size() + 1);
+        Runnable countDown = () -> {
+            if (remainingCount.decrementAndGet() == 0) {
+                memory.addRequestBytes(-requestBytes);
+            }
+        };
+        response.streamedParts().forEach(part -> part.thenRun(countDown));
+        countDown.run();
     }
 
     private void writeResponse(
@@ -160,21 +224,24 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
         // An HTTP/1.0 client must be told that the connection stays open, and an HTTP/1.1 client that it closes.
         HttpUtil.setKeepAlive(response.headers(), keepAlive ? requestVersion : HttpVersion.HTTP_1_1, keepAlive);
 
-        Consumer<Object> finishResponse =
+        Function<Object, ChannelFuture> finishResponse =
                 lastPart -> writeLastPart(context, lastPart, keepAlive).addListener(_ -> admission.finishRequest());
         if (streamed) {
             HttpUtil.setTransferEncodingChunked(response, chunked);
             context.write(response);
-            ChunkWriter.writeParts(context, source.streamedParts(), finishResponse::accept);
+            ChunkWriter.writeParts(context, memory, source.streamedParts(), finishResponse::apply);
         } else {
-            HttpUtil.setContentLength(response, source.body().length);
-            finishResponse.accept(response);
+            int bodyBytes = source.body().length;
+            HttpUtil.setContentLength(response, bodyBytes);
+            memory.addResponseBytes(bodyBytes);
+            finishResponse.apply(response).addListener(_ -> memory.addResponseBytes(-bodyBytes));
         }
     }
 
     private ChannelFuture writeLastPart(ChannelHandlerContext context, Object lastPart, boolean keepAlive) {
         state = State.WRITING;
-        idleDeadlineNs = context.executor().ticker().nanoTime() + HttpPipeline.IDLE_TIMEOUT.toNanos();
+        idleTimeoutNs = HttpPipeline.IDLE_TIMEOUT.toNanos();
+        restartIdleTimeout(context);
         ChannelFuture write = context.writeAndFlush(lastPart);
         return write.addListener(_ -> {
             if (keepAlive && write.isSuccess()) {
@@ -187,15 +254,25 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
 
     private void serveNextMessage(ChannelHandlerContext context) {
         state = State.IDLE;
+        receivingRequest = false;
         if (!waitingMessages.isEmpty()) {
             serveMessage(context, waitingMessages.remove());
+        } else if (inputEnded) {
+            context.close();
         }
-        context.channel().config().setAutoRead(waitingMessages.isEmpty());
+        // Netty's epoll transport fails a channel that resumes reading after the end of its input.
+        if (!inputEnded) {
+            context.channel().config().setAutoRead(waitingMessages.isEmpty());
+        }
     }
 
     /** Closing a socket with unread input resets it, and a peer that is still sending would lose the response. */
     private void closeGracefully(ChannelHandlerContext context) {
         discardInput();
+        if (inputEnded) {
+            context.close();
+            return;
+        }
         context.channel().config().setAutoRead(true);
         // Without close_notify, a TLS peer reports the end of the stream as a truncation (RFC 9112, 9.8).
         SslHandler tls = context.pipeline().get(SslHandler.class);
@@ -212,7 +289,11 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
         waitingMessages.clear();
     }
 
-    /** Measures from the last response and not the last byte, so that a slow peer cannot hold a connection. */
+    private void restartIdleTimeout(ChannelHandlerContext context) {
+        idleDeadlineNs = context.executor().ticker().nanoTime() + idleTimeoutNs;
+    }
+
+    /** Measures from the last response or a request's first byte, so that a slow peer cannot hold a connection. */
     private void closeIfIdle(ChannelHandlerContext context) {
         long remainingNs = state == State.EXECUTING
                 ? HttpPipeline.IDLE_TIMEOUT.toNanos()

@@ -89,6 +89,12 @@ public final class HttpRouter {
         for (Route route : routes) {
             if (route.method().equals(request.method()) && route.matchesPath(uri.path())) {
                 requireAccess(route.access(), request.headers().get(HttpHeaderNames.AUTHORIZATION));
+                if (failsPrecondition(request)) {
+                    return completedFuture(ErrorResponses.createRefusal(
+                            HttpResponseStatus.PRECONDITION_FAILED,
+                            ErrorCode.INVALID_ARGUMENT.name(),
+                            "If-Match cannot match, because no resource has an entity tag"));
+                }
                 String pathSuffix = uri.path().substring(route.path().length());
                 byte[] body = ByteBufUtil.getBytes(request.content());
                 return route.handler()
@@ -96,6 +102,21 @@ public final class HttpRouter {
             }
         }
         return completedFuture(createUnroutedResponse(request.method(), uri.path()));
+    }
+
+    /** Returns whether the path of uri, as the routes see it, starts with pathPrefix. A malformed uri has no route. */
+    static boolean hasPathPrefix(String uri, String pathPrefix) {
+        try {
+            return decodeUri(uri).path().startsWith(pathPrefix);
+        } catch (InvalidArgumentException _) {
+            return false;
+        }
+    }
+
+    /** No resource has an entity tag, so only "*" can match (RFC 9110, 13.1.1). */
+    private static boolean failsPrecondition(FullHttpRequest request) {
+        String entityTags = request.headers().get(HttpHeaderNames.IF_MATCH);
+        return entityTags != null && !entityTags.equals("*");
     }
 
     private static @Nullable NodeIdentity findTarget(FullHttpRequest request) {

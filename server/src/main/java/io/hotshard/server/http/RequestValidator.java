@@ -4,7 +4,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.DecoderResult;
 import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
 import java.util.List;
@@ -15,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class RequestValidator extends ChannelInboundHandlerAdapter {
     /** RFC 3986's host and port. java.net.URI would refuse valid names, such as those with an underscore. */
     private static final Pattern HOST_AND_PORT = Pattern.compile("(\\[[\\w.~%:-]+]|[\\w.~%!$&'()*+,;=-]*)(:\\d*)?");
+    /** A recipient must ignore the empty elements of a list (RFC 9110, 5.6.1.2). */
+    private static final Pattern ONLY_CHUNKED = Pattern.compile("(?i)[, \\t]*chunked[, \\t]*");
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
@@ -40,7 +41,8 @@ final class RequestValidator extends ChannelInboundHandlerAdapter {
             return "Host=" + hosts.getFirst() + " is not of the form HOST[:PORT]";
         }
         List<String> codings = request.headers().getAll(HttpHeaderNames.TRANSFER_ENCODING);
-        if (!codings.isEmpty() && !HttpHeaderValues.CHUNKED.contentEqualsIgnoreCase(String.join(",", codings))) {
+        if (!codings.isEmpty()
+                && !ONLY_CHUNKED.matcher(String.join(",", codings)).matches()) {
             return "Transfer-Encoding=" + codings + " is not supported; use chunked";
         }
         return null;

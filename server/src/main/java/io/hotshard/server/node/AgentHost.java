@@ -105,6 +105,10 @@ final class AgentHost implements NodeHost {
         router.setDirectory(state.getDirectory());
     }
 
+    HeapBudget getHeapBudget() {
+        return heapBudget;
+    }
+
     FrameRouter getRouter() {
         return router;
     }

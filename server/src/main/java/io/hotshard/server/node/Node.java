@@ -80,8 +80,8 @@ public final class Node implements AutoCloseable {
         this.router = agent.getRouter();
         this.peers = agent.getPeers();
         this.authenticator = new Authenticator(config, router, peers);
-        this.httpAdmission =
-                new HttpAdmission(new ConnectionLimit(config.getIntSetting(Setting.MAX_CLIENT_CONNECTIONS)));
+        this.httpAdmission = new HttpAdmission(
+                new ConnectionLimit(config.getIntSetting(Setting.MAX_CLIENT_CONNECTIONS)), agent.getHeapBudget());
         this.listeners = new Listeners(config.findBindHost(), tls, loops);
     }
 

@@ -5,12 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertLinesMatch;
 import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.hotshard.api.Application;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
+import io.hotshard.api.HotshardException;
 import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.OpaqueId;
 import io.hotshard.api.Outcome;
@@ -28,10 +30,14 @@ import io.hotshard.protocol.CallFrame;
 import io.hotshard.server.http.HttpPeer.Response;
 import io.netty.handler.codec.http.HttpMethod;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -124,6 +130,34 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
         Response response = postFunction("pay", ARGUMENTS, headerValue);
         assertEquals("{\"status\":\"OK\",\"orderId\":\"0000000000000001\",\"totalCents\":5}", response.body());
         assertEquals(List.of(RequestId.parse(REQUEST_ID)), calledRequestIds);
+    }
+
+    @Test
+    void limitsAllStepsOfWriteAfterDeployToOneTimeout() {
+        CompletableFuture<Void> versionsLoaded = new CompletableFuture<>();
+        FrontEndCatalogs catalogs = new FrontEndCatalogs(new Catalog(this), new FrontEndCatalogs.OtherVersions() {
+            @Override
+            public long getLastIdMs() {
+                return Long.MAX_VALUE;
+            }
+
+            @Override
+            public CompletableFuture<Void> visitCatalogs(long idTimestampMs, Consumer<Catalog> visitor) {
+                return versionsLoaded;
+            }
+        });
+        ResponseDeadline deadline = new ResponseDeadline(
+                System.nanoTime() - Duration.ofMillis(9_900).toNanos());
+        JsonCall call = new JsonCall("pay", List.of(REQUEST_ID), ARGUMENTS.getBytes(StandardCharsets.UTF_8));
+        CompletableFuture<byte[]> result =
+                new ForwardedWrite(call, call.parseRequestId(), catalogs, this, deadline).fetchResult();
+
+        Throwable failure = assertThrows(ExecutionException.class, () -> result.get(30, TimeUnit.SECONDS));
+        HotshardException error = (HotshardException) failure.getCause();
+        assertEquals(ErrorCode.TIMEOUT, error.getErrorCode());
+        assertEquals(Outcome.UNKNOWN, error.getOutcome());
+        versionsLoaded.complete(null);
+        assertEquals(List.of(), calledRequestIds);
     }
 
     @Test
@@ -277,6 +311,20 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
             })
     void executesNoCallOfMalformedBatch(String body) throws IOException {
         assertRefusal(400, ErrorCode.INVALID_ARGUMENT, postBatch(body));
+    }
+
+    @Test
+    void failsOnlyCallWhoseArgumentsParserRefuses() {
+        String call = "{\"function\": \"quote\", \"arguments\": %s}";
+        for (String arguments : List.of("{\"\\ud83d\": 1}", "{\"fanId\": " + "1".repeat(2_000) + "}")) {
+            String body = "[" + call.formatted(arguments) + "," + call.formatted(ARGUMENTS) + "]";
+            assertLinesMatch(
+                    List.of(".\"index\":0,\"error\":.\"error\":\"INVALID_ARGUMENT\".*", ".\"index\":1,\"result\":.*"),
+                    peer.sendRequest("POST /v1/functions", body, AUTHORIZATION)
+                            .body()
+                            .lines()
+                            .toList());
+        }
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.hotshard.server.http;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import io.hotshard.engine.heap.HeapBudget;
 import io.hotshard.protocol.NodeIdentity;
 import io.hotshard.server.net.ConnectionLimit;
 import io.netty.buffer.ByteBuf;
@@ -37,9 +38,13 @@ final class HttpPeer {
     }
 
     HttpPeer(HttpRouter router) {
+        this(router, new HttpAdmission(new ConnectionLimit(1), new HeapBudget(HeapBudget.DEFAULT_HEAP_BYTES)));
+    }
+
+    HttpPeer(HttpRouter router, HttpAdmission admission) {
         this.router = router;
         channel.freezeTime();
-        HttpPipeline.installHandlers(channel.pipeline(), router, new HttpAdmission(new ConnectionLimit(1)));
+        HttpPipeline.installHandlers(channel.pipeline(), router, admission);
     }
 
     static String formatRequest(String methodAndPath, String body, String... headers) {

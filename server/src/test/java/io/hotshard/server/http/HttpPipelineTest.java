@@ -186,6 +186,7 @@ class HttpPipelineTest {
                 "\r\nPOST /echo/ HTTP/1.1\r\nHost: db_1.example:7401\r\nContent-Length: 1\r\n\r\nx",
                 "POST /echo/ HTTP/1.1\r\nHost: [::1]:7401\r\nName: folded\r\n value\r\nContent-Length: 1\r\n\r\nx",
                 "POST /echo/ HTTP/1.1\r\nHost:\r\nTransfer-Encoding: Chunked\r\n\r\n1;name=value\r\nx\r\n0\r\n\r\n",
+                "POST /echo/ HTTP/1.1\r\nHost:\r\nTransfer-Encoding: , chunked\r\n\r\n1\r\nx\r\n0\r\n\r\n",
                 "POST /echo/ HTTP/1.0\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\nx"
             })
     void acceptsUnusualValidRequest(String text) {
@@ -250,9 +251,34 @@ class HttpPipelineTest {
         assertEquals(200, peer.readResponse().status());
         peer.advanceTime(HttpPipeline.IDLE_TIMEOUT.minusSeconds(1));
         peer.sendText("GET /sl");
+        peer.advanceTime(HttpPipeline.IDLE_TIMEOUT.minusSeconds(1));
+        peer.sendText("ow");
         assertTrue(peer.channel.isOpen());
         peer.advanceTime(Duration.ofSeconds(1));
         assertFalse(peer.channel.isOpen());
+    }
+
+    @Test
+    void answersRequestThatBeginsJustBeforeIdleTimeout() {
+        for (Duration timeout : List.of(HttpPipeline.FIRST_REQUEST_TIMEOUT, HttpPipeline.IDLE_TIMEOUT)) {
+            peer.advanceTime(timeout.minusMillis(1));
+            peer.sendText("POST /echo/ HTTP/1.1\r\nHost: node\r\nContent-Length: 1\r\n\r\n");
+            peer.advanceTime(Duration.ofSeconds(1));
+            assertTrue(peer.channel.isOpen());
+            peer.sendText("x");
+            assertEquals(200, peer.readResponse().status());
+        }
+        peer.advanceTime(HttpPipeline.IDLE_TIMEOUT);
+        assertFalse(peer.channel.isOpen());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"\"tag\",412", "*,200"})
+    void evaluatesIfMatch(String entityTags, int expectedStatus) {
+        assertEquals(
+                expectedStatus,
+                peer.sendRequest("POST /echo/", "", "If-Match: " + entityTags).status());
+        assertEquals(expectedStatus == 200, !echoedSuffixes.isEmpty());
     }
 
     @Test
@@ -269,6 +295,18 @@ class HttpPipelineTest {
         Response response = peer.sendRequest("GET /slow", "");
         assertEquals(500, response.status());
         assertFalse(response.body().contains("expected by the test"));
+    }
+
+    @Test
+    void reportsOutOfMemoryErrorOfRoute() throws InterruptedException {
+        List<Throwable> uncaught = new ArrayList<>();
+        OutOfMemoryError failure = new OutOfMemoryError("expected by the test");
+        peer.sendText(formatRequest("GET /slow", ""));
+        Thread.ofPlatform()
+                .uncaughtExceptionHandler((_, cause) -> uncaught.add(cause))
+                .start(() -> slowResponse.completeExceptionally(failure))
+                .join();
+        assertEquals(List.of(failure), uncaught);
     }
 
     private void assertClosingRefusal(int expectedStatus, String expectedMessage) throws IOException {
