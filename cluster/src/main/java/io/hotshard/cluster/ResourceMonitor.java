@@ -19,6 +19,10 @@ final class ResourceMonitor implements WriteLimits {
     private @Nullable String nodeGrowthRefusal;
     private RowMemoryBudget nodeBudget = new RowMemoryBudget(Long.MAX_VALUE);
     private long chargedBytes;
+
+    /** The size to which the rows can grow, within their own limit and the node's. */
+    private long allowedRowBytes;
+
     private int fullNodeId = Frames.NO_NODE;
     private boolean hasWritableQuorum;
 
@@ -33,14 +37,18 @@ final class ResourceMonitor implements WriteLimits {
         disk.poll(nowNs);
         resultRefusal =
                 store.getResults().isBacklogged() ? "the shard's disk is behind in storing request results" : null;
-        // The limit rises as the node loses replicas. A repair's further replica must not lower it.
-        long maxRowMemoryBytes = Math.max(options.maxRowMemoryBytes(), nodeBudget.getReplicaShareBytes());
+        long maxRowMemoryBytes = getMaxRowMemoryBytes();
         if (store.getRows().getUsedBytes() <= maxRowMemoryBytes) {
             growthRefusal = null;
         } else if (growthRefusal == null) {
             growthRefusal =
                     "shard " + shardId + " is out of memory: its rows exceed maxRowMemoryBytes=" + maxRowMemoryBytes;
         }
+    }
+
+    /** The limit rises as the node loses replicas. A repair's further replica must not lower it. */
+    private long getMaxRowMemoryBytes() {
+        return Math.max(options.maxRowMemoryBytes(), nodeBudget.getReplicaShareBytes());
     }
 
     void setNodeBudget(RowMemoryBudget budget) {
@@ -51,6 +59,7 @@ final class ResourceMonitor implements WriteLimits {
     void checkNodeBudgets(int ownNodeId, Replica replica) {
         checkFollowerDisks(replica);
         chargeNodeBudget(store.getRows().getUsedBytes());
+        allowedRowBytes = Math.min(getMaxRowMemoryBytes(), chargedBytes + nodeBudget.getSpareBytes());
         boolean exceeded = nodeBudget.isExceeded();
         replica.setOutOfMemory(exceeded);
         int nodeId = exceeded ? ownNodeId : replica.findOutOfMemoryFollower();
@@ -122,5 +131,12 @@ final class ResourceMonitor implements WriteLimits {
     @Override
     public @Nullable String getGrowthRefusal() {
         return growthRefusal != null ? growthRefusal : nodeGrowthRefusal;
+    }
+
+    @Override
+    public long getSpareRowBytes() {
+        return getGrowthRefusal() == null
+                ? Math.max(0, allowedRowBytes - store.getRows().getUsedBytes())
+                : 0;
     }
 }

@@ -31,6 +31,10 @@ public final class RowMemoryBudget {
         usedBytes.addAndGet(deltaBytes);
     }
 
+    long getSpareBytes() {
+        return limitBytes - usedBytes.get();
+    }
+
     boolean isExceeded() {
         return usedBytes.get() > limitBytes;
     }

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.api.ErrorCode;
 import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.engine.link.LinkMessage;
 import io.hotshard.engine.loan.LoanMessage.Acquire;
@@ -192,6 +193,23 @@ final class LinkMemoryTest {
             replies.dropFrames();
             assertCounts(1, sendReads(scenario, OWNER, 0, CALL_COUNT / 4));
             assertFalse(scenario.network.findSentFrames(RepeatRequest.class).isEmpty());
+            assertReleased(scenario);
+        }
+    }
+
+    @Test
+    void refusesGrowthBeyondOwnersSpareMemoryAlthoughAllRowsAreGranted() {
+        int rowMemoryBytes = 8 * MIB;
+        try (Scenario scenario = Scenario.startWithRowMemory(rowMemoryBytes)) {
+            List<DirectCall> increments = sendIncrements(scenario, CALL_COUNT);
+            scenario.waitUntil(() -> increments.stream().allMatch(DirectCall::isAnswered));
+
+            long callBytes = (long) ROWS_PER_CALL * ROW_BYTES;
+            long storedBytes = callBytes
+                    * increments.stream().filter(DirectCall::hasResult).count();
+            assertAtMost(rowMemoryBytes + 2 * callBytes, storedBytes);
+            assertTrue(storedBytes >= rowMemoryBytes - callBytes, "storedBytes=" + storedBytes);
+            assertEquals(ErrorCode.OVERLOADED, increments.getLast().awaitError().code());
             assertReleased(scenario);
         }
     }

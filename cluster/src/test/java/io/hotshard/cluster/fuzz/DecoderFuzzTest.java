@@ -53,7 +53,7 @@ final class DecoderFuzzTest {
         return List.of(
                 new LoanMessage.Acquire(1, 2, 0b11, keys),
                 new LoanMessage.Grant(
-                        1, 2, 3, false, true, 0b101, new byte[] {12, 0, 0, 0, 14, 0, 0, 0, 14, 0, 0, -128, 7, 7}),
+                        1, 2, 3, false, 4, 5, 0b101, new byte[] {12, 0, 0, 0, 14, 0, 0, 0, 14, 0, 0, -128, 7, 7}),
                 new LoanMessage.EpochRequest(),
                 new LoanMessage.Fence(7),
                 new LoanMessage.FenceReply(7, List.of()),

@@ -115,6 +115,11 @@ public final class ClientCall extends FunctionCall {
     }
 
     @Override
+    public boolean isAbandoned(long nowNs) {
+        return nowNs > abandonedNs;
+    }
+
+    @Override
     public int getChargedBytes() {
         return getParkedBytes();
     }

@@ -2,7 +2,7 @@ package io.hotshard.engine.context;
 
 import org.jspecify.annotations.Nullable;
 
-/** Reports the resources that a shard has run out of. Each method returns the reason for a client, or null. */
+/** Reports the resources that a shard has run out of. A refusal is the reason for a client, or null. */
 public interface WriteLimits {
     /** Returns why no write can be logged, apart from the deletions that {@link #acceptsDeletions} admits. */
     @Nullable
@@ -17,4 +17,7 @@ public interface WriteLimits {
     /** Returns why the rows cannot grow. Calls that free at least as much as they add still run. */
     @Nullable
     String getGrowthRefusal();
+
+    /** Returns by how much the rows can grow before there is a growth refusal. */
+    long getSpareRowBytes();
 }

@@ -25,7 +25,6 @@ final class BorrowedRow extends TrackedRow implements BorrowedValue {
     private final Borrower borrower;
     private final byte[] smallValue = new byte[SMALL_VALUE_BYTES];
     private @Nullable RowGroup group;
-    private boolean canGrow;
 
     /** A copy, since a reference to the grant would keep the values of its other rows. */
     private byte[] valueArray = smallValue;
@@ -43,7 +42,7 @@ final class BorrowedRow extends TrackedRow implements BorrowedValue {
 
     @Override
     public boolean canGrow() {
-        return canGrow;
+        return getGroup().owner.returns.canOwnerGrow();
     }
 
     @Override
@@ -102,7 +101,7 @@ final class BorrowedRow extends TrackedRow implements BorrowedValue {
 
     void acceptGrant(Grant grant) {
         loanId = grant.loanId();
-        canGrow = grant.canGrow();
+
         copyValue(grant.values(), grant.getValueOffset(rowIndex), grant.getValueLength(rowIndex));
         setPresent(true);
     }

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 public sealed interface BorrowedValue permits BorrowedRow, GrantedRows.Row {
     int getOwnerShardId();
 
-    /** Returns false if the owner was out of memory when it lent the row. */
+    /** Returns false if the owner may be out of memory once it has applied the earlier returns. */
     boolean canGrow();
 
     /** Returns RowStore.ABSENT if the row does not exist. */

@@ -45,7 +45,6 @@ final class Borrower {
 
     private int changedBytes;
     private int presentRowCount;
-    private boolean hasSeenFullOwner;
 
     /** Returns what earlier leaders left in the outbox. */
     Borrower(
@@ -93,7 +92,7 @@ final class Borrower {
     }
 
     boolean hasSeenFullOwner() {
-        return hasSeenFullOwner;
+        return outbox.hasSeenFullOwner;
     }
 
     int getPresentRowCount() {
@@ -273,7 +272,7 @@ final class Borrower {
     }
 
     void handleGrant(ShardLink link, Grant grant) {
-        hasSeenFullOwner |= !grant.canGrow();
+        getOwner(link.getShardId()).returns.setGrowthBytes(grant.growthBytes());
         RowGroup group = findGroup(link, grant.borrowerTerm(), grant.acquireNumber());
         long acceptedRowMask = group == null ? 0 : acceptGrant(group, grant);
         if (acceptedRowMask != grant.rowMask()) {

@@ -38,8 +38,20 @@ final class CallTimestamps {
     /** Makes new timestamps later than another shard's timestamp, even if that shard's clock is ahead. */
     void observeTimestamp(long timestamp) {
         if (timestamp != NONE) {
-            latestTimeMs = Math.max(latestTimeMs, timestamp >> SHARD_ID_BITS);
+            observeTimeMs(timestamp >> SHARD_ID_BITS);
         }
+    }
+
+    void observeTimeMs(long timeMs) {
+        latestTimeMs = Math.max(latestTimeMs, timeMs);
+    }
+
+    /**
+     * Returns the time of the latest timestamp that this shard has issued or observed. An owner tells all its borrowers, or
+     * their new calls would keep overtaking a waiter whose clock is ahead.
+     */
+    long getLatestTimeMs() {
+        return latestTimeMs;
     }
 
     Timestamp issueTimestamp(long nowNs) {

@@ -26,7 +26,7 @@ final class GrantedRows {
 
         @Override
         public boolean canGrow() {
-            return getGroup().getGrant().canGrow();
+            return getGroup().owner.returns.canOwnerGrow();
         }
 
         @Override

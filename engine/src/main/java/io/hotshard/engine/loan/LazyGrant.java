@@ -11,10 +11,18 @@ import java.util.Objects;
  *
  * @param rowMask that of loan when it was granted
  */
-record LazyGrant(RowStore rows, Loan loan, long rowMask, boolean isEarly, boolean canGrow, int valueBytes)
+record LazyGrant(
+        RowStore rows, Loan loan, long rowMask, boolean isEarly, long growthBytes, long latestTimeMs, int valueBytes)
         implements LazyMessage {
-    LazyGrant(RowStore rows, Loan loan, boolean isEarly, boolean canGrow) {
-        this(rows, loan, loan.rowMask, isEarly, canGrow, GrantedValues.measureValues(rows, loan.keys, loan.rowMask));
+    LazyGrant(RowStore rows, Loan loan, boolean isEarly, long growthBytes, long latestTimeMs) {
+        this(
+                rows,
+                loan,
+                loan.rowMask,
+                isEarly,
+                growthBytes,
+                latestTimeMs,
+                GrantedValues.measureValues(rows, loan.keys, loan.rowMask));
     }
 
     @Override
@@ -27,7 +35,8 @@ record LazyGrant(RowStore rows, Loan loan, long rowMask, boolean isEarly, boolea
         if (loan.rowMask == rowMask) {
             byte[] values =
                     GrantedValues.encodeValues(rows, loan.keys, rowMask, Integer.MAX_VALUE, new ByteWriter(valueBytes));
-            loan.createGrant(isEarly, canGrow, Objects.requireNonNull(values)).encode(writer);
+            loan.createGrant(isEarly, growthBytes, latestTimeMs, Objects.requireNonNull(values))
+                    .encode(writer);
         } else {
             LoanMessage.Return.EMPTY.encode(writer);
         }

@@ -6,6 +6,7 @@ import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.SystemTables;
+import io.hotshard.engine.context.WriteLimits;
 import io.hotshard.engine.link.LinkMessage;
 import io.hotshard.engine.link.LinkWait;
 import io.hotshard.engine.link.ShardLink;
@@ -21,7 +22,6 @@ import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.agrona.collections.Int2IntCounterMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -49,7 +49,8 @@ final class Lender {
     private final RowStore rows;
     private final ShardMetadata metadata;
     private final LendingEpochs epochs;
-    private final BooleanSupplier canGrow;
+    private final CallTimestamps timestamps;
+    private final WriteLimits limits;
 
     private final Long2ObjectHashMap<Loan> loansById = new Long2ObjectHashMap<>();
     private final Int2IntCounterMap loanCountsByShardId = new Int2IntCounterMap(0);
@@ -72,14 +73,16 @@ final class Lender {
             EffectWriter effects,
             ShardMetadata metadata,
             LendingEpochs epochs,
-            BooleanSupplier canGrow) {
+            CallTimestamps timestamps,
+            WriteLimits limits) {
         this.links = links;
         this.ownership = ownership;
         this.effects = effects;
         this.rows = effects.getRows();
         this.metadata = metadata;
         this.epochs = epochs;
-        this.canGrow = canGrow;
+        this.timestamps = timestamps;
+        this.limits = limits;
         rows.scanPartition(SystemTables.PARTITION_HASH, SystemTables.LOANS, 0, 0, (_, _, loanId, _, value, length) -> {
             addLoan(Loan.decode(loanId, new ByteReader(value, 0, length)));
             return true;
@@ -384,9 +387,10 @@ final class Lender {
         boolean isEarly = epochs.canGrantEarly(loan);
         byte[] values =
                 GrantedValues.encodeValues(rows, loan.keys, loan.rowMask, links.getMaxCopiedContentBytes(), scratch);
+        long growthBytes = Math.ceilDiv(limits.getSpareRowBytes(), loanCountsByShardId.size());
         LinkMessage grant = values != null
-                ? loan.createGrant(isEarly, canGrow.getAsBoolean(), values)
-                : new LazyGrant(rows, loan, isEarly, canGrow.getAsBoolean());
+                ? loan.createGrant(isEarly, growthBytes, timestamps.getLatestTimeMs(), values)
+                : new LazyGrant(rows, loan, isEarly, growthBytes, timestamps.getLatestTimeMs());
         ShardLink link = links.getLink(loan.borrowerShardId);
         if (isEarly) {
             link.sendMessage(grant);

@@ -50,8 +50,9 @@ final class Loan {
         return -1;
     }
 
-    LoanMessage.Grant createGrant(boolean isEarly, boolean canGrow, byte[] values) {
-        return new LoanMessage.Grant(loanId, borrowerTerm, acquireNumber, isEarly, canGrow, rowMask, values);
+    LoanMessage.Grant createGrant(boolean isEarly, long growthBytes, long latestTimeMs, byte[] values) {
+        return new LoanMessage.Grant(
+                loanId, borrowerTerm, acquireNumber, isEarly, growthBytes, latestTimeMs, rowMask, values);
     }
 
     Stream<RowKey> streamLentKeys() {

@@ -62,7 +62,9 @@ public sealed interface LoanMessage extends LinkMessage {
      * Owner to borrower: some of an acquire's rows.
      *
      * @param isEarly whether the loan's record has yet to commit
-     * @param canGrow whether the owner has memory for larger rows; it cannot refuse a return
+     * @param growthBytes by how much the borrower's returns that are not applied yet may grow the owner's rows, since it
+     *     cannot refuse a return
+     * @param latestTimeMs see {@link CallTimestamps#getLatestTimeMs}
      * @param values one for each bit of rowMask, from the lowest on; see {@link GrantedValues}
      */
     record Grant(
@@ -70,7 +72,8 @@ public sealed interface LoanMessage extends LinkMessage {
             long borrowerTerm,
             long acquireNumber,
             boolean isEarly,
-            boolean canGrow,
+            long growthBytes,
+            long latestTimeMs,
             long rowMask,
             byte[] values)
             implements LoanMessage {
@@ -82,7 +85,8 @@ public sealed interface LoanMessage extends LinkMessage {
             writer.writeVarLong(borrowerTerm);
             writer.writeVarLong(acquireNumber);
             writer.writeBoolean(isEarly);
-            writer.writeBoolean(canGrow);
+            writer.writeVarLong(growthBytes);
+            writer.writeVarLong(latestTimeMs);
             writer.writeVarLong(rowMask);
             writer.writeSizedBytes(values);
         }
@@ -104,11 +108,12 @@ public sealed interface LoanMessage extends LinkMessage {
             long borrowerTerm = reader.readVarLong();
             long acquireNumber = reader.readVarLong();
             boolean isEarly = reader.readBoolean();
-            boolean canGrow = reader.readBoolean();
+            long growthBytes = reader.readVarLong();
+            long latestTimeMs = reader.readVarLong();
             long rowMask = reader.readVarLong();
             byte[] values = reader.readSizedBytes();
             GrantedValues.validateValues(values, Long.bitCount(rowMask));
-            return new Grant(loanId, borrowerTerm, acquireNumber, isEarly, canGrow, rowMask, values);
+            return new Grant(loanId, borrowerTerm, acquireNumber, isEarly, growthBytes, latestTimeMs, rowMask, values);
         }
     }
 

@@ -61,7 +61,7 @@ public final class Loans {
         this.timestamps = new CallTimestamps(links.getLocalShardId(), context.clock());
         this.fences = new Fences(links, pipeline, metadata);
         this.epochs = new LendingEpochs(pipeline, metadata, ownership);
-        this.lender = new Lender(links, ownership, effects, metadata, epochs, canGrow);
+        this.lender = new Lender(links, ownership, effects, metadata, epochs, timestamps, context.writeLimits());
         this.epochRequester = new EpochRequester(links, context.hotBorrowerRowsPerSecond());
         this.incomingReturns =
                 new IncomingReturns(links, lender, fences, context.heap().openAccount(HeapPool.LINK_RECEIVES));
@@ -229,6 +229,7 @@ public final class Loans {
         }
         borrower.claimGroupRows(call);
         Reservation reservation = Objects.requireNonNull(call.reservation);
+
         RowKeys deferredKeys = reservation.takeDeferredKeys();
         return (deferredKeys == null || call.isPredicted || claimRows(reservation, deferredKeys))
                 && checkOutboxCapacity(reservation);
@@ -247,6 +248,7 @@ public final class Loans {
 
     /** Returns whether a woken call has yet to borrow one of its rows. */
     public boolean needsLoan(RowWaiter call) {
+
         RowKeys keys = call.reservation == null ? null : call.reservation.getDeferredKeys();
         for (int index = 0; keys != null && index < keys.getKeyCount(); index++) {
             if (!isOwned(keys.getPartitionHash(index))) {
@@ -381,6 +383,7 @@ public final class Loans {
             }
             case LoanMessage.Grant grant -> {
                 epochRequester.recordGrant(link, Long.bitCount(grant.rowMask()), nowNs);
+                timestamps.observeTimeMs(grant.latestTimeMs());
                 borrower.handleGrant(link, grant);
             }
             case LoanMessage.Decline decline -> borrower.handleDecline(link, decline);
@@ -432,7 +435,7 @@ public final class Loans {
         }
     }
 
-    /** Retries unroutable calls, and frees the rows of calls that wait for an unavailable shard. */
+    /** Retries unroutable calls, wakes abandoned ones, and frees the rows of calls that wait for an unavailable shard. */
     public void runTimers() {
         if (!borrower.isOutboxLoaded()) {
             borrower.loadOutbox();
@@ -443,6 +446,7 @@ public final class Loans {
         epochs.closeEpochs(nowNs);
         fences.runDeferredActions();
         for (Reservation reservation : timedReservations) {
+            reservation.checkExpiry(nowNs);
             reservation.isTimed = reservation.isWaitingForRows();
             if (reservation.isTimed) {
                 reservation.checkHoldTimeout(nowNs);

@@ -61,6 +61,9 @@ final class Outbox {
     /** The returns of all owners. */
     long unacknowledgedBytes;
 
+    /** Whether {@link ReturnQueue#canOwnerGrow} has been false after a grant. */
+    boolean hasSeenFullOwner;
+
     private final EffectWriter effects;
     private final ShardMetadata metadata;
     private final BooleanSupplier canGrow;

@@ -142,6 +142,18 @@ final class Reservation {
         }
     }
 
+    /**
+     * Wakes an abandoned call that waits for another shard's row, so that the executor refuses it. It counts against the
+     * owner's limit, although the row may be at a third shard. A waiter of an owned row counts against its borrower's.
+     */
+    void checkExpiry(long nowNs) {
+        if (isWaitingForRows() && call.isAbandoned(nowNs) && !(findMissingRow() instanceof OwnedRow)) {
+
+            deferClaims(_ -> true);
+            endWait();
+        }
+    }
+
     /** Releases the claims on the rows that match condition, and keeps their keys. */
     void deferClaims(Predicate<TrackedRow> condition) {
         releaseClaims(row -> {

@@ -61,6 +61,9 @@ final class ReturnQueue {
     private long unacknowledgedBytes;
     private @Nullable OutboxGate closedGate;
 
+    /** The growth that the last grant allowed, less all returns that it did not account for. */
+    private long remainingGrowthBytes;
+
     private long acknowledgedEntryNumber = Return.NO_ENTRY_NUMBER;
     private long lastEntryNumber = Return.NO_ENTRY_NUMBER;
 
@@ -91,6 +94,15 @@ final class ReturnQueue {
         return closedGate;
     }
 
+    /** Takes the allowance of a grant. The owner had applied at least the acknowledged returns when it made that. */
+    void setGrowthBytes(long growthBytes) {
+        setRemainingGrowthBytes(growthBytes - unacknowledgedBytes);
+    }
+
+    boolean canOwnerGrow() {
+        return remainingGrowthBytes > 0;
+    }
+
     /** Repeats an earlier leader's entry if it is a return. {@link #requestAcknowledgement} must follow the last. */
     void inheritEntry(Outbox.Row row, OutboxEntry entry) {
         repeatEntry(addEntry(row, entry.isCopy(), entry.content().length));
@@ -109,6 +121,7 @@ final class ReturnQueue {
         long previousEntryNumber = lastReturnEntryNumber;
         if (hasChangedRow) {
             Entry entry = addEntry(outbox.addReturn(ownerShardId, returnedRows), false, returnedRows.getLength());
+            setRemainingGrowthBytes(remainingGrowthBytes - entry.contentBytes);
             if (entry.contentBytes > links.getMaxCopiedContentBytes()) {
                 links.sendAfterCommit(link, entry, contendedRowCount);
                 return;
@@ -170,6 +183,11 @@ final class ReturnQueue {
         }
         addUnacknowledgedBytes(contentBytes);
         return entry;
+    }
+
+    private void setRemainingGrowthBytes(long byteCount) {
+        remainingGrowthBytes = byteCount;
+        outbox.hasSeenFullOwner |= !canOwnerGrow();
     }
 
     private void addUnacknowledgedBytes(int deltaBytes) {

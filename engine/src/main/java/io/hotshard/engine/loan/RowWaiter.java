@@ -25,6 +25,11 @@ public abstract class RowWaiter {
     /** Returns the constant number of bytes that count against the limit of the shard which the call awaits. */
     public abstract int getChargedBytes();
 
+    /** Returns whether nobody waits for the call's result any more, so that it can be refused. */
+    public boolean isAbandoned(long nowNs) {
+        return false;
+    }
+
     public final boolean isParked() {
         return timestamp != null;
     }
