@@ -5,6 +5,7 @@ import io.hotshard.cluster.Placement;
 import io.hotshard.cluster.ReplicaLayout;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.replication.ReplicaOptions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -47,6 +48,10 @@ public record ClusterConfig(
             throw new ConfigurationException(
                     "reservedNodeCount=" + reservedNodeCount + " must not be negative, and nodeCount=" + nodes.size()
                             + " must not exceed " + NodeRecord.MAX_COUNT);
+        }
+        if (replicaCount > ReplicaOptions.MAX_VOTER_COUNT) {
+            throw new ConfigurationException(
+                    "replicaCount=" + replicaCount + " exceeds the maximum of " + ReplicaOptions.MAX_VOTER_COUNT);
         }
         if (replicaCount < 1 || replicaCount > nodes.size() - reservedNodeCount) {
             throw new ConfigurationException("replicaCount=" + replicaCount + " must be from 1 to the node count, "

@@ -92,12 +92,20 @@ record LogRecord(
                 payload);
     }
 
-    /** Returns whether a group with an expected sequence starts after offset, which proves offset durable. */
-    static boolean hasGroupAfter(ByteBuffer file, int offset, LongPredicate isExpectedSequence) {
-        for (int start = offset + 1; start <= file.limit() - HEADER_BYTES; start++) {
-            if (hasIntactHeader(file, start, start)
-                    && isExpectedSequence.test(file.getLong(start + SEQUENCE_FIELD))
-                    && file.get(start + STARTS_GROUP_FIELD) != 0) {
+    /** Returns the size of the record at offset, or 0 if its header is not intact. The arguments are those of read. */
+    static long readLength(ByteBuffer input, int inputOffset, int offset) {
+        int start = offset - inputOffset;
+        return hasIntactHeader(input, start, offset)
+                ? (long) HEADER_BYTES + input.getInt(start + PAYLOAD_LENGTH_FIELD)
+                : 0;
+    }
+
+    /** Returns whether input has the header of a group with an expected sequence, at offset or later. */
+    static boolean hasGroupFrom(ByteBuffer input, int inputOffset, int offset, LongPredicate isExpectedSequence) {
+        for (int start = offset - inputOffset; start <= input.limit() - HEADER_BYTES; start++) {
+            if (hasIntactHeader(input, start, inputOffset + start)
+                    && isExpectedSequence.test(input.getLong(start + SEQUENCE_FIELD))
+                    && input.get(start + STARTS_GROUP_FIELD) != 0) {
                 return true;
             }
         }

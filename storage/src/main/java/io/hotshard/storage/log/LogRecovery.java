@@ -27,7 +27,7 @@ final class LogRecovery {
     private final NavigableMap<Long, StoredSegment> segmentsBySequence = new TreeMap<>();
     private final List<String> headerlessFileNames = new ArrayList<>();
     private LogIndex index = new LogIndex(LogPosition.ORIGIN);
-    private ByteBuffer fileBuffer = ByteBuffer.allocate(0);
+    private final SegmentScanner scanner = new SegmentScanner();
     private int lastGroupOffset;
 
     /** The verified bytes. A second read could miss the page cache, and after a failed fsync return others. */
@@ -85,33 +85,40 @@ final class LogRecovery {
                     || !stored.header().previousPosition().equals(index.getLastPosition())) {
                 return false;
             }
-            ByteBuffer bytes = readFile(stored.fileName());
             // A recovery shortens the last segment, so no file is assumed to be longer than its records.
             index.addSegment(new SegmentFile(stored.fileName(), true, 0), sequence);
-            replayRecords(bytes, getLastSegment());
-            if (sequence == newest.sequence()) {
-                return !LogRecord.hasGroupAfter(
-                        bytes,
-                        getLastSegment().getEndOffset(),
-                        found -> found == newest.sequence() || SegmentHeader.canFollow(found, newest.sequence()));
+            try (OpenFile file = files.openFile(stored.fileName())) {
+                replayRecords(file, getLastSegment());
+                if (sequence == newest.sequence()) {
+                    return !scanner.hasGroupAfter(
+                            file,
+                            getLastSegment().getEndOffset(),
+                            found -> found == newest.sequence() || SegmentHeader.canFollow(found, newest.sequence()));
+                }
             }
         }
         return false;
     }
 
-    private void replayRecords(ByteBuffer bytes, Segment segment) {
+    private void replayRecords(OpenFile file, Segment segment) throws IOException {
         lastGroupOffset = 0;
+        lastGroup.reset();
+        extendLastGroup(scanner.getBytes(file, 0, segment.getEndOffset()));
         LogRecord record;
-        while ((record = LogRecord.read(bytes, 0, segment.getEndOffset())) != null
+        while ((record = scanner.readRecord(file, segment.getEndOffset())) != null
                 && record.sequence() == segment.getSequence()
                 && continuesLog(record)) {
             if (record.startsGroup()) {
                 lastGroupOffset = record.offset();
+                lastGroup.reset();
             }
+            extendLastGroup(scanner.getBytes(file, record.offset(), record.getEndOffset()));
             index.addRecord(record);
         }
-        lastGroup.reset();
-        lastGroup.write(bytes.array(), bytes.arrayOffset() + lastGroupOffset, segment.getEndOffset() - lastGroupOffset);
+    }
+
+    private void extendLastGroup(ByteBuffer bytes) {
+        lastGroup.write(bytes.array(), bytes.arrayOffset(), bytes.limit());
     }
 
     private boolean continuesLog(LogRecord record) {
@@ -126,9 +133,10 @@ final class LogRecovery {
         long newestSequence =
                 segmentsBySequence.isEmpty() ? SegmentHeader.FORMATTED_SEQUENCE : segmentsBySequence.lastKey();
         for (String fileName : headerlessFileNames) {
-            if (LogRecord.hasGroupAfter(
-                    readFile(fileName), 0, found -> SegmentHeader.canFollow(found, newestSequence))) {
-                return true;
+            try (OpenFile file = files.openFile(fileName)) {
+                if (scanner.hasGroupAfter(file, 0, found -> SegmentHeader.canFollow(found, newestSequence))) {
+                    return true;
+                }
             }
         }
         return false;
@@ -160,17 +168,6 @@ final class LogRecovery {
             }
         }
         files.syncDirectory();
-    }
-
-    /** Returns the file's bytes, which are valid until the next call. */
-    private ByteBuffer readFile(String fileName) throws IOException {
-        try (OpenFile file = files.openFile(fileName)) {
-            int size = Math.toIntExact(file.getSize());
-            if (size > fileBuffer.capacity()) {
-                fileBuffer = ByteBuffer.allocate(size + size / 8);
-            }
-            return LogFiles.fillBuffer(file, 0, fileBuffer.slice(0, size));
-        }
     }
 
     private Segment getLastSegment() {
