@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -31,16 +32,23 @@ final class BlockedNodesTest {
     @TempDir
     private Path directory;
 
+    private Path jarFile;
+
+    @BeforeEach
+    void buildJar() throws IOException {
+        CounterJar jar = CounterJar.BASE;
+        for (String name : FUNCTION_NAMES) {
+            jar = jar.addFunction(name, MATCH);
+        }
+        jarFile = jar.buildJar(directory);
+    }
+
     @Test
     @ExpectedToFail(
             value = "each blocked node exits, whatever its peers do",
             withExceptions = AssertionFailedError.class)
     void endsAtMostOneReplica() throws IOException, InterruptedException {
-        CounterJar jar = CounterJar.BASE;
-        for (String name : FUNCTION_NAMES) {
-            jar = jar.addFunction(name, MATCH);
-        }
-        try (CounterCluster cluster = new CounterCluster(directory.resolve("cluster"), jar.buildJar(directory));
+        try (CounterCluster cluster = new CounterCluster(directory.resolve("cluster"), jarFile);
                 HotshardClient client = HotshardClient.connect(cluster.file)) {
             for (String name : FUNCTION_NAMES) {
                 // The client repeats the call on the next leader, until that has quarantined the function.
