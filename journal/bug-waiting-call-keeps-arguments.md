@@ -22,8 +22,9 @@
 - Parked calls, their keys and disk lookups are charged to the node's `HeapBudget`. When that is exhausted, each owner
   keeps a small share, so the calls that wait for a dead shard do not exclude the others.
 
-**Cost.** One copy of the arguments for each call that waits, and one more decoding unless its rows were predicted. A parked
-call whose function a deploy removes now gets `UNKNOWN_FUNCTION`, as a queued one does.
+**Cost.** One copy of the arguments for each call that waits, and one more decoding unless its rows were predicted. In two
+alternating pairs of `scripts/benchmark-executor remote` on a loaded machine, the leader took 3 and 4% longer for each call, and
+allocated 49 bytes more. A parked call whose function a deploy removes now gets `UNKNOWN_FUNCTION`, as a queued one does.
 
 **Rejected.** Refusing the parked calls at a deploy would spend their clients' retry budgets at once.
 

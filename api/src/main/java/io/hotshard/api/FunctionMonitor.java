@@ -20,6 +20,21 @@ public interface FunctionMonitor {
     /** Throws if the current execution has exceeded a limit, even if its code caught the error. */
     default void checkLimits() {}
 
+    /** Does {@link #checkLimits} for one iteration of a loop that the shard runs on behalf of the current execution. */
+    default void recordStep() {}
+
+    /**
+     * Returns whether thrown, which has just ended the current execution, reports a heap that other work has filled. If
+     * much of the heap is free, the execution itself has asked for more than any call may allocate.
+     */
+    default boolean isHeapExhaustedByOthers(Throwable thrown) {
+        Runtime runtime = Runtime.getRuntime();
+        // The JDK throws the same class for an impossible length, with another message.
+        return thrown.getClass() == OutOfMemoryError.class
+                && String.valueOf(thrown.getMessage()).startsWith("Java heap space")
+                && runtime.totalMemory() - runtime.freeMemory() > runtime.maxMemory() / 3 * 2;
+    }
+
     /** Returns whether the current execution was stopped only because its code may not be compiled yet. */
     default boolean permitsRetry(TransactionFunction<?, ?> function) {
         return false;

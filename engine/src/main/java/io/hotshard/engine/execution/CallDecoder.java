@@ -106,6 +106,10 @@ final class CallDecoder {
             }
             return true;
         } catch (Throwable thrown) {
+            if (catalog.getMonitor().isHeapExhaustedByOthers(thrown)) {
+                onInvalidCall.accept(call.getCaller(), FunctionRunner.HEAP_EXHAUSTED);
+                return false;
+            }
             CallError error = FunctionRunner.describeFailure(function, thrown, ErrorCode.INVALID_ARGUMENT);
             return refuseArguments(catalog, call, frame, function, error);
         } finally {

@@ -78,7 +78,7 @@ final class DueCallExecutor {
                 parkedCalls.removeCall(call);
                 return;
             }
-            if (status == Status.FAILED) {
+            if (status == Status.FAILED || status == Status.REFUSED) {
                 ByteReader error = new ByteReader(result.getArray(), 1, result.getLength() - 1);
                 scheduler.recordFailure(call.key, CallError.decode(error).message());
             } else {

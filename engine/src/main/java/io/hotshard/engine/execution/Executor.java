@@ -433,6 +433,11 @@ public final class Executor {
                     "function " + call.function + " exceeded its time limit on a cold start, or is blocking a node");
             return;
         }
+        if (status == Status.REFUSED) {
+            requests.refuseCall(call, result);
+            parkedCalls.removeCall(call);
+            return;
+        }
         if (refusal != null && (status != Status.OK || writeApplier.measureLocalGrowthBytes() >= 0)) {
             refuseCall(call, refusal);
             return;

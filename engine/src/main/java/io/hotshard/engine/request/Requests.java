@@ -166,6 +166,11 @@ public final class Requests {
         sendReply(call, result.getArray(), HEADER_BYTES, result.getLength() - HEADER_BYTES);
     }
 
+    /** Sends the reply in result, and does not store it. */
+    public void refuseCall(ClientCall call, ByteWriter result) {
+        sendReply(call, result.getArray(), HEADER_BYTES, result.getLength() - HEADER_BYTES);
+    }
+
     /** Answers call without storing a result. */
     public void failCall(ClientCall call, CallError error) {
         byte[] reply = error.encodeReply();

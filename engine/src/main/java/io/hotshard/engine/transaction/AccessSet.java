@@ -41,6 +41,8 @@ final class AccessSet {
 
     private int accessCount;
     private int writeCount;
+    /** The length of each written row's latest value. The rest of values has been replaced. */
+    private int writtenBytes;
     /** Bit tableId % 64 is set for each accessed table, which spares most first accesses a search. */
     private long tableBits;
 
@@ -53,6 +55,7 @@ final class AccessSet {
         }
         accessCount = 0;
         writeCount = 0;
+        writtenBytes = 0;
         tableBits = 0;
         accessesByKey = null;
     }
@@ -121,7 +124,8 @@ final class AccessSet {
     /** Sets the effect of an element, or of the prepared access, which it adds. The value is the end of {@link #getValues} from offset on. */
     void setEffect(RowAccess access, int type, int offset) {
         int endOffset = values.getLength();
-        if (endOffset > Limits.MAX_WRITE_SET_BYTES) {
+        int newWrittenBytes = writtenBytes - (access.isWritten() ? access.length : 0) + (endOffset - offset);
+        if (newWrittenBytes > Limits.MAX_WRITE_SET_BYTES) {
             throw createLimitError("the write set exceeds " + Limits.MAX_WRITE_SET_BYTES + " bytes");
         }
         if (!access.isWritten()) {
@@ -136,6 +140,30 @@ final class AccessSet {
         access.type = type;
         access.offset = offset;
         access.length = endOffset - offset;
+        writtenBytes = newWrittenBytes;
+        if (endOffset - writtenBytes > Limits.MAX_WRITE_SET_BYTES) {
+            compactValues();
+        }
+    }
+
+    /** Returns whether one more write of valueBytes would leave no space for rowCount rows of the largest size. */
+    boolean isNearLimit(int valueBytes, int rowCount) {
+        return writtenBytes + valueBytes > Limits.MAX_WRITE_SET_BYTES - rowCount * Limits.MAX_ROW_BYTES
+                || writeCount >= Limits.MAX_WRITE_SET_ROWS - rowCount;
+    }
+
+    private void compactValues() {
+        List<RowAccess> writes = Arrays.stream(accesses, 0, accessCount)
+                .filter(RowAccess::isWritten)
+                .sorted(Comparator.comparingInt(write -> write.offset))
+                .toList();
+        int endOffset = 0;
+        for (RowAccess write : writes) {
+            System.arraycopy(values.getArray(), write.offset, values.getArray(), endOffset, write.length);
+            write.offset = endOffset;
+            endOffset += write.length;
+        }
+        values.truncate(endOffset);
     }
 
     /** Returns the writes to startKey's table and partition from startKey on, in key order. */

@@ -14,6 +14,7 @@ import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.call.FunctionCall;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.Clock;
+import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.LogText;
 import io.hotshard.protocol.ReplyFrame;
 import java.util.function.Supplier;
@@ -26,11 +27,16 @@ public final class FunctionRunner {
     private static final int MAX_MESSAGE_CHARS = 500;
     private static final int MAX_STACK_TRACE_CHARS = 4000;
     private static final long MIN_LOG_INTERVAL_NS = 1_000_000_000;
+    private static final int RETRY_DELAY_MS = 250;
+
+    public static final CallError HEAP_EXHAUSTED = createRetryableError("other work has filled the node's heap");
 
     public enum Status {
         OK,
         REJECTED,
         FAILED,
+        /** The reply is a retryable error whose cause is not the call, so it must not be stored. */
+        REFUSED,
         /** The execution has no reply, and must be repeated. */
         INTERRUPTED
     }
@@ -69,10 +75,20 @@ public final class FunctionRunner {
             if (output.getLength() - replyOffset > Limits.MAX_RESULT_BYTES) {
                 throw AccessSet.createLimitError("the result exceeds " + Limits.MAX_RESULT_BYTES + " bytes");
             }
-            return status;
+            String decodingFailure = transaction.getDecodingFailure();
+            return decodingFailure == null
+                    ? status
+                    : refuseExecution(createRetryableError(decodingFailure), output, replyOffset);
         } catch (Throwable thrown) {
             if (monitor.permitsRetry(call.function)) {
                 return Status.INTERRUPTED;
+            }
+            if (monitor.isHeapExhaustedByOthers(thrown)) {
+                return refuseExecution(HEAP_EXHAUSTED, output, replyOffset);
+            }
+            String decodingFailure = transaction.getDecodingFailure();
+            if (decodingFailure != null) {
+                return refuseExecution(createRetryableError(decodingFailure), output, replyOffset);
             }
             CallError error = describeFailure(call.function, thrown, ErrorCode.FUNCTION_FAILED);
             if (!transaction.getLendableAccesses().hasMissingRows()) {
@@ -109,6 +125,16 @@ public final class FunctionRunner {
 
     public static String describeThrowable(Throwable thrown) {
         return formatSafely(thrown, thrown::toString, MAX_MESSAGE_CHARS);
+    }
+
+    private static CallError createRetryableError(String message) {
+        return new CallError(ErrorCode.OVERLOADED, Outcome.NOT_APPLIED, message, RETRY_DELAY_MS, Frames.NO_NODE, 0);
+    }
+
+    private static Status refuseExecution(CallError error, ByteWriter output, int replyOffset) {
+        output.truncate(replyOffset);
+        output.writeBytes(error.encodeReply());
+        return Status.REFUSED;
     }
 
     /** A scheduled call fails even if refusal is retryable, so that it is retried with backoff. */

@@ -37,8 +37,8 @@ public final class RowCache {
     /** Bounds what a flush adds to the open batch. */
     private static final int MAX_DIRTY_BYTES = 256 * 1024;
 
-    /** Few, because these rows do not count toward the limits of the write set. */
-    private static final int MAX_CHANGED_ENTRIES = 16;
+    /** Few, because a write set near its limits must take these rows over to count them. */
+    static final int MAX_CHANGED_ENTRIES = 16;
 
     static final class Entry {
         final Table<?> table;
@@ -172,6 +172,23 @@ public final class RowCache {
         raiseMaxBytes(entry, (int) maxBytes);
         changeRow(entry, copy);
         return true;
+    }
+
+    /** Returns the entries that hold a value which the running function has put. */
+    List<Entry> listReplacedEntries() {
+        List<Entry> entries = new ArrayList<>();
+        for (Entry entry = firstChangedEntry; entry != null; entry = entry.nextChangedEntry) {
+            if (entry.row != null) {
+                entries.add(entry);
+            }
+        }
+        return entries;
+    }
+
+    /** Appends the encoded value of an entry that {@link #listReplacedEntries} returned. */
+    void writeValue(Entry entry, ByteWriter output) {
+        int length = encodeRow(entry.table, Objects.requireNonNull(entry.row));
+        output.writeBytes(value.getArray(), 0, length);
     }
 
     /** Must accompany each write of a cached row to the write set. */

@@ -1,5 +1,6 @@
 package io.hotshard.engine.transaction;
 
+import io.hotshard.api.FunctionMonitor;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ final class TableScan<R> implements RowStore.RowVisitor {
 
     private final List<RowAccess> sortedWrites;
     private final int limit;
+    private final FunctionMonitor monitor;
     private final Function<RowAccess, @Nullable R> writeReader;
     private final StoredRowReader<R> storedRowReader;
     private final List<R> found = new ArrayList<>();
@@ -23,10 +25,12 @@ final class TableScan<R> implements RowStore.RowVisitor {
     private TableScan(
             List<RowAccess> sortedWrites,
             int limit,
+            FunctionMonitor monitor,
             Function<RowAccess, @Nullable R> writeReader,
             StoredRowReader<R> storedRowReader) {
         this.sortedWrites = sortedWrites;
         this.limit = limit;
+        this.monitor = monitor;
         this.writeReader = writeReader;
         this.storedRowReader = storedRowReader;
     }
@@ -37,9 +41,10 @@ final class TableScan<R> implements RowStore.RowVisitor {
             List<RowAccess> sortedWrites,
             RowKey startKey,
             int limit,
+            FunctionMonitor monitor,
             Function<RowAccess, @Nullable R> writeReader,
             StoredRowReader<R> storedRowReader) {
-        TableScan<R> scan = new TableScan<>(sortedWrites, limit, writeReader, storedRowReader);
+        TableScan<R> scan = new TableScan<>(sortedWrites, limit, monitor, writeReader, storedRowReader);
         rows.scanPartition(
                 startKey.partitionHash(), startKey.tableId(), startKey.firstKey(), startKey.secondKey(), scan);
         scan.addWritesThrough(Long.MAX_VALUE, Long.MAX_VALUE);
@@ -48,6 +53,7 @@ final class TableScan<R> implements RowStore.RowVisitor {
 
     @Override
     public boolean visitRow(long partitionHash, int tableId, long firstKey, long secondKey, byte[] value, int length) {
+        monitor.recordStep();
         if (!addWritesThrough(firstKey, secondKey) && found.size() < limit) {
             found.add(storedRowReader.readRow(firstKey, secondKey, value, length));
         }
@@ -63,6 +69,7 @@ final class TableScan<R> implements RowStore.RowVisitor {
                 break;
             }
             isKeyWritten = write.firstKey == firstKey && write.secondKey == secondKey;
+            monitor.recordStep();
             R row = writeReader.apply(write);
             if (row != null) {
                 found.add(row);

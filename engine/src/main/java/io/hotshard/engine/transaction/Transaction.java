@@ -2,12 +2,14 @@ package io.hotshard.engine.transaction;
 
 import io.hotshard.api.AbstractTransactionContext;
 import io.hotshard.api.Catalog;
+import io.hotshard.api.FunctionMonitor;
 import io.hotshard.api.Limits;
 import io.hotshard.api.ScheduledCall;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.api.codec.RowCodec;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.batch.ShardMetadata;
@@ -15,6 +17,7 @@ import io.hotshard.engine.batch.SystemTables;
 import io.hotshard.engine.call.FunctionCall;
 import io.hotshard.engine.loan.Loans;
 import io.hotshard.storage.rows.RowStore;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -41,6 +44,10 @@ public final class Transaction extends AbstractTransactionContext {
     private boolean readOnly;
     private boolean bulk;
     private int scannedRowCount;
+    /** Whether the write set has come near its limits, and so holds all writes. */
+    private boolean bypassesCache;
+
+    private @Nullable String decodingFailure;
 
     public Transaction(
             RowStore rows, ShardMetadata metadata, Loans loans, ScheduledCallEncoder scheduler, RowCache rowCache) {
@@ -68,10 +75,18 @@ public final class Transaction extends AbstractTransactionContext {
         coldAccesses.clear();
         lendableAccesses.reset();
         scannedRowCount = 0;
+        bypassesCache = false;
+        decodingFailure = null;
     }
 
     public LendableAccesses getLendableAccesses() {
         return lendableAccesses;
+    }
+
+    /** Returns why a stored row could not be decoded, even if the function caught that, or null. */
+    @Nullable
+    String getDecodingFailure() {
+        return decodingFailure;
     }
 
     public ColdAccesses getColdAccesses() {
@@ -105,12 +120,38 @@ public final class Transaction extends AbstractTransactionContext {
         long firstKey = codec.getFirstKey(row);
         long secondKey = codec.getSecondKey(row);
         RowCache.Entry entry = findCacheEntry(table, partitionId, firstKey, secondKey);
-        if (entry == null || readOnly || !rowCache.tryReplaceRow(entry, codec, row)) {
+        if (entry == null || readOnly || bypassesCache || !rowCache.tryReplaceRow(entry, codec, row)) {
             int offset = values.getLength();
             codec.encodeValue(row, values);
-            putEncodedRow(table, partitionId, firstKey, secondKey, offset);
+            putEncodedRow(table, partitionId, firstKey, secondKey, prepareWrite(offset));
             invalidateCacheEntry(entry);
         }
+    }
+
+    /**
+     * Precedes each write to the write set, whose value is the end of values from offset on. Near the limits, it moves the
+     * rows that the function has put in the cache there, so that they count too. Returns the value's new offset.
+     */
+    private int prepareWrite(int offset) {
+        // The write can also get up to a row of unknown fields.
+        int rowCount = RowCache.MAX_CHANGED_ENTRIES + 1;
+        return bypassesCache || !accessSet.isNearLimit(values.getLength() - offset, rowCount)
+                ? offset
+                : moveCachedWrites(offset);
+    }
+
+    private int moveCachedWrites(int offset) {
+        byte[] value = Arrays.copyOfRange(values.getArray(), offset, values.getLength());
+        values.truncate(offset);
+        for (RowCache.Entry entry : rowCache.listReplacedEntries()) {
+            int entryOffset = values.getLength();
+            rowCache.writeValue(entry, values);
+            putEncodedRow(entry.table, entry.partitionId, entry.firstKey, entry.secondKey, entryOffset);
+            invalidateCacheEntry(entry);
+        }
+        bypassesCache = true;
+        values.writeBytes(value);
+        return values.getLength() - value.length;
     }
 
     private RowCache.@Nullable Entry findCacheEntry(Table<?> table, long partitionId, long firstKey, long secondKey) {
@@ -174,8 +215,9 @@ public final class Transaction extends AbstractTransactionContext {
 
     @Override
     protected void deleteRow(Table<?> table, long partitionId, long firstKey, long secondKey) {
+        int offset = prepareWrite(values.getLength());
         RowAccess access = accessWrittenRow(table, partitionId, firstKey, secondKey);
-        accessSet.setEffect(access, RowAccess.DELETE, values.getLength());
+        accessSet.setEffect(access, RowAccess.DELETE, offset);
         invalidateCacheEntry(rowCache.findEntry(table, partitionId, firstKey, secondKey));
         if (!unknownFields.isEmpty()) {
             unknownFields.removeFields(access.getKey());
@@ -191,11 +233,13 @@ public final class Transaction extends AbstractTransactionContext {
             throw new IllegalArgumentException("limit=" + limit + " of a scan is not positive");
         }
         RowKey startKey = new RowKey(partitionHash, table.getId(), firstKey, secondKey);
+        FunctionMonitor monitor = getCall().catalog.getMonitor();
         List<R> found = TableScan.readRows(
                 rows,
                 accessSet.listWritesFrom(startKey),
                 startKey,
                 Math.min(limit, Limits.MAX_SCANNED_ROWS + 1),
+                monitor,
                 write -> decodeRow(table, partitionId, write.firstKey, write.secondKey, readValue(write)),
                 (rowFirstKey, rowSecondKey, value, length) -> {
                     RowCache.Entry entry = rowCache.findEntry(table, partitionId, rowFirstKey, rowSecondKey);
@@ -262,6 +306,7 @@ public final class Transaction extends AbstractTransactionContext {
         }
         int offset = values.getLength();
         ScheduledCall scheduled = scheduler.encodeCall(timeMs, caller.partitionHash, function, arguments, values);
+        offset = prepareWrite(offset);
         accessSet.setEffect(accessScheduledCall(scheduled), RowAccess.PUT, offset);
         return scheduled;
     }
@@ -269,10 +314,11 @@ public final class Transaction extends AbstractTransactionContext {
     @Override
     public void cancel(ScheduledCall scheduled) {
         requireWritingCall();
+        int offset = prepareWrite(values.getLength());
         RowAccess access = accessScheduledCall(scheduled);
         ByteReader value = readValue(access);
         if (value != null && SystemTables.readHomeHash(value.getArray(), value.getPosition()) == homeHash) {
-            accessSet.setEffect(access, RowAccess.DELETE, values.getLength());
+            accessSet.setEffect(access, RowAccess.DELETE, offset);
         }
     }
 
@@ -321,7 +367,14 @@ public final class Transaction extends AbstractTransactionContext {
         if (value == null) {
             return null;
         }
-        R row = table.getRowCodec().decodeRow(partitionId, firstKey, secondKey, value);
+        R row;
+        try {
+            row = table.getRowCodec().decodeRow(partitionId, firstKey, secondKey, value);
+        } catch (MalformedDataException e) {
+            decodingFailure = "a row of table " + table + " needs a newer version of the application than version="
+                    + getCall().catalog.getVersion() + ": " + e.getMessage();
+            throw e;
+        }
         if (value.hasRemaining()) {
             unknownFields.retainFields(createKey(table, partitionId, firstKey, secondKey), value);
         }

@@ -66,8 +66,8 @@ public final class ExecutionGuard implements FunctionMonitor {
         }
     }
 
-    public static void chargeMatrix(int rowCount, int columnCount) {
-        chargeArray(Math.clamp((long) rowCount * Math.max(1, columnCount), 0, Integer.MAX_VALUE), Long.BYTES);
+    public static void chargeMatrix(int rowCount, int columnCount, int elementBytes) {
+        chargeArray(Math.clamp((long) rowCount * Math.max(1, columnCount), 0, Integer.MAX_VALUE), elementBytes);
     }
 
     /** Runs the initialization of an application, which can take far longer than a call. */
@@ -95,6 +95,17 @@ public final class ExecutionGuard implements FunctionMonitor {
     @Override
     public void checkLimits() {
         CURRENT_BUDGET.get().checkLimits();
+    }
+
+    @Override
+    public void recordStep() {
+        countStep();
+    }
+
+    @Override
+    public boolean isHeapExhaustedByOthers(Throwable thrown) {
+        return FunctionMonitor.super.isHeapExhaustedByOthers(thrown)
+                && !CURRENT_BUDGET.get().hasExceededAllocation();
     }
 
     /** Interpreted code is many times slower, so a function's first timeouts in this process only train the JIT. */

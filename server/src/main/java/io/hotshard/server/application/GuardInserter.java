@@ -13,7 +13,9 @@ import org.objectweb.asm.Type;
 final class GuardInserter extends MethodVisitor {
     private static final String GUARD_NAME = Type.getInternalName(ExecutionGuard.class);
     private static final String STREAMS_NAME = Type.getInternalName(GuardedStreams.class);
-    private static final int EXTRA_STACK_SLOTS = 2;
+    private static final int EXTRA_STACK_SLOTS = 3;
+    /** With the compressed references of a heap below 32 GiB. */
+    private static final int REFERENCE_BYTES = 4;
     /** JDK methods that allocate in proportion to their last parameter. */
     private static final Pattern SIZED_ALLOCATION =
             Pattern.compile("java/(util/(Array|Hash|Linked|Priority)\\w+\\.(<init>|copyOf)|lang/StringBuilder\\.<init>"
@@ -76,7 +78,7 @@ final class GuardInserter extends MethodVisitor {
     @Override
     public void visitTypeInsn(int opcode, String type) {
         if (opcode == Opcodes.ANEWARRAY) {
-            chargeArray(Long.BYTES);
+            chargeArray(REFERENCE_BYTES);
         }
         super.visitTypeInsn(opcode, type);
     }
@@ -85,7 +87,8 @@ final class GuardInserter extends MethodVisitor {
     public void visitMultiANewArrayInsn(String descriptor, int dimensionCount) {
         if (dimensionCount >= 2) {
             super.visitInsn(Opcodes.DUP2);
-            emitGuardCall("chargeMatrix", "(II)V");
+            super.visitIntInsn(Opcodes.BIPUSH, getElementBytes(descriptor.charAt(dimensionCount)));
+            emitGuardCall("chargeMatrix", "(III)V");
         }
         super.visitMultiANewArrayInsn(descriptor, dimensionCount);
     }
@@ -94,7 +97,7 @@ final class GuardInserter extends MethodVisitor {
     public void visitMethodInsn(int opcode, String owner, String name, String descriptor, boolean isInterface) {
         String method = owner + "." + name + descriptor;
         if (SIZED_ALLOCATION.matcher(method).matches()) {
-            chargeArray(Integer.BYTES);
+            chargeArray(getAllocatedElementBytes(owner, descriptor));
         }
         if (RANGE.matcher(method).matches()) {
             super.visitInsn(name.equals("rangeClosed") ? Opcodes.ICONST_1 : Opcodes.ICONST_0);
@@ -117,6 +120,25 @@ final class GuardInserter extends MethodVisitor {
         if (visitedLabels.contains(target) || Arrays.stream(otherTargets).anyMatch(visitedLabels::contains)) {
             emitGuardCall("countStep", "()V");
         }
+    }
+
+    /** Returns the least bytes that a {@link #SIZED_ALLOCATION} takes for each unit of its last parameter. */
+    private static int getAllocatedElementBytes(String owner, String descriptor) {
+        if (descriptor.startsWith("([")) {
+            return getElementBytes(descriptor.charAt(2));
+        }
+        return owner.startsWith("java/util/") ? REFERENCE_BYTES : 1;
+    }
+
+    /** typeCode is the first character of the element type's descriptor. */
+    private static int getElementBytes(char typeCode) {
+        return switch (typeCode) {
+            case 'Z', 'B' -> Byte.BYTES;
+            case 'C', 'S' -> Short.BYTES;
+            case 'I', 'F' -> Integer.BYTES;
+            case 'J', 'D' -> Long.BYTES;
+            default -> REFERENCE_BYTES;
+        };
     }
 
     /** Charges for the length on top of the operand stack. */

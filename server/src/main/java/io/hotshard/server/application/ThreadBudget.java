@@ -46,7 +46,11 @@ final class ThreadBudget {
     /** The watchdog can read a stale value, which only delays the soft limit. */
     private long stepCount;
 
+    /** The estimated size of the execution's large arrays. */
     private long arrayBytes;
+    /** The thread's allocated bytes before the first of them. */
+    private long allocatedBytesBeforeArrays;
+
     private long releaseId;
     /** Null during the initialization of an application. */
     private @Nullable String functionName;
@@ -108,8 +112,13 @@ final class ThreadBudget {
         checkLimits();
     }
 
+    /** An estimate can be too high, so the earlier arrays count for at most what the thread has really allocated. */
     void chargeArray(int length, int elementBytes) {
-        arrayBytes += (long) length * elementBytes;
+        long allocatedBytes = THREADS.getCurrentThreadAllocatedBytes();
+        if (arrayBytes == 0) {
+            allocatedBytesBeforeArrays = allocatedBytes;
+        }
+        arrayBytes = Math.min(arrayBytes, allocatedBytes - allocatedBytesBeforeArrays) + (long) length * elementBytes;
         if (isRunning(sequence.getPlain()) && arrayBytes > limits.allocatedBytes()) {
             recordViolation(createAllocationViolation(sequence.getPlain(), UNCONDITIONAL), 0);
         }
@@ -129,6 +138,14 @@ final class ThreadBudget {
     boolean hasTimedOut() {
         Violation current = violation;
         return current != null && current.sequence() == sequence.getPlain() && current.timeout();
+    }
+
+    boolean hasExceededAllocation() {
+        Violation current = violation;
+        return current != null
+                && current.sequence() == sequence.getPlain()
+                && !current.timeout()
+                && THREADS.getCurrentThreadAllocatedBytes() > current.maxAllocatedBytes();
     }
 
     boolean hasThreadEnded() {

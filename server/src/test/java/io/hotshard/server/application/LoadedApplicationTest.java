@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class LoadedApplicationTest {
     @TempDir
@@ -71,6 +72,26 @@ final class LoadedApplicationTest {
         ResourceLimitError error = assertThrows(ResourceLimitError.class, () -> execute(catalog, "run", () -> {}));
         assertTrue(error.getMessage().contains(expectedText), error.getMessage());
         assertEquals(Result.ok(), execute(catalog, "count", () -> {}));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "byte[][] a = new byte[4200][4200];",
+                "byte[] a = new byte[60000]; for (int n = 0; n < 580; n++) a = Arrays.copyOf(a, a.length);",
+                "byte[] a = Arrays.copyOf(new byte[1], 34 << 20);",
+                "StringBuilder a = new StringBuilder(34 << 20);",
+                "Object[] a = new Object[17 << 20];",
+                "for (int n = 0; n < 100; n++) new java.util.HashMap<>(1 << 20);"
+            })
+    void chargesArraysNoMoreThanTheirSize(String statements) throws IOException {
+        Catalog catalog = CounterJar.BASE.addFunction("run", statements).loadCatalog(directory);
+        try {
+            assertEquals(Result.ok(), execute(catalog, "run", () -> {}));
+        } catch (ResourceLimitError error) {
+            // A slow machine can take that long to zero the memory.
+            assertTrue(error.getMessage().contains("CPU time"), error.getMessage());
+        }
     }
 
     @Test

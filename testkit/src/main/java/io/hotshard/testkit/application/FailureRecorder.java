@@ -21,6 +21,12 @@ final class FailureRecorder implements FunctionMonitor {
         failures.add(new Failure(function, isScheduled, thrown));
     }
 
+    /** Without limits, a function can fill the heap by itself, and its test should see that. */
+    @Override
+    public boolean isHeapExhaustedByOthers(Throwable thrown) {
+        return false;
+    }
+
     /** Returns the result of a call of function, or throws its error with the function's exception as the cause. */
     <V extends Record> Result<V> getResult(TransactionFunction<?, V> function, CallOutcome<V> outcome) {
         HotshardException error = outcome.error();
