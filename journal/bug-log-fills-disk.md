@@ -67,4 +67,14 @@ The script passed after the first version, but its output showed a follower with
   memory. With less, and with under R/8 for deletions, an operator must free that much.
 
 ## Tests
-`CheckpointSpaceTest` and `IncrementalCheckpointTest`.
+`CheckpointSpaceTest`, `IncrementalCheckpointTest` and `DiskMonitorTest`. The precondition of
+`FullDiskTest.refusesWritesWhileCheckpointDoesNotFit`, a lasting refusal, no longer occurred with 300 KiB, so it now has 150 KiB.
+
+On real processes, a1e7bf5d filled three disks of 1,000 MiB with 197 MiB of rows and their overwrites, and was then upgraded.
+Each line is one run.
+
+| Overwritten rows | Free MiB | Result |
+|---|---|---|
+| All | 0 to 1; 26 | Writes resumed after 10 s |
+| 5% | 20 | Writes resumed after 22 s, with 11 increments |
+| 5% | 4 to 5 | All rows were served, but writes stayed refused: the oldest segment's rows did not fit |
