@@ -21,6 +21,8 @@ add 4 GiB. No test for a full batch counted those bytes, and spare batches kept 
 Refusing such a call with `TOO_LARGE`, as the testers suggested, would have broken legal calls, and left a stored scheduled
 call failing for ever.
 
+On one node with the default heap, one call now deletes 65,535 rows of 65,500 bytes.
+
 **Cost.** Overwriting a value above 108 bytes allocates a block instead of copying the old one. Not measured.
 
 **Wrong guess.** `getUsedBytes` first included the retained blocks. The checkpoint interval follows that figure, so a leader

@@ -11,7 +11,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 final class FunctionMonitorTest {
-    /** Holds arguments[0] MiB, asks for arguments[1] MiB, and prints whether others are blamed. */
+    /** Holds arguments[0] MiB, asks for arguments[1] MiB, and exits with 10 if others are blamed, or else with 20. */
     public static final class Allocator {
         private static final int BLOCK_BYTES = 64 * 1024;
 
@@ -23,7 +23,7 @@ final class FunctionMonitorTest {
             try {
                 blocks.add(new byte[Integer.parseInt(arguments[1]) << 20]);
             } catch (OutOfMemoryError error) {
-                System.out.print(FunctionMonitor.NONE.isHeapExhaustedByOthers(error));
+                System.exit(FunctionMonitor.NONE.isHeapExhaustedByOthers(error) ? 10 : 20);
             } finally {
                 Reference.reachabilityFence(blocks);
             }
@@ -31,8 +31,8 @@ final class FunctionMonitorTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"110, 16, true", "30, 1000, false"})
-    void blamesOthersOnlyIfHeapIsFull(String heldMib, String requestedMib, String expectedOutput) throws Exception {
+    @CsvSource({"110, 16, 10", "30, 1000, 20"})
+    void blamesOthersOnlyIfHeapIsFull(String heldMib, String requestedMib, int expectedExitCode) throws Exception {
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "-Xmx128m",
@@ -41,9 +41,9 @@ final class FunctionMonitorTest {
                         Allocator.class.getName(),
                         heldMib,
                         requestedMib)
-                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .redirectErrorStream(true)
                 .start();
-        assertEquals(expectedOutput, new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8));
-        assertEquals(0, process.waitFor());
+        String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+        assertEquals(expectedExitCode, process.waitFor(), output);
     }
 }
