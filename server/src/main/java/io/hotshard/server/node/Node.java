@@ -203,10 +203,13 @@ public final class Node implements AutoCloseable {
         for (ReplicaHost replica : router.getReplicas()) {
             agent.submitToReplica(replica.getShardId(), ShardReplica::startDraining);
         }
-        waitWhile(
-                "leading",
-                () -> collectStatus().join().shards().stream().anyMatch(Node::isHandoverPossible),
-                Duration.ofMillis(config.getSetting(Setting.DRAIN_TIMEOUT_MS)));
+        long timeoutMs = config.getSetting(Setting.DRAIN_TIMEOUT_MS);
+        // A blocked loop gives no status.
+        BooleanSupplier isLeading = () -> collectStatus()
+                .thenApply(status -> status.shards().stream().anyMatch(Node::isHandoverPossible))
+                .completeOnTimeout(true, timeoutMs, TimeUnit.MILLISECONDS)
+                .join();
+        waitWhile("leading", isLeading, Duration.ofMillis(timeoutMs));
         httpAdmission.stopAdmitting();
         waitWhile("serving HTTP requests", httpAdmission::hasActiveRequests, HTTP_DRAIN_TIMEOUT);
     }
