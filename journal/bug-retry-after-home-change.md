@@ -28,6 +28,10 @@ writes pay one comparison. The deployment and a backup's `application.json` have
 write. A tombstone in the old partition breaks with a rollback, after which both partitions can hold one. Letting a lookup
 wait for a waiting attempt deadlocks two attempts that look at each other.
 
+**A regression of this fix,** found by independent testing of it: the upgrade reopened every configured jar that the history
+named, also one that had expired and was on no disk, so all writes were refused for a minute and backups for a day. Such a jar
+now keeps its bound (`RetainedVersionsTest.reopensNoConfiguredJarThatTheEarlierReleaseHadExpired`).
+
 **Limits.**
 
 - If a rebuilt Java client's constructor changes the values, the original ones never reach the cluster. No server can tell.

@@ -15,6 +15,9 @@ A transfer always runs at the sender. The field remains, because the fingerprint
 An earlier release may have stored the result at the recipient. `RecipientHomeRevision` declares that, so for an ID that
 can predate the upgrade the shard looks there first, as after [a deploy](bug-retry-after-home-change.md).
 
+A cluster that had deployed the ticketing jar kept the bug, and `deploy` refused the fixed jar for its changed home.
+Independent testing of this fix found that. A jar's declared revision now permits the change, and adds its homes to the lookups.
+
 Keeping both homes was considered. Two concurrent attempts would then have to exclude each other across shards, through a
 row for each request ID that no function can see and that the earlier releases never wrote.
 
@@ -22,6 +25,6 @@ row for each request ID that no function can see and that the earlier releases n
 Transfers to one busy wallet now borrow that wallet, instead of running on its shard.
 
 ## Tests
-`TransferRetryTest`, and `ReleasedDataTest` on a cluster and a backup of a1e7bf5d. The latter first passed without the
+`TransferRetryTest`, `RetryAcrossVersionsTest.deploysDeclaredHomeChangeAndFindsTheResultsOfBothHomes`, and `ReleasedDataTest` on a cluster and a backup of a1e7bf5d. The latter first passed without the
 revision: its transfers form a ring, so paying each twice left every balance unchanged. It now reads the sender's balance
 after each retry.

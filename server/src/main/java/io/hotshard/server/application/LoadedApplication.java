@@ -3,6 +3,7 @@ package io.hotshard.server.application;
 import io.hotshard.api.Application;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.FunctionMonitor;
+import io.hotshard.api.RevisedApplication;
 import io.hotshard.server.config.ConfigurationException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -56,6 +57,14 @@ public record LoadedApplication(Application application, Catalog catalog) {
     public static void checkLibraries(byte[] jar) throws IOException {
         Map<String, byte[]> entriesByName = JarEntries.readEntries(jar);
         LibraryChecker.checkReachableClasses(entriesByName, findApplicationClassName(entriesByName));
+    }
+
+    /** Returns the functions whose homes this application declares to have changed, or null. */
+    public @Nullable Catalog findPreviousRevision() {
+        return application instanceof RevisedApplication revised
+                ? ExecutionGuard.runInitialization(
+                        () -> new Catalog(revised.getPreviousRevision(), catalog.getVersion(), catalog.getMonitor()))
+                : null;
     }
 
     /** Frees the jar's expanded content, for a version that no longer runs. jarReader provides it again if needed. */

@@ -37,8 +37,11 @@ final class HomeComparison {
         List<String> problems = new ArrayList<>();
         Catalog oldCatalog = oldCode.application.catalog();
         Catalog newCatalog = newCode.application.catalog();
+        Catalog declaredChanges = newCode.application.findPreviousRevision();
         for (TransactionFunction<?, ?> function : oldCatalog.getFunctions()) {
-            if (function.isReadOnly() || newCatalog.findFunction(function.getId()) == null) {
+            if (function.isReadOnly()
+                    || newCatalog.findFunction(function.getId()) == null
+                    || (declaredChanges != null && declaredChanges.findFunction(function.getId()) != null)) {
                 continue;
             }
             Verdict verdict = compareHomesWithTimeout(function, oldCatalog, newCatalog);

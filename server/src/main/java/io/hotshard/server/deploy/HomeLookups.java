@@ -25,14 +25,21 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds, for the shards that run catalog, a request's result in the home partitions of the retained versions. A shard
  * answers a lookup only once it runs at least catalog's version, so no earlier version executes the request there later.
  *
  * @param slot that of catalog
+ * @param previousRevision the further homes that a jar declares for the requests of earlier versions
  */
-record HomeLookups(VersionCache cache, Slot slot, Catalog catalog, FunctionCaller caller) implements VersionComparator {
+record HomeLookups(
+        VersionCache cache,
+        Slot slot,
+        Catalog catalog,
+        @Nullable Catalog previousRevision,
+        FunctionCaller caller) implements VersionComparator {
     private static final int RETRY_DELAY_MS = 50;
 
     @Override
@@ -56,20 +63,15 @@ record HomeLookups(VersionCache cache, Slot slot, Catalog catalog, FunctionCalle
                 continue;
             }
             Catalog other = otherSlot.findCatalog();
-            if (other == null) {
-                return false;
-            }
-            try {
-                arguments.wrap(arguments.getArray(), offset, length);
-                Long home = HomeSelector.findHome(other, functionId, arguments, endExecution);
-                if (home != null && home != partitionHash) {
-                    return false;
-                }
-            } catch (HotshardException _) {
+            arguments.wrap(arguments.getArray(), offset, length);
+            if (other == null || hasOtherHome(other, functionId, partitionHash, arguments, endExecution)) {
                 return false;
             }
         }
-        return true;
+        arguments.wrap(arguments.getArray(), offset, length);
+        return previousRevision == null
+                || idTimestampMs > getLastIdMs()
+                || !hasOtherHome(previousRevision, functionId, partitionHash, arguments, endExecution);
     }
 
     @Override
@@ -85,7 +87,13 @@ record HomeLookups(VersionCache cache, Slot slot, Catalog catalog, FunctionCalle
         };
         TransactionFunction<?, ?> function = catalog.findFunction(functionId);
         Priority priority = function == null ? Priority.NORMAL : function.getPriority();
-        var _ = CompletableFuture.runAsync(() -> addHome.accept(catalog), cache::executeTask)
+        Runnable addOwnHomes = () -> {
+            addHome.accept(catalog);
+            if (previousRevision != null && requestId.getTimestampMs() <= getLastIdMs()) {
+                addHome.accept(previousRevision);
+            }
+        };
+        var _ = CompletableFuture.runAsync(addOwnHomes, cache::executeTask)
                 .thenComposeAsync(
                         _ -> cache.visitCatalogs(slot, requestId.getTimestampMs(), addHome), cache::executeTask)
                 .thenCompose(_ -> lookUpReply(
@@ -96,6 +104,21 @@ record HomeLookups(VersionCache cache, Slot slot, Catalog catalog, FunctionCalle
                         requestId))
                 .exceptionally(failure -> describeFailure(failure).encodeReply())
                 .thenAccept(onReply);
+    }
+
+    /** Also returns true if version cannot tell now. */
+    private static boolean hasOtherHome(
+            Catalog version,
+            int functionId,
+            long partitionHash,
+            ByteReader arguments,
+            Consumer<FunctionMonitor> endExecution) {
+        try {
+            Long home = HomeSelector.findHome(version, functionId, arguments, endExecution);
+            return home != null && home != partitionHash;
+        } catch (HotshardException _) {
+            return true;
+        }
     }
 
     private CompletableFuture<byte[]> lookUpReply(Iterator<EncodedCall> lookups, RequestId requestId) {

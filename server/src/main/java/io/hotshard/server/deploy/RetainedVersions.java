@@ -50,13 +50,19 @@ record RetainedVersions(List<Entry> entries, long lastExpiredIdMs) {
     }
 
     /**
-     * Converts the deployed versions of a release that dated them only by the nodes' clocks, of which the latest counts.
-     * Until an entry is closed, its bound allows for an error of a whole retention period.
+     * Converts the versions of a release that dated them only by the nodes' clocks, of which the latest counts. Until an
+     * entry is closed, its bound allows for an error of a whole retention period. A configured jar is converted only if
+     * that release had expired it, since no node may have it any more. Another node can still be running a later one.
      */
     static RetainedVersions convertHistory(List<VersionHistory.Entry> history) {
+        long lastUseMs = history.stream()
+                .mapToLong(VersionHistory.Entry::lastUseMs)
+                .max()
+                .orElse(0);
         return new RetainedVersions(
                 history.stream()
-                        .filter(entry -> !entry.version().wasConfigured())
+                        .filter(entry -> !entry.version().wasConfigured()
+                                || (entry.version().jar() != null && entry.retainedUntilMs() < lastUseMs))
                         .map(entry -> new Entry(entry.version(), entry.retainedUntilMs(), false))
                         .toList(),
                 EXPIRED);

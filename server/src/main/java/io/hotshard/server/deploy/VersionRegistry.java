@@ -174,7 +174,10 @@ final class VersionRegistry implements AutoCloseable {
     /** Returns the catalog of application, which runs as the active release, with its comparator. */
     Catalog createEngineCatalog(Release release, LoadedApplication application, FunctionCaller caller) {
         Catalog catalog = application.catalog();
-        HomeLookups lookups = new HomeLookups(cache, cache.getSlot(identifyVersion(release)), catalog, caller);
+        Version version = identifyVersion(release);
+        // A bundled application's earlier revisions are retained versions of their own.
+        Catalog previousRevision = version.jar() == null ? null : application.findPreviousRevision();
+        HomeLookups lookups = new HomeLookups(cache, cache.getSlot(version), catalog, previousRevision, caller);
         return new Catalog(application.application(), catalog.getVersion(), catalog.getMonitor(), lookups);
     }
 

@@ -39,6 +39,24 @@ final class RetainedVersionsTest {
     private Path directory;
 
     @Test
+    void reopensNoConfiguredJarThatTheEarlierReleaseHadExpired() throws IOException {
+        Version replaced = new Version(new Blob(List.of("d")), CONFIGURED.schema());
+        Version bundled = new Version(null, CONFIGURED.schema());
+        VersionHistory history = VersionHistory.EMPTY.mergeEntries(List.of(
+                new VersionHistory.Entry(CONFIGURED, 900, 1000),
+                new VersionHistory.Entry(replaced, 100, 200),
+                new VersionHistory.Entry(bundled, 50, 150)));
+
+        assertEquals(
+                List.of(
+                        new Entry(replaced, 200, false),
+                        new Entry(CONFIGURED, Long.MAX_VALUE, false),
+                        new Entry(bundled, Long.MAX_VALUE, false)),
+                RetainedVersions.readVersions(Deployment.INITIAL, history, _ -> new byte[0])
+                        .entries());
+    }
+
+    @Test
     void closesUnusedVersionsOnceAndExpiresThemAtFloor() {
         RetainedVersions open = RetainedVersions.EMPTY.openVersions(List.of(CONFIGURED, DEPLOYED, RUNNING));
         Entry running = new Entry(RUNNING, Long.MAX_VALUE, false);

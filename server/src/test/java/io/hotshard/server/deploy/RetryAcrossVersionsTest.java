@@ -2,8 +2,10 @@ package io.hotshard.server.deploy;
 
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.PartitionKind;
 import io.hotshard.api.RequestId;
@@ -76,6 +78,40 @@ final class RetryAcrossVersionsTest {
 
     @AutoClose
     private TestCluster cluster;
+
+    /** As for a deployed copy of ticketing: an argument chose the home, and a retry can change that argument. */
+    @Test
+    void deploysDeclaredHomeChangeAndFindsTheResultsOfBothHomes() throws IOException {
+        startCluster(
+                3,
+                AT_SENDER
+                        .insertCode("home", "payment.amount() % 2 == 1 ? payment.recipientId() : ")
+                        .buildJar(directory));
+        executeRequests(PAY_AT_RECIPIENT);
+
+        deployJar(AT_SENDER
+                .replaceCode("implements Application", "implements RevisedApplication")
+                .replaceCode("static Counter readCounter", """
+                        public Application getPreviousRevision() {
+                            return new Application() {
+                                public List<Table<?>> getTables() { return List.of(); }
+                                public List<TransactionFunction<?, ?>> getFunctions() {
+                                    return List.of(TransactionFunction.define("pay", Payment.class, Total.class)
+                                            .homeIn(KIND, Payment::recipientId).writes((context, payment) -> null));
+                                }
+                            };
+                        }
+                        static Counter readCounter""")
+                .buildJar(directory));
+
+        try (HotshardClient client = cluster.connectClient()) {
+            Payment evenPayment = new Payment(1, RECIPIENT_ID, 2);
+            HotshardException error = assertThrows(
+                    HotshardException.class, () -> pay(client, PAY_AT_SENDER, evenPayment, requestIds.getFirst()));
+            assertEquals(ErrorCode.REQUEST_ID_CONFLICT, error.getErrorCode());
+        }
+        assertFirstResults();
+    }
 
     @Test
     void returnsFirstResultAfterHomeChangeRollbackAndRestart() throws IOException {
