@@ -40,6 +40,8 @@ final class ConnectionPool {
 
     private static final long FIRST_CONNECTION_CHECK_NS = MILLISECONDS.toNanos(10);
     private static final int MAX_DESCRIBED_FAILURES = 3;
+    /** A client with a wrong token need not ask all nodes of a large cluster. */
+    private static final int MAX_REFUSAL_COUNT = 8;
 
     /** The events that concern calls. */
     interface Handler {
@@ -51,7 +53,7 @@ final class ConnectionPool {
 
         void handleDisconnect(NodeConnection node, List<PendingCall<?>> unansweredCalls);
 
-        /** A node refused this client for a reason that a retry cannot fix, and no other node has accepted it. */
+        /** The cluster refuses this client for a reason that a retry cannot fix. */
         void handleRefusal(CallError error);
     }
 
@@ -71,6 +73,8 @@ final class ConnectionPool {
     private final Map<Integer, String> formerAddressesByNodeId = new HashMap<>();
 
     private final Set<Integer> failedSeedNodeIds = new HashSet<>();
+    /** The nodes whose last connection ended with a refusal that a retry cannot fix. */
+    private final Map<NodeConnection, CallError> refusalsByNode = new LinkedHashMap<>();
 
     // The nodes whose first connections may still be in progress, and those that wait for one of these to end.
     private final List<NodeConnection> connectingNodes = new ArrayList<>();
@@ -201,7 +205,7 @@ final class ConnectionPool {
     /** Returns the latest connection failures among nodes as a suffix for an error message. */
     String describeFailures(Collection<NodeConnection> nodes) {
         return nodes.stream()
-                .filter(node -> node.getLastFailure() != null)
+                .filter(node -> node.getLastFailure() != null && contactNodeIds.contains(node.getNodeId()))
                 .limit(MAX_DESCRIBED_FAILURES)
                 .map(node -> "; node " + node.getNodeId() + " at " + getAddress(node.getNodeId()) + ": "
                         + node.getLastFailure())
@@ -292,11 +296,27 @@ final class ConnectionPool {
         nextSeedTimeNs = 0;
         scheduleCheck(0);
         handler.handleDisconnect(node, unansweredCalls);
+        refusalsByNode.remove(node);
+        reportConclusiveRefusal();
     }
 
-    void handleRefusedHello(CallError error) {
-        if (!error.code().isRetryable() && getNodes().stream().noneMatch(NodeConnection::isReady)) {
-            handler.handleRefusal(error);
+    void handleRefusedHello(NodeConnection node, CallError error) {
+        if (!error.code().isRetryable()) {
+            refusalsByNode.put(node, error);
+            reportConclusiveRefusal();
+        }
+    }
+
+    /** One refusal proves nothing, because an outdated address can lead to a node of another cluster. */
+    private void reportConclusiveRefusal() {
+        if (refusalsByNode.isEmpty() || getNodes().stream().anyMatch(NodeConnection::isReady)) {
+            return;
+        }
+        boolean isConclusive = directory == null
+                ? seedNodeIds.stream().allMatch(nodeId -> getNode(nodeId).getLastFailure() != null)
+                : refusalsByNode.size() > contactNodeIds.size() / 2;
+        if (isConclusive || refusalsByNode.size() >= MAX_REFUSAL_COUNT) {
+            handler.handleRefusal(refusalsByNode.values().iterator().next());
         }
     }
 

@@ -202,7 +202,7 @@ final class NodeConnection implements ReplicaNode {
             boolean helloRefused = !ready;
             closeConnection(error.code() + ": " + error.message());
             if (helloRefused) {
-                pool.handleRefusedHello(error);
+                pool.handleRefusedHello(this, error);
             }
         } else {
             throw new MalformedDataException("unexpected frame type=" + type);

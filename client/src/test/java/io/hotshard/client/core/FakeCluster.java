@@ -115,6 +115,9 @@ final class FakeCluster implements Connector, Clock {
 
     Directory directory = createDirectory(1, RangeMap.divideEqually(1));
     String acceptedToken = TOKEN;
+    /** The node at whose address a node of another cluster listens. */
+    int foreignNodeId = Frames.NO_NODE;
+
     boolean writable = true;
     int probeCount;
     long nowNs;
@@ -267,7 +270,8 @@ final class FakeCluster implements Connector, Clock {
             } else if (type == FrameType.RELAY) {
                 answerCalls(RelayFrame.decodeFrame(frame).payload());
             } else if (type == FrameType.HELLO
-                    && !Hello.decodeFrame(frame).token().equals(acceptedToken)) {
+                    && (nodeId == foreignNodeId
+                            || !Hello.decodeFrame(frame).token().equals(acceptedToken))) {
                 ByteWriter writer = new ByteWriter();
                 Frames.writeHeader(writer, FrameType.CONNECTION_ERROR, Frames.NO_SHARD);
                 new CallError(ErrorCode.UNAUTHENTICATED, Outcome.NOT_APPLIED, "wrong token").encode(writer);

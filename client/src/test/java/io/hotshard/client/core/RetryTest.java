@@ -195,12 +195,45 @@ class RetryTest {
     }
 
     @Test
-    void failsAfterOneRoundTripWithWrongToken() {
+    void failsAfterOneRoundTripPerSeedWithWrongToken() {
         FakeCluster refusing = new FakeCluster(ClientOptions.DEFAULT, 1);
         refusing.acceptedToken = "another token";
         Completion call = refusing.submitCall(1);
-        refusing.advanceNs(2 * ONE_WAY_DELAY_NS);
+        refusing.advanceNs(2 * ONE_WAY_DELAY_NS * FakeCluster.ADDRESSES.size());
         assertError(ErrorCode.UNAUTHENTICATED, Outcome.NOT_APPLIED, call);
+    }
+
+    @Test
+    void failsWithWrongTokenWhileOtherSeedsAreDown() {
+        FakeCluster refusing = new FakeCluster(ClientOptions.DEFAULT, 1);
+        refusing.acceptedToken = "another token";
+        refusing.killNode(0);
+        refusing.nodeStates[1] = FakeCluster.NodeState.UNRESPONSIVE;
+        Completion call = refusing.submitCall(1);
+        refusing.advanceMs(4_000);
+        assertError(ErrorCode.UNAUTHENTICATED, Outcome.NOT_APPLIED, call);
+    }
+
+    @Test
+    void failsOnceRestartedClusterRefusesToken() {
+        cluster.acceptedToken = "another token";
+        cluster.connections.forEach(FakeCluster.FakeConnection::closeFromNode);
+        cluster.advanceMs(1);
+        Completion call = cluster.submitCall(1);
+        cluster.advanceMs(1_000);
+        assertError(ErrorCode.UNAUTHENTICATED, Outcome.NOT_APPLIED, call);
+    }
+
+    @Test
+    void ignoresRefusalByOneSeedOfAnotherCluster() {
+        for (int foreignNodeId = 0; foreignNodeId < FakeCluster.ADDRESSES.size(); foreignNodeId++) {
+            FakeCluster mixed = new FakeCluster(ClientOptions.DEFAULT, 1);
+            mixed.foreignNodeId = foreignNodeId;
+            mixed.setLeader((foreignNodeId + 1) % FakeCluster.ADDRESSES.size());
+            Completion call = mixed.submitCall(1);
+            mixed.advanceMs(1_000);
+            assertNotNull(call.result, String.valueOf(call.error));
+        }
     }
 
     @Test
