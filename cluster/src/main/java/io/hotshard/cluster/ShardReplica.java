@@ -19,6 +19,7 @@ import io.hotshard.replication.CommitPoint;
 import io.hotshard.replication.RaftReplica;
 import io.hotshard.replication.Replica;
 import io.hotshard.replication.ReplicaOptions;
+import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.storage.checkpoint.CheckpointStart;
 import io.hotshard.storage.checkpoint.CheckpointedShardStore;
 import io.hotshard.storage.checkpoint.ShardStore;
@@ -55,6 +56,7 @@ public final class ShardReplica implements AutoCloseable {
     private final Replica replica;
     private final CheckpointScheduler checkpoints;
     private final LeaderLoad load = new LeaderLoad();
+    private final ProgressMonitor progress = new ProgressMonitor();
     private final LeadershipPolicy leadership;
     private final BackupService backups;
 
@@ -311,6 +313,7 @@ public final class ShardReplica implements AutoCloseable {
     }
 
     public ShardStatus getStatus() {
+        ReplicaStatus replicaStatus = replica.getStatus();
         return new ShardStatus(
                 context.shardId(),
                 context.nodeId(),
@@ -320,10 +323,22 @@ public final class ShardReplica implements AutoCloseable {
                 store.getRows().getUsedBytes(),
                 store.getResults().getMemoryBytes(),
                 log.getBytesAfter(log.getStartPosition().index()),
-                replica.getStatus(),
+                replicaStatus,
                 engine.getStatistics(),
                 engine.getRangeStatus(),
-                engine.getHistoryStatus());
+                engine.getHistoryStatus(),
+                measureProgress(replicaStatus));
+    }
+
+    private ProgressStatus measureProgress(ReplicaStatus replicaStatus) {
+        long nowNs = clock.getMonotonicNs();
+        progress.addSample(replicaStatus, nowNs);
+        return new ProgressStatus(
+                clock.getWallTimeMs(),
+                resources.isOwnDiskFull(),
+                progress.isCommitStalled(),
+                progress.listStalledNodeIds(),
+                engine.listUnresponsiveShardIds(nowNs - ProgressMonitor.STALL_TIMEOUT_NS));
     }
 
     /** Returns a digest of all rows, which is equal on replicas at one applied index. Takes time linear in the rows. */

@@ -25,4 +25,5 @@ public record ShardStatus(
         ReplicaStatus replica,
         EngineStatistics engine,
         @Nullable RangeStatus ranges,
-        HistoryStatus history) {}
+        HistoryStatus history,
+        ProgressStatus progress) {}

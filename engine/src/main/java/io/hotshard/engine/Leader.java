@@ -157,6 +157,10 @@ final class Leader {
         return moves.getStatus();
     }
 
+    ShardLinks getLinks() {
+        return links;
+    }
+
     Histories getHistories() {
         return histories;
     }

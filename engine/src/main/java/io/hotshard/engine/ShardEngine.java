@@ -34,6 +34,7 @@ import io.hotshard.replication.StateMachine;
 import io.hotshard.storage.log.LogPosition;
 import io.hotshard.storage.results.ResultStore;
 import io.hotshard.transport.StreamReceiver;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -184,6 +185,11 @@ public final class ShardEngine implements StateMachine {
 
     public HistoryStatus getHistoryStatus() {
         return leader == null ? HistoryStatus.NONE : leader.getHistories().getStatus();
+    }
+
+    /** Returns the shards that have sent nothing since a probe at timeNs or earlier. */
+    public List<Integer> listUnresponsiveShardIds(long timeNs) {
+        return leader == null ? List.of() : leader.getLinks().listUnresponsiveShardIds(timeNs);
     }
 
     /** Starts a recovery epoch above every term that this shard is known to have lost. */

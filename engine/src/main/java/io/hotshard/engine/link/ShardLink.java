@@ -38,6 +38,9 @@ public final class ShardLink {
     private long term = StreamHeader.UNKNOWN_TERM;
     private long deferredSinceNs = NOT_DEFERRED;
 
+    /** The time of the first probe since the other shard's last frame, or Long.MAX_VALUE. */
+    private long unansweredProbeNs = Long.MAX_VALUE;
+
     /** The rows for which calls wait in the messages of the batch with awaitedBatchNumber. */
     int awaitedRowCount;
 
@@ -69,6 +72,10 @@ public final class ShardLink {
     /** Returns the highest term in which the other shard's leader was heard, or 0. */
     public long getTerm() {
         return term;
+    }
+
+    boolean isUnresponsiveSince(long timeNs) {
+        return unansweredProbeNs <= timeNs;
     }
 
     PeerHistory getHistory() {
@@ -139,6 +146,7 @@ public final class ShardLink {
     /** Notes the sender of a frame that {@link PeerHistory} has accepted, and so is of the current or a later term. */
     void observeLeader(int senderNodeId, long senderTerm, LinkUser user) {
         long previousTerm = term;
+        unansweredProbeNs = Long.MAX_VALUE;
         leaderNodeId = senderNodeId;
         term = senderTerm;
         if (previousTerm == StreamHeader.UNKNOWN_TERM) {
@@ -226,7 +234,11 @@ public final class ShardLink {
         if (wait != LinkWait.NONE && term == StreamHeader.UNKNOWN_TERM) {
             wait = LinkWait.URGENT;
         }
+        if (wait == LinkWait.NONE) {
+            unansweredProbeNs = Long.MAX_VALUE;
+        }
         if (timer.checkExpiry(wait, nowNs)) {
+            unansweredProbeNs = Math.min(unansweredProbeNs, nowNs);
             if (timer.isPathSuspected()) {
                 links.getReplicaNodeIds(shardId).forEach(links.getNetwork()::reportUnresponsivePeer);
             }

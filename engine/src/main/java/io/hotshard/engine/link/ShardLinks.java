@@ -314,6 +314,15 @@ public final class ShardLinks {
         }
     }
 
+    /** Returns the shards that have sent nothing since a probe at timeNs or earlier. */
+    public List<Integer> listUnresponsiveShardIds(long timeNs) {
+        return linksByShardId.values().stream()
+                .filter(link -> link.isUnresponsiveSince(timeNs))
+                .map(ShardLink::getShardId)
+                .sorted()
+                .toList();
+    }
+
     private void activateDeferredLinks(long nowNs) {
         nextDeferredPollNs =
                 nowNs + Math.min(MAX_DEFERRED_POLL_INTERVAL_NS, timeouts.getMaxDeferralNs() / MIN_POLLS_PER_DEFERRAL);

@@ -37,13 +37,14 @@ final class ClusterAssessment {
                 .forEach(shard -> shardsById.put(shard.shardId(), new ShardAssessment(shard, reportsByNodeId)));
     }
 
-    ClusterStatus createStatus() {
+    /** wallTimeMs is the time at which the survey began. */
+    ClusterStatus createStatus(long wallTimeMs) {
         List<ShardStatus> leaders = shardsById.values().stream()
                 .flatMap(shard -> shard.findLeader().stream())
                 .toList();
         HistoryAssessment histories = new HistoryAssessment(leaders);
         List<ShardSummary> shardSummaries = shardsById.values().stream()
-                .map(ShardAssessment::createSummary)
+                .map(shard -> shard.createSummary(wallTimeMs))
                 .map(histories::addProblem)
                 .toList();
         List<String> quarantines = reportsByNodeId.values().stream()

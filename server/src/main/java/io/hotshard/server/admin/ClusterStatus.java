@@ -53,7 +53,8 @@ public record ClusterStatus(
      * @param warmingUp whether the JIT is still compiling the request path, so that the node would be a slow leader
      * @param applicationVersion 0 until the first deploy; null if the node gave no report
      * @param error why the node gave no report, or null
-     * @param restartSafe whether every shard of the node has a majority of verified replicas on other nodes
+     * @param restartSafe whether every shard of the node has a majority of replicas on other nodes that are verified and
+     *     caught up, and have disk space and the application
      * @param dependentShardIds the shards that have no such majority
      */
     public record NodeSummary(

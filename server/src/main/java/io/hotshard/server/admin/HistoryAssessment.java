@@ -52,6 +52,16 @@ final class HistoryAssessment {
                                     : ", and waits for " + formatShardIds(ranges.awaitedShardIds())));
         }
         // A shard without a leader is reported as that, and not again by each of its peers.
+        List<Integer> unresponsiveShardIds = leader.progress().unresponsiveShardIds().stream()
+                .filter(leadersByShardId::containsKey)
+                .filter(shardId -> !dependsOnLostHistory(shard.shardId(), shardId))
+                .toList();
+        if (!unresponsiveShardIds.isEmpty()) {
+            return shard.withProblem(
+                    Health.DEGRADED,
+                    "gets no answer from " + formatShardIds(unresponsiveShardIds)
+                            + ", so they exchange no loans; check that their nodes can reach each other");
+        }
         List<Integer> uncheckedShardIds = leader.history().uncheckedShardIds().stream()
                 .filter(leadersByShardId::containsKey)
                 .filter(shardId -> !dependsOnLostHistory(shard.shardId(), shardId))

@@ -1,9 +1,11 @@
 package io.hotshard.server.admin;
 
 import io.hotshard.cluster.ShardStatus;
+import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.tree.ControlMessage.HotPartitions;
+import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.scheduling.FailingCalls;
 import io.hotshard.replication.MembershipStatus;
 import io.hotshard.replication.ReplicaStatus;
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Judges one shard by its replicas' reports. A shard needs a majority of verified replicas, or else all replicas. */
 final class ShardAssessment {
     private final int shardId;
+    private final boolean isBeingCreated;
     private final Map<Integer, NodeStatus> reportsByNodeId;
     private final @Nullable ShardStatus leader;
     private final List<ReplicaSummary> replicas;
@@ -32,6 +35,9 @@ final class ShardAssessment {
 
     ShardAssessment(ShardRecord shard, Map<Integer, NodeStatus> reportsByNodeId) {
         this.shardId = shard.shardId();
+        this.isBeingCreated = shard.replicas().phase() == ReplicaSet.Phase.INITIAL
+                && !shard.isDirectory()
+                && shard.ranges().isEmpty();
         this.reportsByNodeId = reportsByNodeId;
         this.voterSets = findVoterSets(shard.replicas());
         List<Integer> replicaNodeIds = Stream.concat(
@@ -56,18 +62,29 @@ final class ShardAssessment {
         return isMajority(selectNodeIds(replica -> replica.nodeId() != nodeId && canCarryQuorum(replica)));
     }
 
-    /** Any member of the remaining quorum can have the longest log, so each must be able to lead. */
+    /** Any member of the remaining quorum can have the longest log, so each must be able to lead, and to commit. */
     private boolean canCarryQuorum(ReplicaSummary replica) {
         NodeStatus report = reportsByNodeId.get(replica.nodeId());
-        return replica.verified() && report != null && !report.lacksApplication();
+        return replica.verified()
+                && report != null
+                && !report.lacksApplication()
+                && report.findShard(shardId)
+                        .filter(status -> !status.progress().diskFull())
+                        .isPresent()
+                && (leader == null || (replica.caughtUp() && !leader.progress().commitStalled()));
     }
 
-    ShardSummary createSummary() {
+    /** wallTimeMs is the surveyor's clock, which stands in for those of the clients. */
+    ShardSummary createSummary(long wallTimeMs) {
         if (replicas.isEmpty()) {
             // Its creation was abandoned, and it never held anything.
             return new ShardSummary(shardId, Health.HEALTHY, null, 0, 0, 0, replicas, voterSets, List.of(), null);
         }
-        return leader == null ? summarizeOutage() : summarizeServingShard(leader);
+        if (leader == null && isBeingCreated) {
+            String problem = "being created; it holds no data, and is abandoned if it elects no leader";
+            return new ShardSummary(shardId, Health.DEGRADED, null, 0, 0, 0, replicas, voterSets, List.of(), problem);
+        }
+        return leader == null ? summarizeOutage() : summarizeServingShard(leader, wallTimeMs);
     }
 
     Stream<HotPartitionSummary> listHotPartitions() {
@@ -96,7 +113,7 @@ final class ShardAssessment {
     }
 
     /** Adds the problems in ascending order of urgency. */
-    private ShardSummary summarizeServingShard(ShardStatus status) {
+    private ShardSummary summarizeServingShard(ShardStatus status, long wallTimeMs) {
         ShardSummary summary = new ShardSummary(
                 shardId,
                 Health.HEALTHY,
@@ -128,8 +145,27 @@ final class ShardAssessment {
         if (status.writeRefusal() != null) {
             summary = summary.withProblem(Health.WARNING, "refuses writes: " + status.writeRefusal());
         }
+        List<Integer> lateNodeIds = selectNodeIds(replica -> hasLateClock(replica.nodeId(), wallTimeMs));
+        List<Integer> timelyNodeIds =
+                selectNodeIds(replica -> replica.hasOpenState() && !lateNodeIds.contains(replica.nodeId()));
+        if (shardId != DirectoryShard.SHARD_ID && !lateNodeIds.isEmpty() && !isMajority(timelyNodeIds)) {
+            summary = summary.withProblem(
+                    Health.WARNING,
+                    "refuses writes: the clocks of nodes " + lateNodeIds + " are more than "
+                            + ShardMetadata.MAX_ID_LEAD_MS + " ms behind this machine's");
+        }
+        if (status.progress().commitStalled()) {
+            summary = summary.withProblem(Health.UNAVAILABLE, "commits nothing; check the disks of its nodes");
+        }
         Optional<String> conflict = describeConflict();
         return conflict.isPresent() ? summary.withProblem(Health.DEGRADED, conflict.get()) : summary;
+    }
+
+    /** A shard's time follows a majority of its clocks, and it refuses a request ID that is too far ahead of that. */
+    private boolean hasLateClock(int nodeId, long wallTimeMs) {
+        return findReplicaReport(nodeId)
+                .filter(status -> status.progress().wallTimeMs() < wallTimeMs - ShardMetadata.MAX_ID_LEAD_MS)
+                .isPresent();
     }
 
     /** Also reads the reports of nodes that the directory no longer lists for this shard. */
@@ -182,13 +218,34 @@ final class ShardAssessment {
             case UNREACHABLE -> "unreachable";
             case CLOSED -> findClosedReason(replica.nodeId());
             case REJOINING -> "rejoining";
-            case FOLLOWER, CANDIDATE, LEADER -> replica.verified() ? "catching up" : "not yet verified";
+            case FOLLOWER, CANDIDATE, LEADER -> describeRunningReplica(replica);
         };
         String refusal = findReplicaReport(replica.nodeId())
                 .map(ShardStatus::writeRefusal)
                 .map(reason -> " (" + reason + ")")
                 .orElse("");
         return "node " + replica.nodeId() + ": " + condition + refusal;
+    }
+
+    private String describeRunningReplica(ReplicaSummary replica) {
+        if (!replica.verified()) {
+            return "not yet verified";
+        }
+        if (findLeaderView(replica.nodeId()).filter(view -> !view.reachable()).isPresent()) {
+            return "unreachable from its leader";
+        }
+        return isStalled(replica.nodeId()) ? "stores no entries" : "catching up";
+    }
+
+    private boolean isStalled(int nodeId) {
+        return leader != null && leader.progress().stalledNodeIds().contains(nodeId);
+    }
+
+    private Optional<FollowerStatus> findLeaderView(int nodeId) {
+        return findLeader().stream()
+                .flatMap(status -> status.replica().followers().stream())
+                .filter(follower -> follower.nodeId() == nodeId)
+                .findFirst();
     }
 
     private String findClosedReason(int nodeId) {
@@ -198,10 +255,7 @@ final class ShardAssessment {
     }
 
     private ReplicaSummary summarizeReplica(int nodeId) {
-        Optional<FollowerStatus> leaderView = findLeader().stream()
-                .flatMap(status -> status.replica().followers().stream())
-                .filter(follower -> follower.nodeId() == nodeId)
-                .findFirst();
+        Optional<FollowerStatus> leaderView = findLeaderView(nodeId);
         long lagEntries = leaderView.map(FollowerStatus::lagEntries).orElse(0L);
         ReplicaStatus replica =
                 findReplicaReport(nodeId).map(ShardStatus::replica).orElse(null);
@@ -212,7 +266,7 @@ final class ShardAssessment {
         boolean outdated = leader == null && isOutdated(nodeId);
         boolean caughtUp = (leader != null && leader.nodeId() == nodeId)
                 || leaderView
-                        .filter(view -> view.reachable() && view.caughtUp())
+                        .filter(view -> view.reachable() && view.caughtUp() && !isStalled(nodeId))
                         .isPresent();
         boolean verified = !outdated
                 && replica.verified()

@@ -108,7 +108,7 @@ public final class StatusReport {
         }
         String restart = node.restartSafe()
                 ? "safe"
-                : "NOT safe: shards " + node.dependentShardIds() + " have no verified majority without it";
+                : "NOT safe: shards " + node.dependentShardIds() + " have no working majority without it";
         String state = node.warmingUp() ? "warming up" : node.reserved() ? "up, reserved" : "up";
         return NODE_ROW.formatted(node.nodeId(), node.address(), state, node.applicationVersion(), restart);
     }

@@ -73,9 +73,11 @@ final class Surveyor {
     ClusterSurvey surveyCluster() {
         Map<Integer, String> errors = new ConcurrentHashMap<>();
         try {
+            long wallTimeMs = System.currentTimeMillis();
             Survey survey = surveyNodes(errors);
             return new ClusterSurvey(
-                    new ClusterAssessment(survey.state(), survey.reports(), errors).createStatus(), survey.reports());
+                    new ClusterAssessment(survey.state(), survey.reports(), errors).createStatus(wallTimeMs),
+                    survey.reports());
         } catch (IOException e) {
             List<NodeSummary> nodes = cluster.nodes().stream()
                     .map(node -> new NodeSummary(

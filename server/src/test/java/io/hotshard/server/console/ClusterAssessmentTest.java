@@ -40,6 +40,32 @@ final class ClusterAssessmentTest {
         assertEquals(List.of(1), listRestartSafeNodeIds(status));
     }
 
+    @Test
+    void doesNotCountReplicaThatItsLeaderCannotReach() {
+        cluster.cutOffNodeIds.add(1);
+
+        assertEquals(List.of(1), listRestartSafeNodeIds(admin.getClusterStatus()));
+    }
+
+    @Test
+    void doesNotCountReplicaWithFullDisk() {
+        cluster.nodeIdsWithFullDisk.add(1);
+
+        assertEquals(List.of(1), listRestartSafeNodeIds(admin.getClusterStatus()));
+    }
+
+    @Test
+    void warnsOnceLateClocksRefuseWrites() {
+        cluster.nodeIdsWithLateClock.add(1);
+        assertEquals(Health.HEALTHY, admin.getClusterStatus().verdict().health());
+
+        cluster.nodeIdsWithLateClock.add(2);
+        ClusterStatus status = admin.getClusterStatus();
+
+        assertEquals(Health.WARNING, status.verdict().health());
+        assertProblem("refuses writes: the clocks of nodes [1, 2]", status);
+    }
+
     private static void assertProblem(String expectedText, ClusterStatus status) {
         String problems = status.verdict().problems().toString();
         assertTrue(problems.contains(expectedText), problems);

@@ -39,6 +39,11 @@ final class MockCluster implements AutoCloseable {
 
     final Set<Integer> nodeIdsWithoutApplication = ConcurrentHashMap.newKeySet();
 
+    final Set<Integer> nodeIdsWithFullDisk = ConcurrentHashMap.newKeySet();
+    final Set<Integer> nodeIdsWithLateClock = ConcurrentHashMap.newKeySet();
+    /** The nodes that answer the surveyor, but no leader. */
+    final Set<Integer> cutOffNodeIds = ConcurrentHashMap.newKeySet();
+
     volatile boolean hasDirectoryLeader = true;
     volatile int reportedLeaderNodeId = -1;
 
@@ -105,7 +110,8 @@ final class MockCluster implements AutoCloseable {
 
     private String formatReplica(int shardId, int nodeId) {
         List<Integer> reachableNodeIds = getReplicaNodeIds(shardId).stream()
-                .filter(replicaNodeId -> !unreachableNodeIds.contains(replicaNodeId))
+                .filter(replicaNodeId ->
+                        !unreachableNodeIds.contains(replicaNodeId) && !cutOffNodeIds.contains(replicaNodeId))
                 .toList();
         boolean leading = reachableNodeIds.size() >= 2
                 && reachableNodeIds.getFirst() == nodeId
@@ -117,6 +123,7 @@ final class MockCluster implements AutoCloseable {
         return """
                 {"shardId": %d, "nodeId": %d, "serving": %b, "rowCount": 1000000, "engine": %s,
                  "history": {"conflictingShardIds": [], "uncheckedShardIds": []},
+                 "progress": {"wallTimeMs": %d, "diskFull": %b, "stalledNodeIds": [], "unresponsiveShardIds": []},
                  "replica": {"role": "%s", "leaderNodeId": %d, "term": 1, "verified": true, "followers": [%s],
                   "outdatedNodeIds": [], "conflictingNodeIds": %s,
                   "membership": {"voterNodeIds": %s, "outgoingVoterNodeIds": []}}}""".formatted(
@@ -124,6 +131,8 @@ final class MockCluster implements AutoCloseable {
                         nodeId,
                         leading,
                         formatEngine(shardId, shardId == nodeId ? uptimeSeconds.get() : 0),
+                        System.currentTimeMillis() - (nodeIdsWithLateClock.contains(nodeId) ? 120_000 : 0),
+                        nodeIdsWithFullDisk.contains(nodeId),
                         leading ? "LEADER" : "FOLLOWER",
                         reportedLeaderNodeId,
                         followers,
