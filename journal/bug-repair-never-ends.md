@@ -18,8 +18,12 @@ Redirecting on the existing estimate of 2.5 times the rows was rejected: a learn
 the change would move from node to node. Leaving the full node as a last resort was rejected too, because the balancer
 of zones would move the replica back to it.
 
+The first version made that same mistake at a factor of 1: between nodes with room for one to two copies, a learner was
+dropped at 80% of its copy, for ever. Independent testing of the fix found it. A learner that still has some space is now
+replaced only by a node with room for 2.5 copies, and the balancer uses only such nodes.
+
 A spare shard whose nodes have all stopped still cannot be removed; see the README's known issues.
 
 ## Tests
 `PolicyTest`: `redirectsAChangeWhoseDestinationIsBeingRemoved`, `redirectsAChangeWhoseDestinationHasNoDiskSpace`,
-`repairsOntoNoFullDiskHoweverSmallTheShard`.
+`repairsOntoNoFullDiskHoweverSmallTheShard`, `keepsALearnerWhoseOwnCopyUsesItsSpaceIfNoNodeHasMore`.

@@ -68,7 +68,7 @@ final class NodeSelector {
                 .filter(node ->
                         keptNodes.stream().noneMatch(kept -> kept.machine().equals(node.machine())))
                 .min(byZoneUse
-                        .thenComparing(node -> lacksDiskSpace(node, shard))
+                        .thenComparing(node -> lacksDiskSpace(view, node, shard))
                         .thenComparing(shard.dedicated() ? orderByActivity() : orderByReplicaCount())
                         .thenComparing(orderByInterference(shard, keptNodeIds)))
                 .map(NodeRecord::nodeId);
@@ -128,8 +128,8 @@ final class NodeSelector {
                                         nodeId, view.getLoad(shard.shardId()).rowBytes())));
     }
 
-    /** This is an estimate, so it only makes the node a last resort. */
-    private boolean lacksDiskSpace(NodeRecord node, ShardRecord shard) {
+    /** This is an estimate, so the node remains a last resort for a repair. */
+    static boolean lacksDiskSpace(ClusterView view, NodeRecord node, ShardRecord shard) {
         return view.getReport(node.nodeId()).usableDiskBytes()
                 < DISK_BYTES_PER_ROW_BYTE * view.getLoad(shard.shardId()).rowBytes();
     }

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Replaces the replicas on lost and leaving nodes, and those of automatic isolations on {@link SaleNodes}. It also gives
@@ -37,32 +38,41 @@ final class RepairPolicy implements Policy {
         for (ShardRecord shard : plan.getState().getShards()) {
             List<Integer> lostNodeIds = findLostVoters(view, shard);
             if (!outage && !lostNodeIds.isEmpty()) {
-                replaceVoter(view, plan, shard, lostNodeIds.getFirst());
+                replaceVoter(view, plan, shard, lostNodeIds.getFirst(), _ -> true);
             }
         }
         Set<Integer> saleNodeIds = SaleNodes.selectNodeIds(plan.getState());
         for (ShardRecord shard : plan.getState().getShards()) {
-            findUnsuitableVoter(view, plan.getState(), shard, saleNodeIds)
-                    .ifPresent(nodeId -> replaceVoter(view, plan, shard, nodeId));
+            // A change in progress is redirected too, since it cannot finish while its learner is dead or has no room.
+            ReplicaSet.Phase phase = shard.replicas().phase();
+            boolean avoidsSales = phase == ReplicaSet.Phase.STABLE && shard.isIsolatedAutomatically();
+            long changeMs =
+                    changeTimes.observeCondition(shard.shardId(), phase == ReplicaSet.Phase.CHANGING, view.getTimeMs());
+            Optional<Integer> unsuitableNodeId = shard.getVoterNodeIds().stream()
+                    .filter(nodeId -> !plan.getState().getNode(nodeId).isActive()
+                            || (avoidsSales && saleNodeIds.contains(nodeId)))
+                    .findFirst();
+            if (phase != ReplicaSet.Phase.INITIAL && unsuitableNodeId.isPresent()) {
+                replaceVoter(view, plan, shard, unsuitableNodeId.get(), _ -> true);
+            } else if (changeMs >= view.getOptions().repairDelayMs()) {
+                replaceFullVoter(view, plan, shard);
+            }
         }
         growDirectory(view, plan);
     }
 
-    /** A change in progress is redirected too, since it cannot finish while its learner is dead or has no room. */
-    private Optional<Integer> findUnsuitableVoter(
-            ClusterView view, ClusterState state, ShardRecord shard, Set<Integer> saleNodeIds) {
-        ReplicaSet.Phase phase = shard.replicas().phase();
-        boolean isOverdue =
-                changeTimes.observeCondition(shard.shardId(), phase == ReplicaSet.Phase.CHANGING, view.getTimeMs())
-                        >= view.getOptions().repairDelayMs();
-        boolean avoidsSales = phase == ReplicaSet.Phase.STABLE && shard.isIsolatedAutomatically();
-        return shard.getVoterNodeIds().reversed().stream()
-                .filter(nodeId -> isOverdue && NodeSelector.isDiskFull(view, nodeId, shard))
+    /** A learner's own copy can have used its space, so its replacement must have room even after such a copy. */
+    private static void replaceFullVoter(ClusterView view, Plan plan, ShardRecord shard) {
+        shard.getVoterNodeIds().reversed().stream()
+                .filter(nodeId -> NodeSelector.isDiskFull(view, nodeId, shard))
                 .findFirst()
-                .or(() -> shard.getVoterNodeIds().stream()
-                        .filter(nodeId -> phase != ReplicaSet.Phase.INITIAL
-                                && (!state.getNode(nodeId).isActive() || (avoidsSales && saleNodeIds.contains(nodeId))))
-                        .findFirst());
+                .ifPresent(nodeId -> replaceVoter(
+                        view,
+                        plan,
+                        shard,
+                        nodeId,
+                        node -> view.getReport(nodeId).usableDiskBytes() == 0
+                                || !NodeSelector.lacksDiskSpace(view, node, shard)));
     }
 
     /** Leaving nodes do not count, and neither do those whose replicas have all been rebuilt, however many there are. */
@@ -94,7 +104,8 @@ final class RepairPolicy implements Policy {
         return lostNodeIds;
     }
 
-    private static void replaceVoter(ClusterView view, Plan plan, ShardRecord shard, int oldNodeId) {
+    private static void replaceVoter(
+            ClusterView view, Plan plan, ShardRecord shard, int oldNodeId, Predicate<NodeRecord> filter) {
         LeaderReport leader = view.findLeader(shard.shardId());
         if (leader == null || !canStartChange(view, plan.getState(), shard)) {
             return;
@@ -106,7 +117,7 @@ final class RepairPolicy implements Policy {
             voterNodeIds.sort(Comparator.comparing(nodeId -> nodeId != leader.nodeId()));
         }
         Optional<Integer> newNodeId = new NodeSelector(view, plan.getState())
-                .selectNode(shard, voterNodeIds, node -> node.nodeId() != oldNodeId);
+                .selectNode(shard, voterNodeIds, node -> node.nodeId() != oldNodeId && filter.test(node));
         newNodeId.ifPresent(voterNodeIds::add);
         boolean directoryShrinks = shard.isDirectory()
                 && !plan.getState().getNode(oldNodeId).isActive()

@@ -18,12 +18,14 @@ final class ReplicaBalancer {
     /** A step between two nodes must not just exchange their counts. */
     private static final int MIN_COUNT_DIFFERENCE = 2;
 
+    private final ClusterView view;
     private final ClusterState state;
     private final NodeSelector selector;
     private final List<ShardRecord> movableShards;
     private final List<Integer> nodeIds;
 
     ReplicaBalancer(ClusterView view, ClusterState state, NodeSelector selector, List<ShardRecord> movableShards) {
+        this.view = view;
         this.state = state;
         this.selector = selector;
         this.movableShards = movableShards;
@@ -83,6 +85,7 @@ final class ReplicaBalancer {
                         shard,
                         keptNodeIds,
                         node -> node.nodeId() != oldNodeId
+                                && !NodeSelector.lacksDiskSpace(view, node, shard)
                                 && selector.getReplicaCount(node.nodeId()) <= maxReplicaCount)
                 .map(newNodeId -> shard.getVoterNodeIds().stream()
                         .map(nodeId -> nodeId == oldNodeId ? newNodeId : nodeId)

@@ -100,6 +100,22 @@ class PolicyTest {
     }
 
     @Test
+    void keepsALearnerWhoseOwnCopyUsesItsSpaceIfNoNodeHasMore() {
+        PolicyModel model = PolicyModel.createCluster(5, 1);
+        model.rowBytesByShardId.put(0, 1000L << 20);
+        IntStream.range(0, 5).forEach(nodeId -> model.usableDiskBytesByNodeId.put(nodeId, 1500L << 20));
+        model.deadNodeIds.add(model.state.getShard(0).getVoterNodeIds().getLast());
+        model.completesChanges = false;
+        model.runFor(25);
+        ShardRecord repairing = model.state.getShard(0);
+        assertTrue(repairing.hasOperation());
+
+        model.usableDiskBytesByNodeId.put(repairing.getVoterNodeIds().getLast(), 700L << 20);
+        model.runFor(60);
+        assertEquals(repairing, model.state.getShard(0));
+    }
+
+    @Test
     void repairsOntoNoFullDiskHoweverSmallTheShard() {
         PolicyModel model = PolicyModel.createCluster(5, 1);
         List<Integer> voterNodeIds = model.state.getShard(0).getVoterNodeIds();
