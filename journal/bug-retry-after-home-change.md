@@ -32,6 +32,13 @@ wait for a waiting attempt deadlocks two attempts that look at each other.
 named, also one that had expired and was on no disk, so all writes were refused for a minute and backups for a day. Such a jar
 now keeps its bound (`RetainedVersionsTest.reopensNoConfiguredJarThatTheEarlierReleaseHadExpired`).
 
+The same testing found two more:
+
+- With one shard down, the lookups for it took all of a leader's room for waiting calls, and stalled the transfers of healthy
+  shards. `LookupLimiter` allows 256 unanswered lookups for each shard (`LookupLimiterTest`).
+- A node that went back to a closed `application.jar` reopened it only through the directory. With that down, a retry executed
+  twice. Nodes now open an announced version themselves (`opensAClosedVersionThatANodeAnnouncesWithoutTheDirectory`).
+
 **Limits.**
 
 - If a rebuilt Java client's constructor changes the values, the original ones never reach the cluster. No server can tell.

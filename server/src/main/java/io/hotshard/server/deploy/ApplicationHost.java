@@ -35,6 +35,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongToIntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -73,6 +74,8 @@ public final class ApplicationHost implements AutoCloseable {
             Thread.ofPlatform().name("version-closer").daemon().factory());
     private final int nodeId;
     private volatile Supplier<List<ClusterFile.Node>> clusterNodes;
+    private volatile LongToIntFunction shardIdFinder = _ -> 0;
+    private final LookupLimiter lookups = new LookupLimiter(this::forwardCall, hash -> shardIdFinder.applyAsInt(hash));
     private volatile State state;
     private volatile @Nullable Supplier<HotshardClient> clientSupplier;
     private volatile byte[] latestSetting = {};
@@ -144,6 +147,7 @@ public final class ApplicationHost implements AutoCloseable {
      */
     public void followDeployments(Node node, Supplier<HotshardClient> clients, Consumer<LoadedApplication> onFollowed) {
         clusterNodes = () -> PeerNodes.listNodes(node.getClusterState());
+        shardIdFinder = hash -> node.getClusterState().getDirectory().findShardId(hash);
         clientSupplier = clients;
         scheduleTask(() -> exchangeHistory(node, onFollowed), 0);
         scheduleTask(this::completeFiles, FILE_RETRY_DELAY_MS);
@@ -298,7 +302,7 @@ public final class ApplicationHost implements AutoCloseable {
                 release -> Objects.requireNonNull(applicationsByVersion.get(release.version()));
         versions.activateDeployment(deployment, getApplication);
         Release engines = deployment.engines();
-        Catalog engineCatalog = versions.createEngineCatalog(engines, getApplication.apply(engines), this::forwardCall);
+        Catalog engineCatalog = versions.createEngineCatalog(engines, getApplication.apply(engines), lookups);
         state = new State(deployment, applicationsByVersion, engineCatalog);
         activated = true;
         LOGGER.info(

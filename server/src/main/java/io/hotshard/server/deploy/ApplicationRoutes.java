@@ -58,7 +58,7 @@ record ApplicationRoutes(ApplicationFiles files, Supplier<Deployment> deployment
     }
 
     private ApiResponse mergeHistory(byte[] json) throws IOException {
-        versions.mergeHistory(VersionHistory.decodeJson(json));
+        versions.receiveAnnouncement(VersionHistory.decodeJson(json));
         return ApiResponse.createJson(Map.of("status", "OK"));
     }
 

@@ -72,6 +72,11 @@ record RetainedVersions(List<Entry> entries, long lastExpiredIdMs) {
         return Blob.writeContent(Deployment.MAPPER.writeValueAsBytes(this), writer);
     }
 
+    /** Returns whether version can execute any request ID. */
+    boolean isOpen(Version version) {
+        return entries.contains(new Entry(version, Long.MAX_VALUE, false));
+    }
+
     List<Entry> listUnexpiredEntries() {
         return entries.stream().filter(entry -> !entry.hasExpired()).toList();
     }

@@ -65,6 +65,9 @@ final class VersionRegistry implements AutoCloseable {
     /** The history of the latest successful write. */
     private VersionHistory storedHistory;
 
+    /** Versions that a node has announced to run, until the deployment lists them as open. The directory can be down. */
+    private final Set<Version> announcedVersions = new LinkedHashSet<>();
+
     private RetainedVersions retained = RetainedVersions.EMPTY;
     private volatile boolean hasAllFiles = true;
     private volatile VersionHistory history;
@@ -165,6 +168,14 @@ final class VersionRegistry implements AutoCloseable {
         Usage next = new Usage(
                 deployment, applications, loader.apply(deployment.frontEnds()).catalog());
         publishHistory(usage == null ? history : getHistory(), next);
+    }
+
+    /** Takes the announcement of a node that has started with another configured application. */
+    synchronized void receiveAnnouncement(VersionHistory announced) throws IOException {
+        if (announced.configured() != null) {
+            announcedVersions.add(announced.configured());
+        }
+        mergeHistory(announced);
     }
 
     synchronized void mergeHistory(VersionHistory announced) throws IOException {
@@ -273,8 +284,11 @@ final class VersionRegistry implements AutoCloseable {
         }
         history = next;
         retained = nextRetained;
+        announcedVersions.removeIf(retained::isOpen);
         cache.updateVersions(
-                deployment.usesConfiguredApplication() ? retained.openVersions(List.of(configuredVersion)) : retained,
+                deployment.usesConfiguredApplication()
+                        ? retained.openVersions(List.of(configuredVersion)).openVersions(announcedVersions)
+                        : retained,
                 newUsage.applications());
         usage = newUsage;
         VersionCache.Slot frontEndSlot = cache.getSlot(identifyVersion(deployment.frontEnds()));

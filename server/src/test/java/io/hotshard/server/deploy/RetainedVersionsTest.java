@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Priority;
@@ -37,6 +38,34 @@ final class RetainedVersionsTest {
 
     @TempDir
     private Path directory;
+
+    @Test
+    void opensAClosedVersionThatANodeAnnouncesWithoutTheDirectory() throws Exception {
+        ApplicationFiles files = ApplicationFiles.openDirectory(directory.resolve("application"));
+        ApplicationCode running = ApplicationCode.loadFile(CounterJar.BASE.buildJar(directory));
+        Version earlier = ApplicationCode.loadFile(
+                        CounterJar.BASE.addFunction("old", "").buildJar(directory))
+                .writeVersion(0, files::writePart);
+        Deployment deployment = Deployment.INITIAL.replaceRetainedVersions(RetainedVersions.EMPTY
+                .openVersions(List.of(earlier))
+                .closeEntries(Set.of(), 500, 100)
+                .writeBlob(files::writePart));
+        ApplicationPeers peers = new ApplicationPeers(
+                new TestCluster(directory.resolve("cluster"), 1, Transport.LOOPBACK, Map.of()).file,
+                List::of,
+                Duration.ofSeconds(1));
+        try (VersionRegistry versions = new VersionRegistry(running, files, peers, 1000, true, true)) {
+            versions.admitConfiguredApplication(deployment, VersionHistory.EMPTY);
+            versions.activateDeployment(deployment, _ -> running.application);
+            Catalog catalog = versions.createEngineCatalog(deployment.engines(), running.application, null);
+            assertEquals(500, catalog.getComparator().getLastIdMs());
+
+            versions.receiveAnnouncement(
+                    versions.getHistory().recordUse(List.of(earlier), 0, 0).withConfigured(earlier));
+
+            assertEquals(Long.MAX_VALUE, catalog.getComparator().getLastIdMs());
+        }
+    }
 
     @Test
     void reopensNoConfiguredJarThatTheEarlierReleaseHadExpired() throws IOException {
