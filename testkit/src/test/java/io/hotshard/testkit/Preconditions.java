@@ -1,5 +1,6 @@
 package io.hotshard.testkit;
 
+import java.util.function.Supplier;
 import org.opentest4j.AssertionFailedError;
 
 /** Checks the setup of a test that is expected to fail, with another exception type than that of its assertion. */
@@ -14,8 +15,16 @@ final class Preconditions {
 
     /** Runs steps that have assertions of their own. */
     static void runSetup(Runnable steps) {
-        try {
+        var _ = callSetup(() -> {
             steps.run();
+            return true;
+        });
+    }
+
+    /** Returns the value of steps that have assertions of their own. */
+    static <T> T callSetup(Supplier<T> steps) {
+        try {
+            return steps.get();
         } catch (AssertionFailedError e) {
             throw new IllegalStateException("the setup failed", e);
         }

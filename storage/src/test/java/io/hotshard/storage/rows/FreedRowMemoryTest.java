@@ -1,0 +1,80 @@
+package io.hotshard.storage.rows;
+
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
+import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.storage.NativeMemory;
+import java.lang.foreign.Arena;
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+
+/** Counts the resident pages of one allocator's blocks, so the rest of the process has no effect. */
+@EnabledOnOs(value = OS.LINUX, architectures = "amd64")
+@SuppressWarnings("restricted")
+final class FreedRowMemoryTest {
+    private static final int PAGE_BYTES = 4096;
+    private static final long TOTAL_BYTES = 64L << 20;
+    private static final int SMALL_ROW_BYTES = 4_000;
+    private static final int LARGE_ROW_BYTES = 20_000;
+
+    private final Set<Long> writtenPages = new HashSet<>();
+
+    @Test
+    @ExpectedToFail(value = "empty slabs are neither returned nor counted", withExceptions = AssertionFailedError.class)
+    void holdsLittleMoreThanUsedBytesAfterLargeRowsReplaceSmallOnes() throws Throwable {
+        try (BlockAllocator allocator = new BlockAllocator()) {
+            allocateBlocks(allocator, SMALL_ROW_BYTES).forEach(block -> allocator.free(block, SMALL_ROW_BYTES));
+            allocateBlocks(allocator, LARGE_ROW_BYTES);
+
+            long residentBytes = countResidentBytes();
+
+            assertTrue(
+                    residentBytes <= 1.2 * allocator.getUsedBytes(),
+                    "residentBytes=" + residentBytes + " with usedBytes=" + allocator.getUsedBytes());
+        }
+    }
+
+    private List<Long> allocateBlocks(BlockAllocator allocator, int blockBytes) {
+        List<Long> blocks = new ArrayList<>();
+        while (blocks.size() < TOTAL_BYTES / blockBytes) {
+            long block = allocator.allocate(blockBytes);
+            blocks.add(block);
+            for (long page = block & -PAGE_BYTES; page < block + blockBytes; page += PAGE_BYTES) {
+                NativeMemory.setUnsignedByte(Math.max(page, block), 1);
+                writtenPages.add(page);
+            }
+        }
+        return blocks;
+    }
+
+    private long countResidentBytes() throws Throwable {
+        Linker linker = Linker.nativeLinker();
+        MethodHandle mincore = linker.downcallHandle(
+                linker.defaultLookup().findOrThrow("mincore"),
+                FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, ADDRESS));
+        long residentBytes = 0;
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment flags = arena.allocate(1);
+            for (long page : writtenPages) {
+                // mincore fails for a page that is no longer mapped.
+                int status = (int) mincore.invokeExact(page, (long) PAGE_BYTES, flags);
+                residentBytes += status == 0 && (flags.get(JAVA_BYTE, 0) & 1) != 0 ? PAGE_BYTES : 0;
+            }
+        }
+        return residentBytes;
+    }
+}

@@ -1,0 +1,103 @@
+package io.hotshard.testkit;
+
+import static io.hotshard.testkit.CounterApplication.DELAY_MS;
+import static io.hotshard.testkit.CounterApplication.GET_TIME;
+import static io.hotshard.testkit.CounterApplication.INCREMENT;
+import static io.hotshard.testkit.CounterApplication.INCREMENT_LATER;
+import static io.hotshard.testkit.CounterApplication.INCREMENT_WITH_TIME;
+import static io.hotshard.testkit.CounterApplication.READ;
+import static io.hotshard.testkit.Preconditions.callSetup;
+import static io.hotshard.testkit.Preconditions.requireState;
+import static io.hotshard.testkit.Preconditions.runSetup;
+import static io.hotshard.testkit.Scenario.HOME;
+import static io.hotshard.testkit.Scenario.HOUR_MS;
+import static io.hotshard.testkit.Scenario.OWNER;
+import static io.hotshard.testkit.Scenario.THIRD;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.testkit.CounterApplication.Command;
+import io.hotshard.testkit.CounterApplication.CounterId;
+import io.hotshard.testkit.CounterApplication.Counts;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+
+/** Times that calls see or store while clocks are wrong, and the expiry of results after an outage. */
+final class TimeAnomalyTest {
+    private static final int RETENTION_MS = 5000;
+
+    @AutoClose
+    private final Scenario scenario = Scenario.startWithRetention(RETENTION_MS);
+
+    @Test
+    @ExpectedToFail(
+            value = "a scheduled call keeps the due time of the wrong clocks",
+            withExceptions = AssertionFailedError.class)
+    void runsCallThatWasScheduledWhileClocksWereAhead() {
+        CounterId counter = scenario.getCounterId(HOME, 0);
+        setWallOffsetMs(0, 2, HOUR_MS);
+        runSetup(() -> scenario.sendCall(INCREMENT_LATER, HOME, counter).awaitResult());
+        scenario.setWallOffsetMs(0);
+
+        scenario.cluster.runFor(30 * DELAY_MS);
+
+        long errorMs = executeCall(GET_TIME, HOME, counter)
+                - scenario.cluster.getEvents().getWallTimeMs();
+        requireState(Math.abs(errorMs) < 100, "the shard's time still has errorMs=" + errorMs);
+        assertEquals(1, executeCall(READ, HOME, counter), "executionCount after 30 times the call's delay");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a shard follows a loan's time only if that is at most 1 s ahead",
+            withExceptions = AssertionFailedError.class)
+    void showsNoEarlierTimeOnLentRowDespiteLargeSkew() {
+        CounterId counter = scenario.getCounterId(OWNER, 0);
+        // These nodes are a majority only of THIRD.
+        setWallOffsetMs(3, 5, 3000);
+
+        long firstTimeMs = executeCall(INCREMENT_WITH_TIME, THIRD, counter);
+        long secondTimeMs = executeCall(INCREMENT_WITH_TIME, HOME, counter);
+
+        assertTrue(secondTimeMs >= firstTimeMs, "the row's time decreased by " + (firstTimeMs - secondTimeMs) + " ms");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the expiry floor advances at most twice as fast as the shard runs",
+            withExceptions = AssertionFailedError.class)
+    void expiresResultOnTimeAfterOutage() {
+        DirectCall call = scenario.sendCall(INCREMENT, HOME, scenario.getCounterId(HOME, 0));
+        runSetup(call::awaitResult);
+        List<ReplicaHost> hosts = scenario.getHosts(HOME);
+        hosts.forEach(ReplicaHost::closeReplica);
+        scenario.cluster.runFor(12 * RETENTION_MS);
+        hosts.forEach(ReplicaHost::openReplica);
+        DirectCall laterCall = callSetup(() -> {
+            scenario.getLeader(HOME);
+            return scenario.sendCall(INCREMENT, HOME, scenario.getCounterId(HOME, 1));
+        });
+        runSetup(laterCall::awaitResult);
+
+        scenario.cluster.runFor(3 * RETENTION_MS);
+
+        DirectCall retry = callSetup(() -> laterCall.sendTo(scenario.getLeader(HOME)));
+        runSetup(() -> scenario.waitUntil(retry::isAnswered));
+        assertFalse(retry.hasResult(), "a result from after the outage still exists after 3 times RETENTION_MS");
+    }
+
+    private void setWallOffsetMs(int firstNodeId, int endNodeId, long offsetMs) {
+        scenario.cluster.getNodes().subList(firstNodeId, endNodeId).forEach(node -> node.setWallOffsetMs(offsetMs));
+        scenario.cluster.runFor(200);
+    }
+
+    /** Returns the first count. */
+    private long executeCall(TransactionFunction<Command, Counts> function, int shardId, CounterId counter) {
+        return callSetup(() -> scenario.sendCall(function, shardId, counter).awaitCount());
+    }
+}
