@@ -37,14 +37,15 @@ The same testing found two more:
 - With one shard down, the lookups for it took all of a leader's room for waiting calls, and stalled the transfers of healthy
   shards. `LookupLimiter` allows 256 unanswered lookups for each shard (`LookupLimiterTest`).
 - A node that went back to a closed `application.jar` reopened it only through the directory. With that down, a retry executed
-  twice. Nodes now open an announced version themselves (`opensAClosedVersionThatANodeAnnouncesWithoutTheDirectory`).
+  twice. Nodes now open an announced version themselves (`opensAClosedVersionThatANodeAnnouncesWithoutTheDirectory`), and
+  the node executes nothing before its announcement (`executesNothingUnderAReplacedJarBeforeTheOtherNodesKnowIt`).
 
 **Limits.**
 
 - If a rebuilt Java client's constructor changes the values, the original ones never reach the cluster. No server can tell.
 - A quarantined constructor, or one that keeps exceeding its CPU limit, counts as refusing the arguments. Otherwise the
   deploy of its fix would not take effect for a minute.
-- A node that restarts with a replaced `application.jar` tells the others within seconds, and can serve before that.
+- A node that is cut off while another announces a replaced `application.jar` learns of it only from the directory.
 - Entries that a1e7bf5d wrote have only the nodes' clocks. The latest of those counts, plus a whole retention period.
 - A release that changes a bundled home partition without declaring a revision is still not detected.
 

@@ -65,6 +65,7 @@ public final class ApplicationHost implements AutoCloseable {
     }
 
     private final LoadedApplication initialApplication;
+    private final Catalog uncheckedCatalog;
     private final ApplicationFiles files;
     private final ApplicationPeers peers;
     private final VersionRegistry versions;
@@ -106,7 +107,7 @@ public final class ApplicationHost implements AutoCloseable {
         this.peers = new ApplicationPeers(cluster, this::listPeers, PEER_TIMEOUT);
         this.versions = new VersionRegistry(
                 configured, files, peers, config.getSetting(Setting.RESULT_RETENTION_MS), ownsData, isFirstStart);
-        Catalog uncheckedCatalog = new Catalog(
+        this.uncheckedCatalog = new Catalog(
                 initialApplication.application(),
                 -1,
                 initialApplication.catalog().getMonitor());
@@ -126,9 +127,12 @@ public final class ApplicationHost implements AutoCloseable {
         return current.getApplication(current.deployment().engines());
     }
 
-    /** Until the application has been checked, the catalog is older than every shard's, so it executes nothing. */
+    /**
+     * Until the application has been checked, and the running nodes know of a replaced one, the catalog is older than
+     * every shard's, so it executes nothing.
+     */
     public Catalog getEngineCatalog() {
-        return state.engineCatalog();
+        return versions.isAnnouncementDue() ? uncheckedCatalog : state.engineCatalog();
     }
 
     /** Throws UNAVAILABLE until the application has been checked. */
@@ -207,7 +211,10 @@ public final class ApplicationHost implements AutoCloseable {
             node.updateCatalog(getEngineCatalog(), () -> {});
             onFollowed.accept(getEngineApplication());
         }
-        versions.announceReplacement();
+        if (versions.isAnnouncementDue()) {
+            versions.announceReplacement();
+            node.updateCatalog(getEngineCatalog(), () -> {});
+        }
         return hasPeerHistory;
     }
 

@@ -150,6 +150,9 @@ final class VersionRegistry implements AutoCloseable {
             merged = recordUse(
                             merged, List.of(configuredVersion, Objects.requireNonNullElse(previous, configuredVersion)))
                     .withConfigured(configuredVersion);
+            if (peerHistory.configured() != null) {
+                announcedVersions.add(peerHistory.configured());
+            }
             announcementDue |= !peerHistory.entries().isEmpty() && (isReplaced || isNewToPeers);
         }
         if (merged.containsVersion(configuredVersion)) {
@@ -215,10 +218,12 @@ final class VersionRegistry implements AutoCloseable {
 
     /** Tells running nodes of a replaced application. They fetch it, so this node must be serving HTTP. */
     void announceReplacement() throws IOException {
-        if (announcementDue) {
-            peers.announceVersions(getHistory());
-            announcementDue = false;
-        }
+        peers.announceVersions(getHistory());
+        announcementDue = false;
+    }
+
+    boolean isAnnouncementDue() {
+        return announcementDue;
     }
 
     /** Returns a part, and stores it if it had to be fetched. */

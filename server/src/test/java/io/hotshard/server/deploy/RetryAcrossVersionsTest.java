@@ -15,6 +15,7 @@ import io.hotshard.client.HotshardClient;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.application.CounterJar;
+import io.hotshard.server.config.NodeDirectory;
 import io.hotshard.server.config.Transport;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -154,6 +155,19 @@ final class RetryAcrossVersionsTest {
         cluster.startAllNodes();
 
         assertFirstHttpResults();
+    }
+
+    @Test
+    void executesNothingUnderAReplacedJarBeforeTheOtherNodesKnowIt() throws IOException {
+        startCluster(3, AT_SENDER.buildJar(directory));
+        cluster.stopNode(0);
+        NodeDirectory node = cluster.getNodeDirectory(0);
+        ApplicationCode replacement = ApplicationCode.loadFile(AT_RECIPIENT.buildJar(directory));
+        Path files = node.path().resolve("data/application");
+
+        try (ApplicationHost host = new ApplicationHost(replacement, files, cluster.file, node.readConfig(), false)) {
+            assertEquals(-1, host.getEngineCatalog().getVersion());
+        }
     }
 
     @Test
