@@ -45,6 +45,10 @@ such a client is missed only if that release deleted its result and every later 
 **Wrong guess.** Dropping a floor as soon as it passed all clocks looked harmless, but `RestoreScenarioTest` restores a floor
 that is a fraction of a second ahead. The rule now has the same tolerance of 1 s as loans.
 
+**A regression,** found by independent testing of this fix: when all clocks were 30 days *behind* for 3 s, the floor was lowered
+too, and then rose at only twice the real rate, so nothing expired for 30 days. A shard now logs the floor that it has given
+up, and returns to it when its clocks allow that and no result lies below it (`expiresResultsAgainAfterAllClocksWereFarBehind`).
+
 **The same mistake elsewhere.** The result store and a paused follower also kept the highest floor. The store now follows a
 lower one, and a pause notice names the last entry to which its floor applies.
 

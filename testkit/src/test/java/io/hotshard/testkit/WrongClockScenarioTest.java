@@ -98,6 +98,26 @@ final class WrongClockScenarioTest {
         assertExpired(refusedCall.sendTo(scenario.getLeader(HOME)));
     }
 
+    @ParameterizedTest(name = "losesPower={0}")
+    @ValueSource(booleans = {false, true})
+    void expiresResultsAgainAfterAllClocksWereFarBehind(boolean losesPower) {
+        sendCall(INCREMENT, HOME, HOME, 0).awaitResult();
+        scenario.setWallOffsetMs(-720 * HOUR_MS);
+        scenario.cluster.runFor(CORRECTION_MS);
+        readTimeMs(HOME, HOME);
+        if (losesPower) {
+            scenario.cluster.restartAfterPowerLoss();
+        }
+        correctClocks();
+        DirectCall call = sendCall(INCREMENT, HOME, HOME, 0);
+        assertEquals(1, call.awaitCount());
+        scenario.cluster.runFor(RETENTION_MS - 500);
+        assertEquals(1, call.sendTo(scenario.getLeader(HOME)).awaitCount());
+
+        scenario.cluster.runFor(2 * RETENTION_MS);
+        assertExpired(call.sendTo(scenario.getLeader(HOME)));
+    }
+
     @Test
     void retainsResultsAfterShortClockStep() {
         setWallOffsetMs(0, 2, 20_000);

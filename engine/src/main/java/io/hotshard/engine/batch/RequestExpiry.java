@@ -18,8 +18,13 @@ final class RequestExpiry {
     /** Timestamps are recorded in intervals of this length, so a busy shard logs them about once per interval. */
     private static final long RESOLUTION_MS = 1_000;
 
-    /** @param usedTimestamps those of all IDs that have ever had a result on this shard */
-    record Stored(TimestampSet usedTimestamps, TimestampSet expiredTimestamps) {
+    /**
+     * The logged state besides the floor.
+     *
+     * @param usedTimestamps those of all IDs that have ever had a result on this shard
+     * @param formerFloorMs the highest floor that was lowered, or NO_FLOOR
+     */
+    record Stored(TimestampSet usedTimestamps, TimestampSet expiredTimestamps, long formerFloorMs) {
         TimestampSet listExpiredTimestamps(long floorMs) {
             return expiredTimestamps.mergeWith(usedTimestamps.selectBefore(floorMs));
         }
@@ -30,6 +35,7 @@ final class RequestExpiry {
     private final long clusterCreationTimeMs;
     private final long retentionMs;
     private long floorMs;
+    private long formerFloorMs = NO_FLOOR;
     private TimestampSet usedTimestamps = TimestampSet.EMPTY;
     private TimestampSet expiredTimestamps = TimestampSet.EMPTY;
     /** Whether the shard has batches of system schema 2 or earlier, and no estimate of their timestamps yet. */
@@ -60,6 +66,7 @@ final class RequestExpiry {
         if (stored != null) {
             usedTimestamps = stored.usedTimestamps();
             expiredTimestamps = stored.expiredTimestamps();
+            formerFloorMs = stored.formerFloorMs();
         }
         needsEstimate = stored == null && !isNewShard;
         hasChanges = isNewShard;
@@ -88,7 +95,7 @@ final class RequestExpiry {
 
     /** Returns the timestamps that must stay expired, wherever the floor goes. */
     TimestampSet listExpiredTimestamps() {
-        return new Stored(usedTimestamps, expiredTimestamps).listExpiredTimestamps(floorMs);
+        return new Stored(usedTimestamps, expiredTimestamps, formerFloorMs).listExpiredTimestamps(floorMs);
     }
 
     /** Must follow the term's first quorum time. originMs is the shard's stored ID origin. */
@@ -128,15 +135,28 @@ final class RequestExpiry {
         if (time.isWrongFloor(floorMs)) {
             expiredTimestamps = listExpiredTimestamps();
             hasChanges = true;
+            formerFloorMs = Math.max(formerFloorMs, floorMs);
             floorMs = Math.max(targetMs, NO_FLOOR);
             results.lowerExpiryFloor(floorMs);
         }
         long floorLimitMs = floorMs + MAX_FLOOR_SPEED * (monotonicMs - floorUpdatedMs);
         floorMs = Math.clamp(targetMs, floorMs, floorLimitMs);
         floorUpdatedMs = monotonicMs;
+        if (floorMs < Math.min(targetMs, formerFloorMs)) {
+            restoreFormerFloor();
+        }
         maxJumpFloorMs = floorMs < targetMs && !results.hasResultsFrom(floorMs)
                 ? Math.min(targetMs, monotonicMs + termOffsetMs - retentionMs)
                 : NO_FLOOR;
+    }
+
+    /**
+     * Returns toward the former floor once clocks that were behind are corrected. It deletes no result, and stays a whole
+     * retention below any that was stored since, in case the clocks are ahead instead.
+     */
+    private void restoreFormerFloor() {
+        long oldestMs = usedTimestamps.findFirstOutside(expiredTimestamps, floorMs);
+        raiseFloor(oldestMs >= formerFloorMs ? formerFloorMs : oldestMs - retentionMs);
     }
 
     /** Raises the floor to minFloorMs, as far as the quorum's time confirms that. */
@@ -182,7 +202,7 @@ final class RequestExpiry {
     void writeChanges(EffectWriter effects) {
         if (hasChanges()) {
             hasChanges = false;
-            Stored stored = new Stored(usedTimestamps, expiredTimestamps);
+            Stored stored = new Stored(usedTimestamps, expiredTimestamps, formerFloorMs);
             MetadataRows.writeRecord(effects, MetadataRows.EXPIRY_KEY, Stored.class, stored);
         }
     }

@@ -34,6 +34,22 @@ public record TimestampSet(List<Interval> intervals) {
         return intervals.isEmpty() ? 0 : intervals.getLast().endMs();
     }
 
+    /** Returns the lowest timestamp from startMs on that is in this set and not in other, or Long.MAX_VALUE. */
+    long findFirstOutside(TimestampSet other, long startMs) {
+        for (Interval interval : intervals) {
+            long timestampMs = Math.max(interval.startMs(), startMs);
+            for (Interval excluded : other.intervals) {
+                if (excluded.startMs() <= timestampMs) {
+                    timestampMs = Math.max(timestampMs, excluded.endMs());
+                }
+            }
+            if (timestampMs < interval.endMs()) {
+                return timestampMs;
+            }
+        }
+        return Long.MAX_VALUE;
+    }
+
     TimestampSet withInterval(long startMs, long endMs) {
         return startMs < endMs ? mergeWith(new TimestampSet(List.of(new Interval(startMs, endMs)))) : this;
     }
