@@ -1,0 +1,108 @@
+package io.hotshard.server.deploy;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import io.hotshard.api.RequestId;
+import io.hotshard.server.TestCluster;
+import io.hotshard.server.admin.NodeHttpClient;
+import io.hotshard.server.application.CounterJar;
+import io.hotshard.server.config.Transport;
+import io.hotshard.server.deploy.VersionHistory.Version;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+
+/** What deploys leave behind: a front end with the earlier version, and the jars of expired versions. */
+final class DeployRemnantTest {
+    private static final int DELETION_DELAY_MS = 2000;
+
+    @TempDir
+    private Path directory;
+
+    @AutoClose
+    private TestCluster cluster;
+
+    @Test
+    @ExpectedToFail(
+            value = "a front end does not know that it has missed a deploy",
+            withExceptions = AssertionFailedError.class)
+    void doesNotReportDeployedFunctionAsUnknown() throws IOException {
+        startCluster(3);
+        // The last node to start has its peers' history, so it does not ask them again by HTTP.
+        cluster.admin.partitionNode(2, TestCluster.TIMEOUT);
+        cluster.waitForStatus(status ->
+                status.directory().leaderNodeId() != null && status.directory().leaderNodeId() != 2);
+        deployFunction("added");
+        cluster.admin.partitionNode(2, TestCluster.TIMEOUT);
+        long deadlineNs = System.nanoTime() + TestCluster.TIMEOUT.toNanos() / 2;
+        while (!postCall(0, "added").contains("\"OK\"")) {
+            if (System.nanoTime() - deadlineNs > 0) {
+                throw new IllegalStateException("a connected node does not serve the function");
+            }
+        }
+
+        String response = postCall(2, "added");
+
+        assertFalse(response.contains("UNKNOWN_FUNCTION"), response);
+    }
+
+    @Test
+    @ExpectedToFail(value = "no jar is ever deleted", withExceptions = AssertionFailedError.class)
+    void deletesJarOfExpiredVersion() throws IOException, InterruptedException {
+        startCluster(1);
+        String digest = Blob.computeDigest(deployFunction("first"));
+        deployFunction("second");
+
+        // Waiting for the expiry would take minutes.
+        Deployment deployment = Deployment.fetchSetting(cluster.admin);
+        Set<Version> usedVersions = Set.of(deployment.engines().toVersion());
+        RetainedVersions retained = RetainedVersions.readVersions(
+                        deployment, VersionHistory.EMPTY, new ApplicationPeers(cluster.file)::fetchPart)
+                .closeEntries(usedVersions, System.currentTimeMillis(), Long.MAX_VALUE);
+        if (retained.listUnexpiredEntries().size() != 1) {
+            throw new IllegalStateException("earlier versions have not expired: " + retained);
+        }
+        new Deployer(cluster.file, _ -> {}).installRetainedVersions(retained);
+        cluster.stopNode(0);
+        cluster.startAllNodes();
+        Thread.sleep(DELETION_DELAY_MS);
+
+        ApplicationFiles files =
+                new ApplicationFiles(cluster.getNodeDirectory(0).path().resolve("data/application"));
+        assertFalse(files.containsPart(digest), "the expired jar is still stored as " + digest);
+    }
+
+    private void startCluster(int nodeCount) throws IOException {
+        cluster = new TestCluster(
+                directory.resolve("cluster"),
+                nodeCount,
+                Transport.LOOPBACK,
+                Map.of("controlPollIntervalMs", 200L),
+                CounterJar.BASE.buildJar(directory));
+        cluster.startAllNodes();
+    }
+
+    /** Returns the deployed jar. */
+    private byte[] deployFunction(String name) throws IOException {
+        byte[] jar = Files.readAllBytes(CounterJar.BASE.addFunction(name, "").buildJar(directory));
+        new Deployer(cluster.file, _ -> {}).deployJar(jar, true);
+        return jar;
+    }
+
+    private String postCall(int nodeId, String functionName) throws IOException {
+        return new NodeHttpClient(cluster.file, cluster.file.token(), TestCluster.TIMEOUT)
+                .sendPost(
+                        cluster.file.getNode(nodeId),
+                        "/v1/functions/" + functionName,
+                        Map.of("Idempotency-Key", RequestId.generate().toString()),
+                        "{\"id\": 1}")
+                .getText();
+    }
+}
