@@ -30,7 +30,8 @@ wait for a waiting attempt deadlocks two attempts that look at each other.
 
 **A regression of this fix,** found by independent testing of it: the upgrade reopened every configured jar that the history
 named, also one that had expired and was on no disk, so all writes were refused for a minute and backups for a day. Such a jar
-now keeps its bound (`RetainedVersionsTest.reopensNoConfiguredJarThatTheEarlierReleaseHadExpired`).
+now keeps its bound (`RetainedVersionsTest.reopensNoConfiguredJarThatTheEarlierReleaseHadExpired`). That did not suffice for
+backups, because the shards' floor can lag behind the bound; they omit it if no node has it (`archivesNoJarThatHadExpiredAndIsOnNoDisk`).
 
 The same testing found two more:
 

@@ -9,6 +9,7 @@ import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.deploy.VersionHistory.Version;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -52,6 +53,7 @@ public final class ApplicationArchive {
             if (deployment.usesConfiguredApplication()) {
                 retained = retained.openVersions(List.of(history.requireConfigured()));
             }
+            retained = retained.expireVersions(listLostVersions(retained, history, nodes));
             List<Version> versions = listVersions(retained);
             return new Contents(
                     FORMAT_VERSION,
@@ -64,6 +66,25 @@ public final class ApplicationArchive {
                             .filter(entry -> versions.contains(entry.version()))
                             .toList(),
                     retained);
+        }
+
+        /** Returns the jars that an earlier release had expired, and of which it has kept no copy. */
+        private static List<Version> listLostVersions(
+                RetainedVersions retained, VersionHistory history, ApplicationPeers nodes) {
+            List<Version> lostVersions = new ArrayList<>();
+            for (RetainedVersions.Entry entry : retained.listUnexpiredEntries()) {
+                if (entry.lastIdMs() != Long.MAX_VALUE
+                        && history.listOutdatedVersions().contains(entry.version())) {
+                    try {
+                        for (String digest : entry.version().listPartDigests()) {
+                            nodes.fetchPart(digest);
+                        }
+                    } catch (IOException _) {
+                        lostVersions.add(entry.version());
+                    }
+                }
+            }
+            return lostVersions;
         }
 
         private static List<Version> listVersions(RetainedVersions retained) {

@@ -40,7 +40,7 @@ record RetainedVersions(List<Entry> entries, long lastExpiredIdMs) {
             throws IOException {
         Blob blob = deployment.retainedVersions();
         RetainedVersions stored = blob == null
-                ? convertHistory(history.entries())
+                ? convertHistory(history)
                 : Deployment.MAPPER.readValue(blob.readContent(parts), RetainedVersions.class);
         return stored.addAbsent(history.listConfiguredVersions(), Long.MAX_VALUE, false)
                 .openVersions(deployment.listReleases().stream()
@@ -54,15 +54,11 @@ record RetainedVersions(List<Entry> entries, long lastExpiredIdMs) {
      * entry is closed, its bound allows for an error of a whole retention period. A configured jar is converted only if
      * that release had expired it, since no node may have it any more. Another node can still be running a later one.
      */
-    static RetainedVersions convertHistory(List<VersionHistory.Entry> history) {
-        long lastUseMs = history.stream()
-                .mapToLong(VersionHistory.Entry::lastUseMs)
-                .max()
-                .orElse(0);
+    static RetainedVersions convertHistory(VersionHistory history) {
+        List<Version> outdatedVersions = history.listOutdatedVersions();
         return new RetainedVersions(
-                history.stream()
-                        .filter(entry -> !entry.version().wasConfigured()
-                                || (entry.version().jar() != null && entry.retainedUntilMs() < lastUseMs))
+                history.entries().stream()
+                        .filter(entry -> !entry.version().wasConfigured() || outdatedVersions.contains(entry.version()))
                         .map(entry -> new Entry(entry.version(), entry.retainedUntilMs(), false))
                         .toList(),
                 EXPIRED);
@@ -86,6 +82,19 @@ record RetainedVersions(List<Entry> entries, long lastExpiredIdMs) {
         Map<Version, Entry> entriesByVersion = indexEntries();
         versions.forEach(version -> entriesByVersion.put(version, new Entry(version, Long.MAX_VALUE, false)));
         return new RetainedVersions(List.copyOf(entriesByVersion.values()), lastExpiredIdMs);
+    }
+
+    /** Gives up versions, so that a refusal of an ID that they can have executed has an unknown outcome. */
+    RetainedVersions expireVersions(Collection<Version> versions) {
+        Map<Version, Entry> entriesByVersion = indexEntries();
+        long newLastExpiredIdMs = lastExpiredIdMs;
+        for (Entry entry : entries) {
+            if (versions.contains(entry.version())) {
+                newLastExpiredIdMs = Math.max(newLastExpiredIdMs, entry.lastIdMs());
+                entriesByVersion.put(entry.version(), new Entry(entry.version(), EXPIRED, true));
+            }
+        }
+        return new RetainedVersions(List.copyOf(entriesByVersion.values()), newLastExpiredIdMs);
     }
 
     /** Marks those of versions that have no entry as having no results. */

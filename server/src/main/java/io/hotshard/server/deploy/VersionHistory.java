@@ -64,6 +64,15 @@ record VersionHistory(
         return entries.stream().map(Entry::version).toList();
     }
 
+    /** Returns the jars whose retention had ended, by the nodes' clocks, when any version was last used. */
+    List<Version> listOutdatedVersions() {
+        return entries.stream()
+                .filter(entry -> entry.version().jar() != null
+                        && entry.retainedUntilMs() < entries.getFirst().lastUseMs())
+                .map(Entry::version)
+                .toList();
+    }
+
     List<Version> listConfiguredVersions() {
         return listVersions().stream().filter(Version::wasConfigured).toList();
     }

@@ -40,6 +40,26 @@ final class RetainedVersionsTest {
     private Path directory;
 
     @Test
+    void archivesNoJarThatHadExpiredAndIsOnNoDisk() throws IOException {
+        try (TestCluster cluster = startCluster(1)) {
+            ApplicationPeers nodes = new ApplicationPeers(cluster.file);
+            Blob schema = nodes.fetchVersionHistory().requireConfigured().schema();
+            Version lost = new Version(Blob.writeContent(new byte[] {1}, _ -> {}), schema);
+            // The shards' time cannot expire it yet.
+            long retainedUntilMs = System.currentTimeMillis() - 1000;
+            nodes.announceVersions(
+                    VersionHistory.EMPTY.mergeEntries(List.of(new VersionHistory.Entry(lost, 0, retainedUntilMs))));
+
+            Contents contents = Contents.fetchContents(Deployment.INITIAL, nodes);
+
+            for (String digest : contents.listPartDigests()) {
+                nodes.fetchPart(digest);
+            }
+            assertEquals(retainedUntilMs, contents.retained().lastExpiredIdMs());
+        }
+    }
+
+    @Test
     void opensAClosedVersionThatANodeAnnouncesWithoutTheDirectory() throws Exception {
         ApplicationFiles files = ApplicationFiles.openDirectory(directory.resolve("application"));
         ApplicationCode running = ApplicationCode.loadFile(CounterJar.BASE.buildJar(directory));
