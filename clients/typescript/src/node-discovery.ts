@@ -42,7 +42,10 @@ export class NodeDiscovery {
   readonly #nodes: NodeSelector;
   /** Spreads the clients over the nodes. */
   readonly #offset = Math.floor(Math.random() * 2 ** 20);
+  readonly #polledUrls = new Set<string>();
   #knownUrls: readonly string[];
+  /** The substitutes and the first spare of a new list, which are polled out of turn to confirm them. */
+  #priorityUrls: string[] = [];
   #requestCount = 0;
   #version = 0n;
   #timer: NodeJS.Timeout | undefined;
@@ -64,20 +67,29 @@ export class NodeDiscovery {
     this.#timer = setTimeout(() => void this.#refreshNodes(), delayMs).unref();
   }
 
+  #selectNextUrl(): string {
+    return this.#knownUrls[(this.#offset + this.#requestCount++) % this.#knownUrls.length] as string;
+  }
+
   async #refreshNodes(): Promise<void> {
-    const url = this.#knownUrls[(this.#offset + this.#requestCount++) % this.#knownUrls.length] as string;
+    const url = this.#priorityUrls.shift() ?? this.#selectNextUrl();
     const attempt = await this.#transport.fetchNodeList(url);
     if (this.#timer === undefined) {
       return;
     }
     const list = "value" in attempt && isNodeList(attempt.value, new URL(url).protocol) ? attempt.value : undefined;
+    this.#polledUrls.add(url);
+    this.#nodes.recordPoll(url, list !== undefined);
     if (list && list.version > this.#version) {
       const assignment = assignNodes(this.#configuredUrls, list, this.#offset);
+      this.#priorityUrls = [...assignment.urls, ...assignment.spareUrls.slice(0, 1)].filter(
+        (assignedUrl) => !this.#polledUrls.has(assignedUrl) && !this.#configuredUrls.includes(assignedUrl),
+      );
       this.#version = list.version;
       this.#knownUrls = [...assignment.urls, ...assignment.spareUrls];
       this.#nodes.setNodes(assignment.urls, assignment.spareUrls);
     }
-    this.#scheduleRefresh(list ? REFRESH_INTERVAL_MS : RETRY_DELAY_MS);
+    this.#scheduleRefresh(list && this.#priorityUrls.length === 0 ? REFRESH_INTERVAL_MS : RETRY_DELAY_MS);
   }
 }
 

@@ -1,10 +1,15 @@
 const EXCLUSION_MS = 5000;
+/** How long the confirmed nodes must have failed before an unconfirmed node gets a call. */
+const MIN_OUTAGE_MS = 1000;
 /** Fewer than half of the nodes can exceed this multiple of the mean load. */
 const MAX_LOAD_RATIO = 2;
 // A node's cost is its number of requests in progress, or else one of these.
-const BUSY_COST = Number.MAX_SAFE_INTEGER - 2;
-const FAILED_COST = Number.MAX_SAFE_INTEGER - 1;
-const FAILED_AND_TRIED_COST = Number.MAX_SAFE_INTEGER;
+const BUSY_COST = Number.MAX_SAFE_INTEGER - 5;
+const FAILED_COST = BUSY_COST + 1;
+const UNCONFIRMED_COST = BUSY_COST + 2;
+const UNCONFIRMED_AND_FAILED_COST = BUSY_COST + 3;
+const FAILED_AND_TRIED_COST = BUSY_COST + 4;
+const INELIGIBLE_COST = BUSY_COST + 5;
 
 interface LoadReport {
   readonly load: number;
@@ -13,9 +18,14 @@ interface LoadReport {
 
 /**
  * Selects the node with the fewest requests in progress, and rotates among equal ones. A hot shard's leader and a node
- * that failed recently are last resorts.
+ * that failed recently are last resorts. A discovered node is unconfirmed until it answers, because a firewall can drop
+ * the client's packets to it.
  */
 export class NodeSelector {
+  readonly #configuredUrls: ReadonlySet<string>;
+  readonly #reachableUrls = new Set<string>();
+  /** The time of each node's first failure since its last answer. */
+  readonly #outageStartMs = new Map<string, number>();
   #urls: readonly string[];
   #spareUrls: readonly string[] = [];
   readonly #requestCounts = new Map<string, number>();
@@ -26,6 +36,7 @@ export class NodeSelector {
   #index: number;
 
   constructor(urls: readonly string[]) {
+    this.#configuredUrls = new Set(urls);
     this.#urls = urls;
     this.#index = Math.floor(Math.random() * urls.length);
   }
@@ -51,18 +62,23 @@ export class NodeSelector {
         this.#index = index;
       }
     }
-    const spareUrl =
-      minCost >= FAILED_COST
-        ? this.#spareUrls.find((url) => this.#computeCost(url, nowMs, triedUrls) < minCost)
-        : undefined;
-    return spareUrl ?? (this.#urls[this.#index] as string);
+    let selectedUrl = this.#urls[this.#index] as string;
+    for (let index = 0; index < this.#spareUrls.length && minCost >= FAILED_COST; index++) {
+      const url = this.#spareUrls[index] as string;
+      const cost = this.#computeCost(url, nowMs, triedUrls);
+      if (cost < minCost) {
+        minCost = cost;
+        selectedUrl = url;
+      }
+    }
+    return selectedUrl;
   }
 
   hasOtherNode(urls: ReadonlySet<string>): boolean {
     return this.#urls.some((url) => !urls.has(url)) || this.#spareUrls.some((url) => !urls.has(url));
   }
 
-  /** Returns whether a node outside urls has not failed recently. */
+  /** Returns whether a confirmed node outside urls has not failed recently. */
   hasUsableNode(urls: ReadonlySet<string>, nowMs: number): boolean {
     const isUsable = (url: string) => !urls.has(url) && this.#computeCost(url, nowMs, urls) < FAILED_COST;
     return this.#urls.some(isUsable) || this.#spareUrls.some(isUsable);
@@ -93,10 +109,22 @@ export class NodeSelector {
 
   recordFailure(url: string, nowMs: number): void {
     this.#excludedUntilMs.set(url, nowMs + EXCLUSION_MS);
+    this.#outageStartMs.set(url, this.#outageStartMs.get(url) ?? nowMs);
+  }
+
+  /** Records whether url answered a request for the node list. */
+  recordPoll(url: string, isReachable: boolean): void {
+    if (isReachable) {
+      this.#reachableUrls.add(url);
+    } else {
+      this.#reachableUrls.delete(url);
+    }
   }
 
   recordSuccess(url: string): void {
     this.#excludedUntilMs.delete(url);
+    this.#outageStartMs.delete(url);
+    this.#reachableUrls.add(url);
     this.recordAcceptedToken();
   }
 
@@ -105,10 +133,30 @@ export class NodeSelector {
   }
 
   #computeCost(url: string, nowMs: number, triedUrls: ReadonlySet<string> | undefined): number {
-    if (nowMs < (this.#excludedUntilMs.get(url) ?? 0)) {
-      return triedUrls?.has(url) ? FAILED_AND_TRIED_COST : FAILED_COST;
+    const isExcluded = nowMs < (this.#excludedUntilMs.get(url) ?? 0);
+    if (isExcluded && triedUrls?.has(url)) {
+      return FAILED_AND_TRIED_COST;
+    }
+    if (!this.#isConfirmed(url)) {
+      if (!this.#hasLastingOutage(nowMs)) {
+        return INELIGIBLE_COST;
+      }
+      return isExcluded ? UNCONFIRMED_AND_FAILED_COST : UNCONFIRMED_COST;
+    }
+    if (isExcluded) {
+      return FAILED_COST;
     }
     return this.#isBusy(url, nowMs) ? BUSY_COST : this.#countRequests(url);
+  }
+
+  #isConfirmed(url: string): boolean {
+    return this.#configuredUrls.has(url) || this.#reachableUrls.has(url);
+  }
+
+  #hasLastingOutage(nowMs: number): boolean {
+    return this.#urls.every(
+      (url) => !this.#isConfirmed(url) || nowMs - (this.#outageStartMs.get(url) ?? nowMs) >= MIN_OUTAGE_MS,
+    );
   }
 
   #isBusy(url: string, nowMs: number): boolean {

@@ -22,9 +22,37 @@ test("uses no node's own URL behind a proxy", () => {
 test("selects a spare node only while all others have failed", () => {
   const nodes = new NodeSelector(["a"]);
   nodes.setNodes(["a"], ["b"]);
+  nodes.recordPoll("b", true);
   assert.equal(nodes.selectNode(0), "a");
   nodes.recordFailure("a", 0);
   assert.equal(nodes.selectNode(0), "b");
+});
+
+test("selects an unconfirmed spare only for a call that has failed in an outage of 1 s", () => {
+  const nodes = new NodeSelector(["a"]);
+  const triedUrls = new Set(["a"]);
+  nodes.setNodes(["a"], ["b"]);
+  nodes.recordFailure("a", 0);
+  assert.equal(nodes.selectNode(999, triedUrls), "a");
+  assert.equal(nodes.hasUsableNode(triedUrls, 999), false);
+  nodes.recordFailure("a", 999);
+  assert.equal(nodes.selectNode(1000), "a");
+  assert.equal(nodes.selectNode(1000, triedUrls), "b");
+  nodes.recordSuccess("b");
+  assert.equal(nodes.selectNode(1000), "b");
+  nodes.recordPoll("b", false);
+  assert.equal(nodes.selectNode(1000), "a");
+});
+
+test("rotates through a substitute only once it has answered, or if no other node is left", () => {
+  const nodes = new NodeSelector(["a", "b"]);
+  const selectTwice = () => [nodes.selectNode(0), nodes.selectNode(0)].sort();
+  nodes.setNodes(["a", "c"], []);
+  assert.deepEqual(selectTwice(), ["a", "a"]);
+  nodes.recordPoll("c", true);
+  assert.deepEqual(selectTwice(), ["a", "c"]);
+  nodes.setNodes(["d", "e"], []);
+  assert.deepEqual(selectTwice(), ["d", "e"]);
 });
 
 test("keeps idle and busy clients working while every node is replaced twice", async (context) => {

@@ -13,8 +13,8 @@ import java.util.function.Supplier;
 
 /** Tells HTTP clients the cluster's nodes, so that they outlive the nodes of their cluster file. */
 final class NodeListRoute {
-    /** version is that of the cluster state. A node that is being removed is in neither list. */
-    private record NodeList(long version, List<String> httpUrls, List<String> removedHttpUrls) {}
+    /** version is that of the cluster state. A node that is being removed still forwards calls, and is in httpUrls. */
+    record NodeList(long version, List<String> httpUrls, List<String> removedHttpUrls) {}
 
     private final Supplier<ClusterState> clusterState;
 
@@ -31,13 +31,15 @@ final class NodeListRoute {
     }
 
     private static ApiResponse createResponse(ClusterState state) {
-        return ApiResponse.createJson(new NodeList(
-                state.getVersion(),
-                listHttpUrls(state, NodeRecord::isActive),
-                listHttpUrls(state, NodeRecord::isRemoved)));
+        return ApiResponse.createJson(createNodeList(state.getVersion(), state.getNodes()));
     }
 
-    private static List<String> listHttpUrls(ClusterState state, Predicate<NodeRecord> filter) {
-        return state.getNodes().stream().filter(filter).map(NodeRecord::httpUrl).toList();
+    static NodeList createNodeList(long version, List<NodeRecord> nodes) {
+        return new NodeList(
+                version, listHttpUrls(nodes, node -> !node.isRemoved()), listHttpUrls(nodes, NodeRecord::isRemoved));
+    }
+
+    private static List<String> listHttpUrls(List<NodeRecord> nodes, Predicate<NodeRecord> filter) {
+        return nodes.stream().filter(filter).map(NodeRecord::httpUrl).toList();
     }
 }
