@@ -2,13 +2,13 @@ package io.hotshard.server.admin;
 
 import io.hotshard.client.ClusterFile;
 import io.hotshard.protocol.NodeIdentity;
+import io.hotshard.server.admin.HttpConnector.RequestSetup;
 import java.io.ByteArrayInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
-import java.net.Proxy;
 import java.net.SocketException;
 import java.net.URI;
 import java.net.URL;
@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.UUID;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -54,26 +53,27 @@ public final class NodeHttpClient {
     private final @Nullable UUID clusterId;
     private final String token;
     private final Duration readTimeout;
-    private final @Nullable SSLSocketFactory socketFactory;
+    private final boolean requiresTls;
+    private final HttpConnector connector;
 
     public NodeHttpClient(ClusterFile cluster, String token, Duration readTimeout) {
         this.clusterId = cluster.clusterId();
         this.token = token;
         this.readTimeout = readTimeout;
-        this.socketFactory = cluster.caCertificate() == null
-                ? null
-                : createTlsContext(cluster.caCertificate()).getSocketFactory();
+        this.requiresTls = cluster.caCertificate() != null;
+        this.connector = new HttpConnector(
+                cluster.caCertificate() == null
+                        ? null
+                        : createTlsContext(cluster.caCertificate()).getSocketFactory());
     }
 
     public Response sendGet(ClusterFile.Node node, String path) throws IOException {
-        return readResponse(openConnection(node, path));
+        return readResponse(openConnection(node, path, _ -> {}));
     }
 
     /** Throws unless node responds within the connect timeout. The kernel also accepts connections to a paused process. */
     public void checkLiveness(ClusterFile.Node node) throws IOException {
-        HttpURLConnection connection = openConnection(node, "/health/live");
-        connection.setReadTimeout(CONNECT_TIMEOUT_MS);
-        readResponse(connection);
+        readResponse(openConnection(node, "/health/live", connection -> connection.setReadTimeout(CONNECT_TIMEOUT_MS)));
     }
 
     public Response sendPost(ClusterFile.Node node, String path, Map<String, String> headers, String json)
@@ -84,7 +84,8 @@ public final class NodeHttpClient {
     public Response sendPost(
             ClusterFile.Node node, String path, Map<String, String> headers, String contentType, byte[] body)
             throws IOException {
-        return sendBody(openConnection(node, path), headers, contentType, body);
+        return sendBody(
+                openConnection(node, path, connection -> configurePost(connection, headers, contentType)), body);
     }
 
     /**
@@ -94,39 +95,44 @@ public final class NodeHttpClient {
     public Response sendPostOnce(ClusterFile.Node node, String path, Map<String, String> headers, String json)
             throws IOException {
         byte[] body = json.getBytes(StandardCharsets.UTF_8);
-        HttpURLConnection connection = openConnection(node, path);
-        connection.setFixedLengthStreamingMode(body.length);
-        return sendBody(connection, headers, "application/json", body);
+        RequestSetup setup = connection -> {
+            configurePost(connection, headers, "application/json");
+            connection.setFixedLengthStreamingMode(body.length);
+        };
+        return sendBody(openConnection(node, path, setup), body);
     }
 
-    private static Response sendBody(
-            HttpURLConnection connection, Map<String, String> headers, String contentType, byte[] body)
+    private static void configurePost(HttpURLConnection connection, Map<String, String> headers, String contentType)
             throws IOException {
+        connection.setRequestMethod("POST");
         connection.setRequestProperty("Content-Type", contentType);
         headers.forEach(connection::setRequestProperty);
         connection.setDoOutput(true);
+    }
+
+    private static Response sendBody(HttpURLConnection connection, byte[] body) throws IOException {
         try (OutputStream output = connection.getOutputStream()) {
             output.write(body);
         }
         return readResponse(connection);
     }
 
-    private HttpURLConnection openConnection(ClusterFile.Node node, String path) throws IOException {
+    private HttpURLConnection openConnection(ClusterFile.Node node, String path, RequestSetup setup)
+            throws IOException {
         URL url = URI.create(node.httpUrl().replaceFirst("/$", "") + path).toURL();
-        List<String> protocols = socketFactory == null ? List.of("http", "https") : List.of("https");
+        List<String> protocols = requiresTls ? List.of("https") : List.of("http", "https");
         if (!protocols.contains(url.getProtocol())) {
             throw new IOException("httpUrl=" + node.httpUrl() + " must start with " + String.join(" or ", protocols));
         }
-        HttpURLConnection connection = (HttpURLConnection) url.openConnection(Proxy.NO_PROXY);
-        if (socketFactory != null && connection instanceof HttpsURLConnection tlsConnection) {
-            tlsConnection.setSSLSocketFactory(socketFactory);
-        }
-        connection.setInstanceFollowRedirects(false);
-        connection.setConnectTimeout(CONNECT_TIMEOUT_MS);
-        connection.setReadTimeout(Math.toIntExact(readTimeout.toMillis()));
-        connection.setRequestProperty("Authorization", "Bearer " + token);
-        connection.setRequestProperty(NodeIdentity.HTTP_HEADER, new NodeIdentity(clusterId, node.id()).formatHeader());
-        return connection;
+        return connector.connectToUrl(url, connection -> {
+            connection.setInstanceFollowRedirects(false);
+            connection.setConnectTimeout(CONNECT_TIMEOUT_MS);
+            connection.setReadTimeout(Math.toIntExact(readTimeout.toMillis()));
+            connection.setRequestProperty("Authorization", "Bearer " + token);
+            connection.setRequestProperty(
+                    NodeIdentity.HTTP_HEADER, new NodeIdentity(clusterId, node.id()).formatHeader());
+            setup.configureConnection(connection);
+        });
     }
 
     private static Response readResponse(HttpURLConnection connection) throws IOException {
@@ -149,7 +155,7 @@ public final class NodeHttpClient {
         try {
             return connection.getResponseCode();
         } catch (SocketException e) {
-            // A TLS port closes a plaintext connection without a response. The subclasses are failures to connect.
+            // A TLS port closes a plaintext connection without a response. The subclasses are failures to reconnect.
             if (connection instanceof HttpsURLConnection || e.getClass() != SocketException.class) {
                 throw e;
             }
