@@ -10,7 +10,7 @@ the shard had no leader.
 **Fix.** It counts a replica only if its leader reaches it, it is caught up and stores entries, and its own disk has space. No
 restart is safe while the shard commits nothing. A cut-off replica is described as unreachable from its leader, not as catching up.
 
-Followers exchange no frames, so a cut between two of them alone is still unknown until their leader stops.
+A cut between two followers is the subject of [bug-cut-between-followers.md](bug-cut-between-followers.md).
 
 **Cost.** A restart is also called unsafe while another replica is briefly behind.
 

@@ -54,7 +54,7 @@ public record ClusterStatus(
      * @param applicationVersion 0 until the first deploy; null if the node gave no report
      * @param error why the node gave no report, or null
      * @param restartSafe whether every shard of the node has a majority of replicas on other nodes that are verified and
-     *     caught up, and have disk space and the application
+     *     caught up, reach each other, and have disk space and the application
      * @param dependentShardIds the shards that have no such majority
      */
     public record NodeSummary(

@@ -10,6 +10,7 @@ import java.util.Optional;
 /**
  * What one node reports about itself.
  *
+ * @param connectedNodeIds the nodes to which this one has a connection
  * @param relayNodeIds the nodes through which clients reach this one's leaders; empty unless it is hot
  * @param partitionKinds the kinds that the application declares, such as event
  * @param shards the open replicas in the order of their IDs, so that a replica of the directory is last
@@ -23,6 +24,7 @@ public record NodeStatus(
         long applicationVersion,
         boolean warmingUp,
         int clientConnectionCount,
+        List<Integer> connectedNodeIds,
         List<Integer> relayNodeIds,
         List<String> partitionKinds,
         List<ShardStatus> shards,

@@ -17,6 +17,7 @@ import io.hotshard.server.admin.ClusterStatus.ShardSummary;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -59,7 +60,24 @@ final class ShardAssessment {
 
     /** Returns whether the shard keeps a quorum while nodeId restarts and is unverified. */
     boolean survivesRestart(int nodeId) {
-        return isMajority(selectNodeIds(replica -> replica.nodeId() != nodeId && canCarryQuorum(replica)));
+        return hasConnectedMajority(selectNodeIds(replica -> replica.nodeId() != nodeId && canCarryQuorum(replica)));
+    }
+
+    /** Returns whether some subset of nodeIds has only members that are connected to a majority within that subset. */
+    private boolean hasConnectedMajority(List<Integer> nodeIds) {
+        List<Integer> electableNodeIds = nodeIds.stream()
+                .filter(nodeId -> isMajority(selectConnectedNodeIds(nodeId, nodeIds)))
+                .toList();
+        return electableNodeIds.equals(nodeIds) ? isMajority(nodeIds) : hasConnectedMajority(electableNodeIds);
+    }
+
+    /** The result includes nodeId. */
+    private List<Integer> selectConnectedNodeIds(int nodeId, List<Integer> nodeIds) {
+        List<Integer> connectedNodeIds =
+                Objects.requireNonNull(reportsByNodeId.get(nodeId)).connectedNodeIds();
+        return nodeIds.stream()
+                .filter(peerId -> peerId == nodeId || connectedNodeIds.contains(peerId))
+                .toList();
     }
 
     /** Any member of the remaining quorum can have the longest log, so each must be able to lead, and to commit. */

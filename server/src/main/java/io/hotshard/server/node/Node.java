@@ -263,6 +263,7 @@ public final class Node implements AutoCloseable {
                 catalog.getVersion(),
                 warmingUp.getAsBoolean(),
                 authenticator.getClientCount(),
+                peers.listConnectedNodeIds(),
                 peers.getRelay().getRelayNodeIds(),
                 partitionKinds,
                 shards,

@@ -110,6 +110,11 @@ final class PeerLink {
         return connection == null ? pendingBytes.get() >= MAX_PENDING_BYTES : !connection.isWritable();
     }
 
+    /** Any thread. */
+    boolean isConnected() {
+        return dialed != null || accepted != null;
+    }
+
     /** Counts a frame in either direction. */
     void countFrame() {
         frameCount++;

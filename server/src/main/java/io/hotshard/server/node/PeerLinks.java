@@ -18,6 +18,7 @@ import io.hotshard.transport.relay.RelayAssignment;
 import io.hotshard.transport.relay.RelayRouter;
 import io.netty.channel.socket.SocketChannel;
 import java.net.InetAddress;
+import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,7 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -98,6 +100,15 @@ final class PeerLinks implements PeerNetwork {
             }
             configured.complete(null);
         });
+    }
+
+    /** Keep-alive probes close an idle connection whose packets are dropped. */
+    List<Integer> listConnectedNodeIds() {
+        return IntStream.range(0, links.length())
+                .mapToObj(links::get)
+                .filter(link -> link != null && link.isConnected())
+                .map(PeerLink::getPeerNodeId)
+                .toList();
     }
 
     LocalProcess getProcess() {

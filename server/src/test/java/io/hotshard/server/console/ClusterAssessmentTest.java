@@ -48,6 +48,13 @@ final class ClusterAssessmentTest {
     }
 
     @Test
+    void doesNotCountReplicasThatCannotReachEachOther() {
+        cluster.mutuallyDisconnectedNodeIds.addAll(List.of(1, 2));
+
+        assertEquals(List.of(1, 2), listRestartSafeNodeIds(admin.getClusterStatus()));
+    }
+
+    @Test
     void doesNotCountReplicaWithFullDisk() {
         cluster.nodeIdsWithFullDisk.add(1);
 

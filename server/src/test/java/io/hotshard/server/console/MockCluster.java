@@ -44,6 +44,9 @@ final class MockCluster implements AutoCloseable {
     /** The nodes that answer the surveyor, but no leader. */
     final Set<Integer> cutOffNodeIds = ConcurrentHashMap.newKeySet();
 
+    /** The nodes that have no connection to each other. */
+    final Set<Integer> mutuallyDisconnectedNodeIds = ConcurrentHashMap.newKeySet();
+
     volatile boolean hasDirectoryLeader = true;
     volatile int reportedLeaderNodeId = -1;
 
@@ -103,9 +106,14 @@ final class MockCluster implements AutoCloseable {
         String replicas = state.getShardsOnNode(nodeId).stream()
                 .map(shard -> formatReplica(shard.shardId(), nodeId))
                 .collect(Collectors.joining(","));
+        List<Integer> connectedNodeIds = IntStream.range(0, nodeCount)
+                .filter(peerId -> peerId != nodeId && !mutuallyDisconnectedNodeIds.containsAll(List.of(nodeId, peerId)))
+                .boxed()
+                .toList();
         return """
                 {"nodeId": %d, "applicationVersion": %d, "partitionKinds": [], "closedShards": [], "quarantines": [],
-                 "lastHotPartitions": [], "httpErrorCounts": {}, "shards": [%s]}""".formatted(nodeId, nodeIdsWithoutApplication.contains(nodeId) ? -1 : 0, replicas);
+                 "lastHotPartitions": [], "httpErrorCounts": {}, "connectedNodeIds": %s,
+                 "shards": [%s]}""".formatted(nodeId, nodeIdsWithoutApplication.contains(nodeId) ? -1 : 0, connectedNodeIds, replicas);
     }
 
     private String formatReplica(int shardId, int nodeId) {
