@@ -48,7 +48,7 @@ replaces all increments. The manifest's version is 3.
 ## Cost
 Writes are refused as soon as the checkpoint's space is all that is left, not only once one is due. A backup or a catch-up
 on such a disk can lose its log, and start again. A shard with a full disk executes a call before it refuses it. Scheduled
-calls that add data are retried out of order. The replication protocol has changed. Throughput was not measured.
+calls that add data wait, and so do [the later ones](bug-full-disk-reorders-scheduled-calls.md) of their partition. The replication protocol has changed. Throughput was not measured.
 
 ## What went wrong on the way
 The script passed after the first version, but its output showed a follower with 800 MiB of log and 5 MiB free.

@@ -4,6 +4,7 @@ import static io.hotshard.testkit.CounterApplication.DELETE;
 import static io.hotshard.testkit.CounterApplication.DELETE_LATER;
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
 import static io.hotshard.testkit.CounterApplication.INCREMENT_ALL_LATER;
+import static io.hotshard.testkit.CounterApplication.PARTITION;
 import static io.hotshard.testkit.CounterApplication.READ;
 import static io.hotshard.testkit.Scenario.HOME;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -14,9 +15,11 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.cluster.backup.BackupMessage.OpenSession;
 import io.hotshard.testkit.CounterApplication.Command;
+import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.CounterApplication.Counts;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -134,8 +137,8 @@ final class CheckpointSpaceTest {
     void runsScheduledDeletionsAndDefersScheduledGrowthOnFullDisk() {
         writeRows(0, ROW_COUNT);
         scenario.cluster.runFor(5_000);
-        sendCall(INCREMENT_ALL_LATER, ROW_COUNT, 3, KIB).awaitResult();
         sendCall(DELETE_LATER, 0, 1, 0).awaitResult();
+        sendCall(INCREMENT_ALL_LATER, ROW_COUNT, 3, KIB).awaitResult();
         fillDisks();
         assertEquals(0, sendCall(READ, 0, 1, 0).awaitCount());
         assertEquals(0, sendCall(READ, ROW_COUNT, 1, 0).awaitCount());
@@ -143,6 +146,29 @@ final class CheckpointSpaceTest {
         limitDisks(10_000 * KIB);
         scenario.cluster.runFor(1_000);
         assertEquals(1, sendCall(READ, ROW_COUNT, 1, 0).awaitCount());
+    }
+
+    @Test
+    void keepsOrderOfScheduledCallsInOnePartitionOnFullDisk() {
+        writeRows(0, ROW_COUNT);
+        scenario.cluster.runFor(5_000);
+        long otherPartitionId = LongStream.iterate(
+                        scenario.getCounterId(HOME, 0).partitionId() + 1, id -> id + 1)
+                .filter(id -> scenario.cluster.getDirectory().findShardId(PARTITION.hashPartition(id)) == HOME)
+                .findFirst()
+                .orElseThrow();
+        Command otherCommand = new Command(otherPartitionId, List.of(new CounterId(otherPartitionId, 0)), "");
+        sendCommand(INCREMENT, otherCommand).awaitResult();
+        sendCall(INCREMENT_ALL_LATER, ROW_COUNT, 3, KIB).awaitResult();
+        sendCall(DELETE_LATER, ROW_COUNT, 1, 0).awaitResult();
+        sendCommand(DELETE_LATER, otherCommand).awaitResult();
+        fillDisks();
+        assertEquals(0, sendCall(READ, ROW_COUNT + 1, 1, 0).awaitCount());
+        assertEquals(0, sendCommand(READ, otherCommand).awaitCount());
+
+        limitDisks(10_000 * KIB);
+        scenario.cluster.runFor(1_000);
+        assertEquals(List.of(0L, 1L, 1L), sendCall(READ, ROW_COUNT, 3, 0).awaitCounts());
     }
 
     @Test
@@ -218,6 +244,11 @@ final class CheckpointSpaceTest {
         for (int key = firstKey; key < endKey; key += 50) {
             sendCall(DELETE, key, 50, 0).awaitResult();
         }
+    }
+
+    private DirectCall sendCommand(TransactionFunction<Command, Counts> function, Command command) {
+        return new DirectCall(scenario.cluster, function, command, scenario.createRequestId(0))
+                .sendTo(scenario.getLeader(HOME));
     }
 
     private DirectCall sendCall(

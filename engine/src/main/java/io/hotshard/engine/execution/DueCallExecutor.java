@@ -47,16 +47,23 @@ final class DueCallExecutor {
         this.statistics = statistics;
     }
 
-    /** While there is a refusal, a call stays pending unless it shrinks the rows, its own included. */
+    /**
+     * While there is a refusal, a call stays pending unless it shrinks the rows, its own included. The later calls of its
+     * partition then stay pending too.
+     */
     void setDiskRefusal(@Nullable String refusal) {
         if (diskRefusal != null && refusal == null) {
-            scheduler.retryFailedCalls();
+            scheduler.resumeDeferredCalls();
         }
         diskRefusal = refusal;
     }
 
     void executeCall(DueCall call, Catalog catalog) {
-        if (scheduler.tryDecodeCall(call, catalog) && ownership.isServed(call.partitionHash)) {
+        if (diskRefusal != null && scheduler.hasDeferredCall(call.partitionHash)) {
+            scheduler.deferCall(call, diskRefusal);
+        } else if (!scheduler.isWithdrawn(call)
+                && scheduler.tryDecodeCall(call, catalog)
+                && ownership.isServed(call.partitionHash)) {
             Requests.clearResult(result);
             Status status = runner.runFunction(call, result);
             call.arguments = null;
@@ -66,15 +73,15 @@ final class DueCallExecutor {
             }
             if (status == Status.INTERRUPTED) {
                 parkedCalls.removeCall(call);
-                scheduler.endCall(call.key);
+                scheduler.endCall(call);
                 scheduler.rewind();
                 return;
             }
             if (diskRefusal != null
                     && status == Status.OK
                     && writeApplier.measureLocalGrowthBytes() >= ROW_OVERHEAD_BYTES + call.argumentBytes) {
-                scheduler.recordFailure(call.key, diskRefusal);
-                scheduler.endCall(call.key);
+                scheduler.deferCall(call, diskRefusal);
+                scheduler.endCall(call);
                 parkedCalls.removeCall(call);
                 return;
             }
@@ -89,7 +96,7 @@ final class DueCallExecutor {
             }
             statistics.countScheduledResult(call.function, result.getArray(), result.getLength());
         }
-        scheduler.endCall(call.key);
+        scheduler.endCall(call);
         parkedCalls.removeCall(call);
     }
 }

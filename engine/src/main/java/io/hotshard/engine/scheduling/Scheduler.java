@@ -22,10 +22,9 @@ import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.LogText;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.slf4j.Logger;
@@ -51,7 +50,9 @@ public final class Scheduler implements ScheduledCallEncoder {
     private final DueCallPacer pacer = new DueCallPacer();
     private final ByteWriter scratch = new ByteWriter();
     /** The calls that have been handed out and have not ended. */
-    private final Set<ScheduledCall> startedKeys = new HashSet<>();
+    private final Map<ScheduledCall, DueCall> startedCalls = new HashMap<>();
+
+    private final DeferredPartitions deferredPartitions = new DeferredPartitions();
 
     private DueCallCursor cursor = new DueCallCursor(DueCallCursor.LAST_KEY);
     private RetrySchedule retries = new RetrySchedule();
@@ -136,8 +137,10 @@ public final class Scheduler implements ScheduledCallEncoder {
         dueRows.putAll(retries.readDueRows(effects.getRows(), firstUnreadKey, timeMs, callCount - dueRows.size()));
         List<DueCall> calls = new ArrayList<>();
         dueRows.forEach((key, homeHash) -> {
-            if (isServed.test(homeHash) && startedKeys.add(key)) {
-                calls.add(new DueCall(key, pacer.chargeStart(nowNs), homeHash));
+            if (isServed.test(homeHash) && !startedCalls.containsKey(key)) {
+                DueCall call = new DueCall(key, pacer.chargeStart(nowNs), homeHash);
+                startedCalls.put(key, call);
+                calls.add(call);
             }
         });
         return calls;
@@ -178,8 +181,30 @@ public final class Scheduler implements ScheduledCallEncoder {
         effects.deleteSystemRow(SystemTables.SCHEDULED_CALLS, key.timeMs(), key.callId());
     }
 
-    public void endCall(ScheduledCall key) {
-        startedKeys.remove(key);
+    public void endCall(DueCall call) {
+        startedCalls.remove(call.key, call);
+    }
+
+    /** Keeps call pending until {@link #resumeDeferredCalls}. The caller must defer its partition's later calls too. */
+    public void deferCall(DueCall call, String reason) {
+        deferredPartitions.addPartition(call.partitionHash);
+        recordFailure(call.key, reason);
+    }
+
+    public boolean hasDeferredCall(long partitionHash) {
+        return deferredPartitions.containsPartition(partitionHash);
+    }
+
+    /** Hands out the deferred calls again in time order, and withdraws the started calls that would overtake them. */
+    public void resumeDeferredCalls() {
+        startedCalls.values().removeIf(call -> hasDeferredCall(call.partitionHash));
+        deferredPartitions.clear();
+        rewind();
+    }
+
+    /** Returns whether call must end without an execution, because its row is handed out again. */
+    public boolean isWithdrawn(DueCall call) {
+        return startedCalls.get(call.key) != call;
     }
 
     public void recordFailure(ScheduledCall key, String message) {
