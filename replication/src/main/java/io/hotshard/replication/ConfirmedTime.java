@@ -17,7 +17,7 @@ final class ConfirmedTime {
         this.clock = clock;
     }
 
-    /** Ignores NONE. A majority's wall clocks must have reached newTimeMs. */
+    /** Ignores NONE. A majority must have reached newTimeMs, each voter by its wall clock or by this time. */
     void confirmTime(long newTimeMs) {
         if (newTimeMs != NONE) {
             timeMs = newTimeMs;

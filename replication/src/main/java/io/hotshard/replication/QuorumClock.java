@@ -12,6 +12,12 @@ final class QuorumClock {
     /** After this long without a report, a voter no longer keeps the others from correcting the shard's time. */
     private static final long REPORT_TIMEOUT_NS = TimeUnit.SECONDS.toNanos(10);
 
+    /** A confirmed time that is further ahead of all reporting wall clocks came from clocks that have been corrected. */
+    private static final long MAX_CONFIRMED_LEAD_MS = 1_000;
+
+    /** Up to this lead, the latest wall clock can be a correct one that was adjusted, so it keeps its confirmation. */
+    private static final long MAX_ADJUSTMENT_MS = 60_000;
+
     private static final long NO_DEADLINE = Long.MAX_VALUE;
 
     private final ReplicaContext context;
@@ -55,7 +61,7 @@ final class QuorumClock {
             context.confirmedTime.confirmTime(minTimeMs);
             return timeMs;
         }
-        return Math.max(timeMs, computeAdvancedTimeMs(ownTimeMs, nowNs));
+        return Math.max(timeMs, updateAdvancedTimeMs(ownTimeMs, minTimeMs, nowNs));
     }
 
     /** See {@link Replica#getMaxClockTimeMs}. */
@@ -100,19 +106,28 @@ final class QuorumClock {
 
     /**
      * Returns the time that a majority has reached, each voter by its wall clock or by its {@link ConfirmedTime}, and at
-     * least one by its wall clock.
+     * least one by its wall clock. Replaces a confirmed time that no wall clock agrees with, since a single clock that
+     * steps ahead would otherwise have a majority.
      */
-    private long computeAdvancedTimeMs(long ownTimeMs, long nowNs) {
+    private long updateAdvancedTimeMs(long ownTimeMs, long minTimeMs, long nowNs) {
+        long ownAdvancedTimeMs = ownTimeMs + context.confirmedTime.readClockLagMs();
+        long maxAdvancedTimeMs = ownAdvancedTimeMs;
         long maxWallTimeMs = ownTimeMs;
         for (Replicator replicator : replicators.getAll()) {
             if (!replicator.isLearner()) {
                 maxWallTimeMs = Math.max(maxWallTimeMs, replicator.getClock().getMinTimeMs(nowNs));
+                maxAdvancedTimeMs =
+                        Math.max(maxAdvancedTimeMs, replicator.getClock().getAdvancedTimeMs(nowNs));
             }
         }
-        long advancedTimeMs = computeQuorumTimeMs(
-                ownTimeMs + context.confirmedTime.readClockLagMs(),
-                follower -> follower.getClock().getAdvancedTimeMs(nowNs));
-        return Math.min(advancedTimeMs, maxWallTimeMs);
+        long majorityTimeMs = computeQuorumTimeMs(
+                ownAdvancedTimeMs, follower -> follower.getClock().getAdvancedTimeMs(nowNs));
+        long leadMs = maxAdvancedTimeMs - maxWallTimeMs;
+        long advancedTimeMs = leadMs > MAX_ADJUSTMENT_MS ? minTimeMs : Math.min(majorityTimeMs, maxWallTimeMs);
+        if (leadMs > MAX_CONFIRMED_LEAD_MS) {
+            context.confirmedTime.confirmTime(advancedTimeMs);
+        }
+        return advancedTimeMs;
     }
 
     /** A clock is not part of the data directory, so unverified voters count. */

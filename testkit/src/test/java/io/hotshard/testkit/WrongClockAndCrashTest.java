@@ -10,6 +10,7 @@ import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** One of a shard's three replicas has a wrong clock, and another is down. Node 0 is the first leader. */
@@ -44,6 +45,26 @@ final class WrongClockAndCrashTest {
         nodes.get(wrongNodeId).setWallOffsetMs(offsetMs);
         scenario.cluster.runFor(65_000);
 
+        assertCorrectTime();
+    }
+
+    @ParameterizedTest(name = "firstOffsetMs={0}, wrongNodeId={1}, secondOffsetMs={2}")
+    @CsvSource({"28800000, 0, 3600000", "28800000, 1, 3600000", "3600000, 1, 28800000", "30000, 0, 20000"})
+    void ignoresOneClockAfterConfirmedTimeWasAhead(long firstOffsetMs, int wrongNodeId, long secondOffsetMs) {
+        List<SimulatedNode> nodes = scenario.cluster.getNodes();
+        scenario.setWallOffsetMs(firstOffsetMs);
+        scenario.cluster.runFor(1000);
+        nodes.get(2).crashProcess(false);
+        scenario.cluster.runFor(1000);
+        scenario.setWallOffsetMs(0);
+        scenario.cluster.runFor(35_000);
+        nodes.get(wrongNodeId).setWallOffsetMs(secondOffsetMs);
+        scenario.cluster.runFor(1000);
+
+        assertCorrectTime();
+    }
+
+    private void assertCorrectTime() {
         long sendTimeMs = scenario.cluster.getEvents().getWallTimeMs();
         long timeMs = scenario.sendCall(INCREMENT_WITH_TIME, HOME).awaitCount();
         assertTrue(
