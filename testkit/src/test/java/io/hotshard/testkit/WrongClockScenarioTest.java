@@ -28,6 +28,7 @@ import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Clocks that are wrong on a majority of one shard, on the machine that creates the cluster, or in the past. */
@@ -307,6 +308,39 @@ final class WrongClockScenarioTest {
         target.cluster.runFor(getCorrectTimeMs() - target.cluster.getEvents().getWallTimeMs());
         scenario = target;
         new ScriptedCommand(target.cluster, Interceptor.NONE).restoreBackup(backup);
+
+        long id = allocateId();
+        assertTrue(id > lastSourceId, "id=" + id + " does not exceed lastSourceId=" + lastSourceId);
+    }
+
+    @ParameterizedTest(name = "slowNodeCount={0}, correction={1}")
+    @CsvSource({"2, in one step", "5, in one step", "5, in two steps", "5, during a restart", "5, after a move"})
+    void repeatsNoIdAfterRestoreIfClocksWereBehindAfterBackup(int slowNodeCount, String correction) throws IOException {
+        allocateId();
+        SimulatedBackup backup = takeBackup();
+        setWallOffsetMs(0, slowNodeCount, -HOUR_MS);
+        scenario.cluster.runFor(CORRECTION_MS);
+        readTimeMs(HOME, HOME);
+        switch (correction) {
+            case "in two steps" -> {
+                scenario.setWallOffsetMs(-HOUR_MS / 2);
+                scenario.cluster.runFor(CORRECTION_MS);
+                readTimeMs(HOME, HOME);
+                scenario.cluster.restartAfterPowerLoss();
+                readTimeMs(HOME, HOME);
+                correctClocks();
+            }
+            case "during a restart" -> scenario.setWallOffsetMs(0);
+            case "after a move" -> {
+                moveRange(THIRD, HOME);
+                correctClocks();
+            }
+            default -> correctClocks();
+        }
+        scenario.cluster.restartAfterPowerLoss();
+        long lastSourceId = allocateId();
+        correctOffsetMs = getCorrectTimeMs() - EventQueue.START_WALL_TIME_MS;
+        restoreIntoNewCluster(backup);
 
         long id = allocateId();
         assertTrue(id > lastSourceId, "id=" + id + " does not exceed lastSourceId=" + lastSourceId);

@@ -28,15 +28,27 @@ final class IdCounter {
 
     private long lastId;
     private long originMs;
-    private long loggedOriginMs;
+    /** How far the origin is lowered because the counter was ahead of the clocks, which may have been behind. */
+    private long shiftMs;
+    /** The lowest difference between the quorum's time and the monotonic time since shiftMs was last reduced. */
+    private long minClockOffsetMs = Long.MAX_VALUE;
 
-    IdCounter(long lastId, long storedOriginMs) {
-        this.lastId = lastId;
-        originMs = Math.min(storedOriginMs, MAX_ORIGIN_MS);
+    private long loggedOriginMs;
+    private long loggedShiftMs;
+
+    IdCounter(RowStore rows, ShardCounters stored) {
+        lastId = stored.lastId();
+        ByteReader reader = MetadataRows.readRow(rows, MetadataRows.ID_ORIGIN_KEY, new ByteWriter());
+        if (reader != null) {
+            reader.skipBytes(Long.BYTES);
+            shiftMs = reader.readLong();
+        }
+        originMs = Math.min(stored.idOriginMs() + shiftMs, MAX_ORIGIN_MS);
         loggedOriginMs = originMs;
+        loggedShiftMs = shiftMs;
     }
 
-    /** Returns the logged origin, or defaultOriginMs if the shard has never lowered it. */
+    /** Returns the logged origin with its shift, or defaultOriginMs if the shard has never lowered it. */
     static long readOriginMs(RowStore rows, long defaultOriginMs) {
         ByteReader reader = MetadataRows.readRow(rows, MetadataRows.ID_ORIGIN_KEY, new ByteWriter());
         return reader == null ? defaultOriginMs : reader.readLong();
@@ -46,6 +58,7 @@ final class IdCounter {
         return lastId;
     }
 
+    /** Excludes the shift, which the next owner of a range derives from its own clocks. */
     long getOriginMs() {
         return originMs;
     }
@@ -60,18 +73,27 @@ final class IdCounter {
 
     /** Skips every ID that the shard can have allocated by quorumTimeMs. */
     void skipIds(long quorumTimeMs) {
+        if (computeLeadMs(quorumTimeMs) <= 0) {
+            shiftMs = 0;
+        }
         long clockId = computeClockId(quorumTimeMs);
         if (clockId <= MAX_CLOCK_ID) {
             raiseLastId(clockId);
         }
     }
 
-    /** Keeps the clock's ID above a counter that has followed clocks that were ahead, here or on another shard. */
-    void adjustOrigin(long quorumTimeMs) {
-        long leadMs = Math.ceilDiv(lastId - computeClockId(quorumTimeMs), MAX_IDS_PER_MILLI);
-        if (leadMs > ShardTime.MAX_SKEW_MS && leadMs <= MAX_ORIGIN_SHIFT_MS) {
-            originMs -= leadMs;
+    /**
+     * Keeps the clock's ID above a counter that has followed clocks that were ahead, here or on another shard. Clocks
+     * that are behind look the same, so a step forward reduces the shift again.
+     */
+    void adjustOrigin(long quorumTimeMs, long monotonicMs) {
+        long clockOffsetMs = quorumTimeMs - monotonicMs;
+        minClockOffsetMs = Math.min(minClockOffsetMs, clockOffsetMs);
+        if (clockOffsetMs - minClockOffsetMs > ShardTime.MAX_SKEW_MS) {
+            minClockOffsetMs = clockOffsetMs;
+            shiftMs = Math.clamp(computeLeadMs(quorumTimeMs), 0, shiftMs);
         }
+        increaseShift(quorumTimeMs);
     }
 
     /** Continues the IDs of the shard from which a range arrives. */
@@ -88,23 +110,41 @@ final class IdCounter {
         if (backup.lastId() >= clockId || backup.timeMs() > quorumTimeMs || clockId > MAX_CLOCK_ID) {
             // The clocks of one cluster were wrong. The gap varies, so that two restores of one backup differ too.
             lastId += MIN_RESTORE_GAP + Math.floorMod(clockId, MIN_RESTORE_GAP);
+            // No correction of the clocks closes this gap.
+            increaseShift(quorumTimeMs);
+            originMs -= shiftMs;
+            shiftMs = 0;
         }
     }
 
     boolean hasChanges() {
-        return originMs != loggedOriginMs;
+        return originMs != loggedOriginMs || shiftMs != loggedShiftMs;
     }
 
     void writeChanges(EffectWriter effects) {
         if (hasChanges()) {
             loggedOriginMs = originMs;
+            loggedShiftMs = shiftMs;
             ByteWriter value = new ByteWriter();
-            value.writeLong(originMs);
+            value.writeLong(originMs - shiftMs);
+            value.writeLong(shiftMs);
             effects.putSystemRow(SystemTables.METADATA, MetadataRows.ID_ORIGIN_KEY, 0, value);
         }
     }
 
+    private void increaseShift(long quorumTimeMs) {
+        long increaseMs = computeLeadMs(quorumTimeMs) - shiftMs;
+        if (increaseMs > ShardTime.MAX_SKEW_MS && increaseMs <= MAX_ORIGIN_SHIFT_MS) {
+            shiftMs += increaseMs;
+        }
+    }
+
+    /** Returns the shift at which the clock's ID at timeMs reaches the counter. */
+    private long computeLeadMs(long timeMs) {
+        return Math.ceilDiv(lastId, MAX_IDS_PER_MILLI) - (timeMs - originMs);
+    }
+
     private long computeClockId(long timeMs) {
-        return (timeMs - originMs) * MAX_IDS_PER_MILLI;
+        return (timeMs - originMs + shiftMs) * MAX_IDS_PER_MILLI;
     }
 }

@@ -52,7 +52,7 @@ public final class ShardMetadata {
         time = new ShardTime(loggedTimeMs, maxClockTimeMs);
         expiry = new RequestExpiry(rows, results, time, loggedFloorMs, isNewShard, clusterCreationTimeMs, retentionMs);
         inheritedBounds = new InheritedBounds(rows, time, expiry);
-        ids = new IdCounter(stored.lastId(), storedOriginMs);
+        ids = new IdCounter(rows, stored);
     }
 
     /** Returns the expiry floor in rows, or Long.MIN_VALUE before the first batch. */
@@ -123,7 +123,7 @@ public final class ShardMetadata {
             ids.skipIds(quorumTimeMs);
             expiry.startTerm(storedOriginMs, monotonicMs);
         }
-        ids.adjustOrigin(quorumTimeMs);
+        ids.adjustOrigin(quorumTimeMs, monotonicMs);
         expiry.advanceFloor(monotonicMs);
         inheritedBounds.updateEntries();
         // A backup must not copy the counters without these changes.
