@@ -130,7 +130,12 @@ final class Surveyor {
     }
 
     NodeStatus getNodeStatus(int nodeId) throws IOException {
-        return MAPPER.readValue(fetchBody(nodeId, AdminPaths.STATUS), NodeStatus.class);
+        NodeStatus status = MAPPER.readValue(fetchBody(nodeId, AdminPaths.STATUS), NodeStatus.class);
+        // Jackson leaves an absent field null. This is the newest field that the assessment needs.
+        if (status.connectedNodeIds() == null) {
+            throw new IOException("nodeId=" + nodeId + " runs an older release; use that release's hotshard command");
+        }
+        return status;
     }
 
     Verdict getVerdict(NodeRecord node) throws IOException {

@@ -73,6 +73,15 @@ final class ClusterAssessmentTest {
         assertProblem("refuses writes: the clocks of nodes [1, 2]", status);
     }
 
+    @Test
+    void namesOlderReleaseAsCauseOfMissingReport() {
+        cluster.isOlderRelease = true;
+
+        String error = admin.getClusterStatus().nodes().getFirst().error();
+
+        assertTrue(error.contains("runs an older release"), error);
+    }
+
     private static void assertProblem(String expectedText, ClusterStatus status) {
         String problems = status.verdict().problems().toString();
         assertTrue(problems.contains(expectedText), problems);

@@ -47,6 +47,9 @@ final class MockCluster implements AutoCloseable {
     /** The nodes that have no connection to each other. */
     final Set<Integer> mutuallyDisconnectedNodeIds = ConcurrentHashMap.newKeySet();
 
+    /** Whether the reports lack the fields that the release a1e7bf5d does not have. */
+    volatile boolean isOlderRelease;
+
     volatile boolean hasDirectoryLeader = true;
     volatile int reportedLeaderNodeId = -1;
 
@@ -85,7 +88,7 @@ final class MockCluster implements AutoCloseable {
             int nodeId = Integer.parseInt(path.substring(1, path.indexOf('/', 1)));
             byte[] body = path.endsWith(AdminPaths.CLUSTER_STATE)
                     ? state.createDelta(0).encodeBytes()
-                    : formatNode(nodeId).getBytes(StandardCharsets.UTF_8);
+                    : formatReport(nodeId).getBytes(StandardCharsets.UTF_8);
             exchange.sendResponseHeaders(unreachableNodeIds.contains(nodeId) ? 503 : 200, body.length);
             exchange.getResponseBody().write(body);
         }
@@ -100,6 +103,11 @@ final class MockCluster implements AutoCloseable {
 
     private List<Integer> getReplicaNodeIds(int shardId) {
         return state.getShard(shardId).getVoterNodeIds();
+    }
+
+    private String formatReport(int nodeId) {
+        String report = formatNode(nodeId);
+        return isOlderRelease ? report.replaceAll("\"(progress|connectedNodeIds)\"", "\"unknownField\"") : report;
     }
 
     private String formatNode(int nodeId) {
