@@ -73,7 +73,7 @@ final class ConnectionPool {
     private final Map<Integer, String> formerAddressesByNodeId = new HashMap<>();
 
     private final Set<Integer> failedSeedNodeIds = new HashSet<>();
-    /** The nodes whose last connection ended with a refusal that a retry cannot fix. */
+    /** The nodes whose last connection ended with a refusal that a retry cannot fix, since any node was last ready. */
     private final Map<NodeConnection, CallError> refusalsByNode = new LinkedHashMap<>();
 
     // The nodes whose first connections may still be in progress, and those that wait for one of these to end.
@@ -257,6 +257,7 @@ final class ConnectionPool {
     }
 
     void handleDirectory(Directory candidate) {
+        refusalsByNode.clear();
         if (directory == null || candidate.getVersion() > directory.getVersion()) {
             for (int nodeId = candidate.getNodeCount();
                     directory != null && nodeId < directory.getNodeCount();
@@ -301,7 +302,9 @@ final class ConnectionPool {
     }
 
     void handleRefusedHello(NodeConnection node, CallError error) {
-        if (!error.code().isRetryable()) {
+        if (!error.code().isRetryable()
+                && contactNodeIds.contains(node.getNodeId())
+                && getNodes().stream().noneMatch(NodeConnection::isReady)) {
             refusalsByNode.put(node, error);
             reportConclusiveRefusal();
         }
@@ -309,7 +312,7 @@ final class ConnectionPool {
 
     /** One refusal proves nothing, because an outdated address can lead to a node of another cluster. */
     private void reportConclusiveRefusal() {
-        if (refusalsByNode.isEmpty() || getNodes().stream().anyMatch(NodeConnection::isReady)) {
+        if (refusalsByNode.isEmpty()) {
             return;
         }
         boolean isConclusive = directory == null

@@ -28,6 +28,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
@@ -115,8 +116,8 @@ final class FakeCluster implements Connector, Clock {
 
     Directory directory = createDirectory(1, RangeMap.divideEqually(1));
     String acceptedToken = TOKEN;
-    /** The node at whose address a node of another cluster listens. */
-    int foreignNodeId = Frames.NO_NODE;
+    /** The nodes at whose addresses nodes of another cluster listen. */
+    Set<Integer> foreignNodeIds = Set.of();
 
     boolean writable = true;
     int probeCount;
@@ -270,7 +271,7 @@ final class FakeCluster implements Connector, Clock {
             } else if (type == FrameType.RELAY) {
                 answerCalls(RelayFrame.decodeFrame(frame).payload());
             } else if (type == FrameType.HELLO
-                    && (nodeId == foreignNodeId
+                    && (foreignNodeIds.contains(nodeId)
                             || !Hello.decodeFrame(frame).token().equals(acceptedToken))) {
                 ByteWriter writer = new ByteWriter();
                 Frames.writeHeader(writer, FrameType.CONNECTION_ERROR, Frames.NO_SHARD);

@@ -17,8 +17,11 @@ import io.hotshard.client.EchoApplication.Message;
 import io.hotshard.client.core.FakeCluster.Attempt;
 import io.hotshard.client.core.FakeCluster.Completion;
 import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.RangeMap;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -228,11 +231,32 @@ class RetryTest {
     void ignoresRefusalByOneSeedOfAnotherCluster() {
         for (int foreignNodeId = 0; foreignNodeId < FakeCluster.ADDRESSES.size(); foreignNodeId++) {
             FakeCluster mixed = new FakeCluster(ClientOptions.DEFAULT, 1);
-            mixed.foreignNodeId = foreignNodeId;
+            mixed.foreignNodeIds = Set.of(foreignNodeId);
             mixed.setLeader((foreignNodeId + 1) % FakeCluster.ADDRESSES.size());
             Completion call = mixed.submitCall(1);
             mixed.advanceMs(1_000);
             assertNotNull(call.result, String.valueOf(call.error));
+        }
+    }
+
+    @Test
+    void forgetsRefusalsOnceNodeAcceptsToken() {
+        for (long seed = 0; seed < 10; seed++) {
+            FakeCluster mixed = new FakeCluster(ClientOptions.DEFAULT, seed);
+            mixed.directory =
+                    new Directory(1, FakeCluster.ADDRESSES, List.of(List.of(2), List.of(2)), RangeMap.divideEqually(1));
+            mixed.foreignNodeIds = Set.of(0, 1);
+            mixed.setLeader(2);
+            mixed.advanceMs(200);
+            mixed.foreignNodeIds = Set.of();
+
+            mixed.killNode(2);
+            Completion call = mixed.submitCall(1);
+            mixed.advanceMs(300);
+            mixed.nodeStates[2] = FakeCluster.NodeState.UP;
+            mixed.advanceMs(1_000);
+
+            assertNotNull(call.result, "seed=" + seed + ": " + call.error);
         }
     }
 
