@@ -7,7 +7,7 @@
 **Cause.** Only a complete frame counted as an answer, and a frame of replies took seconds. The client took a follower's
 detour, abandoned its calls and resent them. The new replies queued behind the old ones, so it left the detour and resent again.
 
-**Fix.** A read that completes no frame marks its connection as receiving for one second. During that time the client takes
+**Fix.** A read that completes no frame marks its connection as receiving for up to one second. During that time the client takes
 no detour around that node, does not leave it as a relay, and repeats no attempt to it. Such a read also extends the
 connection's response timeout. Complete frames do not count, because they can belong to other shards.
 

@@ -24,6 +24,10 @@ final class NodeConnection implements ReplicaNode {
     /** The longest pause within a frame on a link that is only slow. It allows for a retransmission. */
     private static final long MAX_FRAME_PAUSE_NS = TimeUnit.SECONDS.toNanos(1);
 
+    // The allowed pause grows with the time for which a frame has been arriving, so that it is short on a fast link.
+    private static final long MIN_FRAME_PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final int PAUSE_TO_FRAME_AGE_RATIO = 8;
+
     private final ConnectionPool pool;
     private final int nodeId;
     private Connector.@Nullable Connection connection;
@@ -42,6 +46,9 @@ final class NodeConnection implements ReplicaNode {
     private long responseDeadlineNs = Long.MAX_VALUE;
     private long relayRetryTimeNs = Long.MIN_VALUE;
     private long receivingUntilNs = Long.MIN_VALUE;
+    /** The time of the first read of the incomplete frame, or Long.MAX_VALUE. */
+    private long frameStartNs = Long.MAX_VALUE;
+
     private int maxDeclinedLoad;
 
     NodeConnection(ConnectionPool pool, int nodeId) {
@@ -168,6 +175,7 @@ final class NodeConnection implements ReplicaNode {
         listener = null;
         failedToConnect = !ready;
         receivingUntilNs = Long.MIN_VALUE;
+        frameStartNs = Long.MAX_VALUE;
         ready = false;
         directoryRequested = false;
         responseDeadlineNs = Long.MAX_VALUE;
@@ -185,6 +193,7 @@ final class NodeConnection implements ReplicaNode {
 
     private void handleFrame(byte[] frame) {
         responseDeadlineNs = Long.MAX_VALUE;
+        frameStartNs = Long.MAX_VALUE;
         FrameType type = Frames.getType(frame);
         if (type == FrameType.REPLIES && ready) {
             failureCount = 0;
@@ -227,7 +236,9 @@ final class NodeConnection implements ReplicaNode {
         public void recordPartialFrame() {
             if (listener == this && ready) {
                 long nowNs = pool.getMonotonicNs();
-                receivingUntilNs = nowNs + MAX_FRAME_PAUSE_NS;
+                frameStartNs = Math.min(frameStartNs, nowNs);
+                long pauseNs = MIN_FRAME_PAUSE_NS + PAUSE_TO_FRAME_AGE_RATIO * (nowNs - frameStartNs);
+                receivingUntilNs = Math.max(receivingUntilNs, nowNs + Math.min(pauseNs, MAX_FRAME_PAUSE_NS));
                 responseDeadlineNs = Math.max(responseDeadlineNs, nowNs + RESPONSE_TIMEOUT_NS);
             }
         }

@@ -255,6 +255,29 @@ class FailoverTest {
     }
 
     @Test
+    void takesDetourPromptlyAfterReadOfPartialFrameOnFastLink() {
+        FakeCluster cutCluster = FakeCluster.startConnected(ClientOptions.DEFAULT);
+        cutCluster.submitCall(1);
+        cutCluster.advanceMs(50);
+        cutCluster.attempts.get(0).connection().sendPartialFrame();
+        cutCluster.nodeStates[0] = NodeState.UNRESPONSIVE;
+        cutCluster.submitCall(2);
+        cutCluster.advanceMs(330);
+        FakeCluster.FakeConnection follower = cutCluster.connections.stream()
+                .filter(connection -> connection.nodeId == 1)
+                .findFirst()
+                .orElseThrow();
+        cutCluster.leaderViews[1] = 1;
+        int attemptCount = cutCluster.attempts.size();
+
+        follower.sendToClient(RelayFrame.encodeNotice(RelayFrame.Kind.OFFER, 0, 0));
+        cutCluster.advanceMs(1);
+
+        assertEquals(attemptCount + 1, cutCluster.attempts.size());
+        assertEquals(follower, cutCluster.attempts.get(attemptCount).connection());
+    }
+
+    @Test
     void takesNoDetourWhileLeaderSendsFrame() {
         FakeCluster slowCluster = FakeCluster.startConnected(ClientOptions.DEFAULT);
         slowCluster.leaderScript = attempt -> null;
