@@ -23,8 +23,9 @@ final class RequestExpiry {
      *
      * @param usedTimestamps those of all IDs that have ever had a result on this shard
      * @param formerFloorMs the highest floor that was lowered, or NO_FLOOR
+     * @param legacyFloorMs the highest floor of data without a record of its timestamps, or NO_FLOOR
      */
-    record Stored(TimestampSet usedTimestamps, TimestampSet expiredTimestamps, long formerFloorMs) {
+    record Stored(TimestampSet usedTimestamps, TimestampSet expiredTimestamps, long formerFloorMs, long legacyFloorMs) {
         TimestampSet listExpiredTimestamps(long floorMs) {
             return expiredTimestamps.mergeWith(usedTimestamps.selectBefore(floorMs));
         }
@@ -36,6 +37,7 @@ final class RequestExpiry {
     private final long retentionMs;
     private long floorMs;
     private long formerFloorMs = NO_FLOOR;
+    private long legacyFloorMs = NO_FLOOR;
     private TimestampSet usedTimestamps = TimestampSet.EMPTY;
     private TimestampSet expiredTimestamps = TimestampSet.EMPTY;
     /** Whether the shard has batches of system schema 2 or earlier, and no estimate of their timestamps yet. */
@@ -67,6 +69,7 @@ final class RequestExpiry {
             usedTimestamps = stored.usedTimestamps();
             expiredTimestamps = stored.expiredTimestamps();
             formerFloorMs = stored.formerFloorMs();
+            legacyFloorMs = stored.legacyFloorMs();
         }
         needsEstimate = stored == null && !isNewShard;
         hasChanges = isNewShard;
@@ -95,7 +98,8 @@ final class RequestExpiry {
 
     /** Returns the timestamps that must stay expired, wherever the floor goes. */
     TimestampSet listExpiredTimestamps() {
-        return new Stored(usedTimestamps, expiredTimestamps, formerFloorMs).listExpiredTimestamps(floorMs);
+        return new Stored(usedTimestamps, expiredTimestamps, formerFloorMs, legacyFloorMs)
+                .listExpiredTimestamps(floorMs);
     }
 
     /** Must follow the term's first quorum time. originMs is the shard's stored ID origin. */
@@ -105,7 +109,7 @@ final class RequestExpiry {
         if (needsEstimate) {
             needsEstimate = false;
             usedTimestamps = usedTimestamps.mergeWith(estimateUsedTimestamps(floorMs, originMs));
-            hasChanges = true;
+            recordLegacyFloor(floorMs);
         } else if (floorMs == NO_FLOOR) {
             // Either clock alone could be ahead, and would expire the IDs of clients whose clocks are correct.
             raiseFloor(Math.min(clusterCreationTimeMs, time.getQuorumTimeMs()) - retentionMs);
@@ -129,6 +133,15 @@ final class RequestExpiry {
         return TimestampSet.EMPTY.withInterval(0, endMs).withInterval(Math.max(nowMs, firstFloorMs), futureEndMs);
     }
 
+    /**
+     * Below oldFloorMs, the floor follows the clocks without a speed limit. If they were behind when the timestamps were
+     * estimated, their correction thus expires those that the estimate has missed.
+     */
+    void recordLegacyFloor(long oldFloorMs) {
+        legacyFloorMs = Math.max(legacyFloorMs, oldFloorMs);
+        hasChanges = true;
+    }
+
     /** Must follow each reading of the quorum's time. */
     void advanceFloor(long monotonicMs) {
         long targetMs = time.getQuorumTimeMs() - retentionMs;
@@ -142,6 +155,7 @@ final class RequestExpiry {
         long floorLimitMs = floorMs + MAX_FLOOR_SPEED * (monotonicMs - floorUpdatedMs);
         floorMs = Math.clamp(targetMs, floorMs, floorLimitMs);
         floorUpdatedMs = monotonicMs;
+        raiseFloor(legacyFloorMs);
         if (floorMs < Math.min(targetMs, formerFloorMs)) {
             restoreFormerFloor();
         }
@@ -202,7 +216,7 @@ final class RequestExpiry {
     void writeChanges(EffectWriter effects) {
         if (hasChanges()) {
             hasChanges = false;
-            Stored stored = new Stored(usedTimestamps, expiredTimestamps, formerFloorMs);
+            Stored stored = new Stored(usedTimestamps, expiredTimestamps, formerFloorMs, legacyFloorMs);
             MetadataRows.writeRecord(effects, MetadataRows.EXPIRY_KEY, Stored.class, stored);
         }
     }

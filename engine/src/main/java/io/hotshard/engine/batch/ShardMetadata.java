@@ -220,9 +220,12 @@ public final class ShardMetadata {
      */
     public void inheritBackup(ShardRange range, ShardCounters counters, @Nullable TimestampSet expiredTimestamps) {
         long floorMs = counters.expiryFloorMs();
-        TimestampSet expired = expiredTimestamps != null
-                ? expiredTimestamps
-                : expiry.estimateUsedTimestamps(floorMs, counters.idOriginMs()).selectBefore(floorMs);
+        TimestampSet expired = expiredTimestamps;
+        if (expired == null) {
+            expired = expiry.estimateUsedTimestamps(floorMs, counters.idOriginMs())
+                    .selectBefore(floorMs);
+            expiry.recordLegacyFloor(floorMs);
+        }
         ids.continueAfterRestore(counters, time.getQuorumTimeMs());
         inheritBounds(range, new TimeBounds(counters.timeMs(), floorMs, expired));
     }

@@ -1,0 +1,109 @@
+package io.hotshard.engine.batch;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.protocol.ShardRange;
+import io.hotshard.storage.results.ResultStore;
+import io.hotshard.storage.rows.OffHeapRowStore;
+import java.lang.reflect.Proxy;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+
+/** Data of system schema 2, whose results have all expired, is first opened with clocks that are an hour behind. */
+final class LegacyExpiryTest {
+    private static final long RETENTION_MS = 5_000;
+    private static final long HOUR_MS = 3_600_000;
+    private static final long CREATION_TIME_MS = IdCounter.MAX_ORIGIN_MS + 1000 * HOUR_MS;
+    private static final long UPGRADE_TIME_MS = CREATION_TIME_MS + 10 * HOUR_MS;
+    private static final long LEGACY_FLOOR_MS = UPGRADE_TIME_MS - RETENTION_MS;
+    private static final long EXECUTED_TIMESTAMP_MS = LEGACY_FLOOR_MS - 10_000;
+    private static final long PARTITION_HASH = 1;
+
+    @AutoClose
+    private final OffHeapRowStore rows = new OffHeapRowStore();
+
+    private final EffectWriter effects = new EffectWriter(rows, null, _ -> {});
+    private ShardMetadata metadata;
+    private long elapsedMs;
+    private long clockOffsetMs = -HOUR_MS;
+
+    @ParameterizedTest(name = "isRestore={0}, changesLeader={1}")
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void keepsIdExpiredAfterCorrection(boolean isRestore, boolean changesLeader) {
+        openLegacyData(isRestore);
+        advanceTime(70_000);
+        assertFalse(metadata.observeExpiry(PARTITION_HASH, getClockTimeMs()));
+        metadata.recordResult(getClockTimeMs());
+        clockOffsetMs = 0;
+        if (changesLeader) {
+            metadata.writeRow(effects);
+            startTerm();
+        }
+        advanceTime(1);
+
+        assertTrue(metadata.observeExpiry(PARTITION_HASH, EXECUTED_TIMESTAMP_MS));
+        assertFalse(metadata.observeExpiry(PARTITION_HASH, getClockTimeMs()));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "clocks that stay behind look like correct clocks below a wrong floor",
+            withExceptions = AssertionFailedError.class)
+    void keepsIdExpiredWhileClocksStayBehind() {
+        openLegacyData(false);
+        advanceTime(EXECUTED_TIMESTAMP_MS - getClockTimeMs());
+
+        assertTrue(metadata.observeExpiry(PARTITION_HASH, EXECUTED_TIMESTAMP_MS));
+    }
+
+    private void openLegacyData(boolean isRestore) {
+        if (isRestore) {
+            startTerm();
+            metadata.inheritBackup(
+                    new ShardRange(Long.MIN_VALUE, Long.MAX_VALUE, 1),
+                    new ShardCounters(UPGRADE_TIME_MS, LEGACY_FLOOR_MS, 1, CREATION_TIME_MS),
+                    null);
+        } else {
+            ByteWriter counters = new ByteWriter();
+            for (long value : new long[] {LEGACY_FLOOR_MS, UPGRADE_TIME_MS, 1, 0}) {
+                counters.writeLong(value);
+            }
+            effects.putSystemRow(SystemTables.METADATA, MetadataRows.COUNTERS_KEY, 0, counters);
+            startTerm();
+        }
+        advanceTime(1);
+    }
+
+    private void startTerm() {
+        metadata = new ShardMetadata(rows, createEmptyResults(), CREATION_TIME_MS, RETENTION_MS, this::getClockTimeMs);
+        advanceTime(0);
+    }
+
+    private void advanceTime(long durationMs) {
+        elapsedMs += durationMs;
+        metadata.advanceTime(getClockTimeMs(), TimeUnit.MILLISECONDS.toNanos(elapsedMs));
+    }
+
+    private long getClockTimeMs() {
+        return UPGRADE_TIME_MS + elapsedMs + clockOffsetMs;
+    }
+
+    private static ResultStore createEmptyResults() {
+        return (ResultStore) Proxy.newProxyInstance(
+                ResultStore.class.getClassLoader(),
+                new Class<?>[] {ResultStore.class},
+                (_, method, _) -> switch (method.getName()) {
+                    case "hasResultsFrom" -> false;
+                    case "getMaxTimestampMs" -> Long.MIN_VALUE;
+                    case "lowerExpiryFloor" -> null;
+                    default -> throw new UnsupportedOperationException(method.getName());
+                });
+    }
+}
