@@ -167,9 +167,12 @@ final class Leader implements Role {
         return releasableIndex;
     }
 
-    /** Lowers checkpointIndex to retain what followers need, within the limit of each, unless the disk lacks space. */
+    /**
+     * Lowers checkpointIndex to retain what followers need, within the limit of each. If the disk lacks space, it retains
+     * entries only briefly, and only while writes are refused anyway: a follower's full disk cannot receive a checkpoint.
+     */
     long limitCompactionIndex(long checkpointIndex) {
-        if (context.isSpaceNeeded()) {
+        if (context.isSpaceNeeded() && context.getDiskState() == DiskState.AVAILABLE) {
             return checkpointIndex;
         }
         long compactionIndex = checkpointIndex;
@@ -177,6 +180,7 @@ final class Leader implements Role {
             long index = replicator.getRetentionIndex();
             long maxBytes = replicator.getMaxRetainedBytes();
             if (index < compactionIndex
+                    && (!context.isSpaceNeeded() || replicator.hasRecentlyHeldCheckpointIndex())
                     && index >= log.getStartPosition().index()
                     && log.getBytesAfter(index) - log.getBytesAfter(checkpointIndex) <= maxBytes) {
                 compactionIndex = index;

@@ -25,6 +25,9 @@ final class Replicator {
      */
     private static final long PAUSE_NS = 5_000_000_000L;
 
+    /** How long a leader with a full disk retains checkpointed entries for a follower. It outlasts a short pause. */
+    private static final long FULL_DISK_RETENTION_NS = 2 * PAUSE_NS;
+
     /** An encoded append. All followers that need firstIndex next can share it. */
     record AppendFrame(long firstIndex, long lastIndex, long sequence, byte[][] parts) {}
 
@@ -52,6 +55,7 @@ final class Replicator {
 
     private long nextIndex;
     private long pauseDeadlineNs = Long.MIN_VALUE;
+    private long retentionDeadlineNs = Long.MIN_VALUE;
     private long nextTransferNs = Long.MIN_VALUE;
     private long nextOptionalTransferNs;
     private boolean hasRefusedTransfer;
@@ -235,6 +239,11 @@ final class Replicator {
         return new FollowerStatus(nodeId, isReachable(), isVerified(), isCaughtUp(), log.getLastIndex() - heldIndex);
     }
 
+    /** Returns whether the follower is reachable, and had all checkpointed entries within FULL_DISK_RETENTION_NS. */
+    boolean hasRecentlyHeldCheckpointIndex() {
+        return isReachable() && context.getNowNs() < retentionDeadlineNs;
+    }
+
     /** Returns the index after which the follower will need the log. */
     long getRetentionIndex() {
         if (checkpointSender != null) {
@@ -292,8 +301,11 @@ final class Replicator {
         durableIndex = Math.max(durableIndex, response.durableIndex());
         window.removeThrough(durableIndex);
         updateNextIndex(response);
-        if (durableIndex >= context.checkpoints.getCheckpointPosition().index() && isCaughtUp()) {
-            installedCheckpointBytes = 0;
+        if (durableIndex >= context.checkpoints.getCheckpointPosition().index()) {
+            retentionDeadlineNs = context.getNowNs() + FULL_DISK_RETENTION_NS;
+            if (isCaughtUp()) {
+                installedCheckpointBytes = 0;
+            }
         }
     }
 

@@ -7,6 +7,7 @@ import static io.hotshard.testkit.CounterApplication.INCREMENT_ALL_LATER;
 import static io.hotshard.testkit.CounterApplication.PARTITION;
 import static io.hotshard.testkit.CounterApplication.READ;
 import static io.hotshard.testkit.Scenario.HOME;
+import static io.hotshard.testkit.Scenario.OWNER;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -24,6 +25,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A replica keeps the disk space for its next checkpoint, so that its log can always be compacted. */
 final class CheckpointSpaceTest {
@@ -122,6 +125,33 @@ final class CheckpointSpaceTest {
     }
 
     @Test
+    void borrowsNoRowForRefusedCall() {
+        writeRows(0, ROW_COUNT);
+        scenario.cluster.runFor(5_000);
+        fillDisks();
+        long lastIndex = scenario.getLeader(OWNER).findStatus().replica().lastIndex();
+
+        DirectCall call = scenario.sendCall(INCREMENT, HOME, scenario.getCounterId(OWNER, 0));
+
+        assertEquals(ErrorCode.OVERLOADED, call.awaitError().code());
+        scenario.cluster.runFor(1_000);
+        assertEquals(lastIndex, scenario.getLeader(OWNER).findStatus().replica().lastIndex());
+    }
+
+    @Test
+    void followerCatchesUpAfterShortPauseOnFullDisks() {
+        assertFollowerCatchesUpAfterPause(0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a full leader compacts the log that a follower needs after a long pause",
+            withExceptions = AssertionFailedError.class)
+    void followerCatchesUpAfterLongPauseOnFullDisks() {
+        assertFollowerCatchesUpAfterPause(20_000);
+    }
+
+    @Test
     void freesCheckpointOfDeletedRows() {
         writeRows(0, ROW_COUNT);
         scenario.cluster.runFor(5_000);
@@ -206,6 +236,27 @@ final class CheckpointSpaceTest {
         assertTrue(scenario.cluster.isHealthy(), scenario.cluster::describeShards);
         checkNoReplicaReopened();
         scenario.checkConvergence();
+    }
+
+    /** The follower's disk is exhausted during calls that shrink a row, and for pauseMs after them. */
+    private void assertFollowerCatchesUpAfterPause(int pauseMs) {
+        writeRows(0, ROW_COUNT);
+        scenario.cluster.runFor(5_000);
+        fillDisks();
+        ReplicaHost follower = getFollower();
+        follower.getFiles().setCapacityBytes(follower.getFiles().getUsedBytes() + 12 * KIB);
+        scenario.cluster.runFor(1_000);
+        for (int rowBytes = KIB - 1; rowBytes >= KIB - 30; rowBytes--) {
+            sendCall(INCREMENT, 0, 1, rowBytes);
+            scenario.cluster.runFor(100);
+        }
+        scenario.cluster.runFor(pauseMs);
+        follower.getFiles().setCapacityBytes(follower.getFiles().getUsedBytes() + 200 * KIB);
+        scenario.cluster.runFor(30_000);
+
+        assertEquals(
+                scenario.getLeader(HOME).findStatus().replica().lastIndex(),
+                follower.findStatus().replica().lastIndex());
     }
 
     private void checkNoReplicaReopened() {

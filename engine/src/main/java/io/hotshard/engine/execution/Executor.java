@@ -424,7 +424,12 @@ public final class Executor {
         Status status = clientRunner.runFunction(call, result);
         predictor.recordExecution(call, transaction);
         if (transaction.getLendableAccesses().hasMissingRows()) {
-            parkClientCall(call);
+            if (refusal == null) {
+                parkClientCall(call);
+            } else {
+                // A loan is logged even if its call is then refused.
+                refuseCall(call, refusal);
+            }
             return;
         }
         if (status == Status.INTERRUPTED) {
