@@ -7,6 +7,7 @@ their correction, a retry executed again.
 
 **Cause.** Data of a1e7bf5d has no record of used timestamps, so the first leader assumes those up to 60 s from its present. That
 missed those between the slow clocks and the old floor. The floor was lowered, and returned at only twice the real rate.
+The return to a former floor had already fixed those steps, but not if the shard stored a result before the correction.
 
 **Fix** (`RequestExpiry`). The shard logs the old floor, also that of a backup of format 1. Below it, the floor follows the clocks
 without a speed limit.
