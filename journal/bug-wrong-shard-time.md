@@ -50,7 +50,9 @@ too, and then rose at only twice the real rate, so nothing expired for 30 days. 
 up, and returns to it when its clocks allow that and no result lies below it (`expiresResultsAgainAfterAllClocksWereFarBehind`).
 
 **The same mistake elsewhere.** The result store and a paused follower also kept the highest floor. The store now follows a
-lower one, and a pause notice names the last entry to which its floor applies.
+lower one, and a pause notice names the last entry to which its floor applies. A review of this fix, by a model, found
+one more case: the replay after a restart applied the old, higher floor to a checkpoint's newer result files
+(`SpillingResultStoreTest.replayKeepsRestoredResultsBelowFloorThatWasLoweredLater`). It was not reproduced on real nodes.
 
 **Cost.** System schema 3, backup format 2 and layout 3. Each link frame has 8 more bytes, and a shard that stores results
 logs one more row per second, of at most about 1 KiB. The effect on throughput was not measured.

@@ -244,9 +244,9 @@ public final class ShardEngine implements StateMachine {
         SystemSchema.checkVersion(context.store().getRows(), scratch);
         results.closeBatch(position.index());
         results.commitThrough(position.index());
-        long expiryFloorMs = ShardMetadata.readExpiryFloorMs(context.store().getRows(), scratch);
-        results.lowerExpiryFloor(expiryFloorMs);
-        results.expireBefore(expiryFloorMs);
+        results.applyExpiryFloor(
+                position.index(),
+                ShardMetadata.readExpiryFloorMs(context.store().getRows(), scratch));
     }
 
     @Override

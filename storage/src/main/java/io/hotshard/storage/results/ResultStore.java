@@ -65,6 +65,9 @@ public interface ResultStore {
     /** Keeps the results from floorMs on, although {@link #expireBefore} has received a higher floor. */
     void lowerExpiryFloor(long floorMs);
 
+    /** Adopts the expiry floor that the committed entry at logIndex leaves, which can be lower than the previous one. */
+    void applyExpiryFloor(long logIndex, long floorMs);
+
     /** Returns the floor below which results can be removed. */
     long getExpiryFloorMs();
 

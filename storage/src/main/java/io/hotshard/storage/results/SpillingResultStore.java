@@ -233,6 +233,15 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
     }
 
     @Override
+    public void applyExpiryFloor(long logIndex, long floorMs) {
+        // The restored files can hold results below the floor of an earlier entry, if the floor was lowered since.
+        if (logIndex >= ignoredIndex) {
+            lowerExpiryFloor(floorMs);
+            expireBefore(floorMs);
+        }
+    }
+
+    @Override
     public long getMaxTimestampMs() {
         long maxTimestampMs = Math.max(sealedMaxTimestampMs, evictedResults.getMaxTimestampMs());
         for (Generation generation : openGenerations) {

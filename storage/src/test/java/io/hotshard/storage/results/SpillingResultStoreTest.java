@@ -46,6 +46,21 @@ final class SpillingResultStoreTest {
     }
 
     @Test
+    void replayKeepsRestoredResultsBelowFloorThatWasLoweredLater() throws IOException {
+        List<RequestId> ids = addCommittedResults(100_000);
+        store.ignoreBatchesThrough(logIndex + 2);
+
+        store.applyExpiryFloor(logIndex + 1, START_MS + DAY_MS);
+        store.applyExpiryFloor(logIndex + 2, START_MS);
+        disk.runUntilIdle();
+        ids.subList(0, 1000).forEach(id -> assertArrayEquals(createResult(id), findResult(id)));
+
+        store.applyExpiryFloor(logIndex + 3, START_MS + DAY_MS);
+        disk.runUntilIdle();
+        assertEquals(List.of(), files.listFiles());
+    }
+
+    @Test
     void findsEveryResultWithinBudgetAndCompactly() {
         List<RequestId> ids = addCommittedResults(100_000);
 
