@@ -38,6 +38,9 @@ future. The acknowledgement of returns is a second defense, with its own entry.
   `schedule` is overridden. The tasks of the HTTP front end's forwarding clients go to Netty directly.
 - Halting on every `Error` of the loader was the first plan. A jar that fails to link would then end all nodes at once,
   so only an exhausted heap halts there.
+- That was still too much. Independent testing of this fix, by a model, deployed a jar whose initializer did not fit in
+  the heap, and all nodes halted at once and after each restart. `LoadedApplication` now keeps an initializer's error
+  out of the chain of causes (`LoadedApplicationTest.doesNotHaltForInitializerThatExhaustsHeap`).
 
 ## Cost
 A node now exits where it used to continue, so every way to fill the heap becomes a restart. One small object is

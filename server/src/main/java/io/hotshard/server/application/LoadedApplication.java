@@ -99,7 +99,10 @@ public record LoadedApplication(Application application, Catalog catalog) {
                         application, new Catalog(application, version, new ExecutionGuard(version, entriesByName)));
             } catch (ReflectiveOperationException | RuntimeException | Error e) {
                 Throwable cause = e.getCause() == null ? e : e.getCause();
-                throw new ConfigurationException("application " + className + " failed to load: " + cause, e);
+                var failure = new ConfigurationException("application " + className + " failed to load: " + cause);
+                // As a cause, an OutOfMemoryError would halt the node, although only this class loader is affected.
+                failure.addSuppressed(e);
+                throw failure;
             }
         });
         loader.addInitializationBytes(ThreadBudget.getCurrentThreadAllocatedBytes() - allocatedBytes);

@@ -11,8 +11,12 @@ import io.hotshard.api.Result;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.protocol.json.RecordJson;
 import io.hotshard.server.config.ConfigurationException;
+import io.hotshard.server.node.FatalFailures;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,6 +39,25 @@ final class LoadedApplicationTest {
             """)
     void refusesForbiddenReference(String statements, String expectedText) {
         assertRefused(CounterJar.BASE.addFunction("run", statements), expectedText);
+    }
+
+    /** Every node loads a deployed jar at the same time, and again after a restart. */
+    @Test
+    void doesNotHaltForInitializerThatExhaustsHeap() throws Exception {
+        byte[] jar = Files.readAllBytes(CounterJar.BASE
+                .replaceCode(
+                        "public enum Color",
+                        "static { if (true) throw new OutOfMemoryError(\"heap\"); } public enum Color")
+                .buildJar(directory));
+        var failure = assertThrows(ConfigurationException.class, () -> LoadedApplication.loadJar(jar, 1));
+        assertTrue(failure.getMessage().contains("OutOfMemoryError"), failure.getMessage());
+
+        List<Throwable> reportedFailures = new ArrayList<>();
+        Thread.ofPlatform()
+                .uncaughtExceptionHandler((_, reported) -> reportedFailures.add(reported))
+                .start(() -> FatalFailures.reportIfOutOfMemory(failure))
+                .join();
+        assertEquals(List.of(), reportedFailures);
     }
 
     @Test
