@@ -1,0 +1,16 @@
+# The Java client's detours waste a very slow link (open)
+
+**Found by** independent testing of the fix for slow links, by a model.
+
+**Symptom.** With 40 threads that read 15 KB each over 1 Mbit/s, about half of the calls time out, although each needs only 4.8 s
+of its 10 s. With an admin token, which takes no detour, none does.
+
+**Cause.** Inferred, not traced: the link's queue delays the leader's bytes for longer than a detour waits. The client then abandons
+and resends all calls, and discards the replies to the first attempts, so the link carries each reply twice.
+
+**Failed attempt.** The detour also waited for four times the follower's response time. Five runs then had 0, 0, 5, 40 and 46
+failures instead of 88. But a follower holds a probe before it offers a detour, so every real detour took 1.25 s, not 0.4 s.
+
+**Next.** Keep an abandoned attempt's call ID, so that its reply still completes the call, or subtract the hold from the response time.
+
+**Test.** `SlowLinkDetourTest.acceptsLeaderReplyThatArrivesAfterDetourBegins` is expected to fail.
