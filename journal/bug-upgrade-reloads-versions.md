@@ -9,4 +9,5 @@ each write took about 1 s instead of 8 ms. Twelve builds of the ticketing jar di
 executed any ID up to 60 s after the upgrade. The cache charges a version for all that its initializer allocated. If they do not all
 fit, each write loads them in turn.
 
-**Not fixed.** The cache stays, because without it such a cluster can fail to start. There is no test yet.
+**Not fixed.** The cache stays, because without it such a cluster can fail to start. `UpgradeReloadTest` counts the
+reloads, and is marked `@ExpectedToFail`.
