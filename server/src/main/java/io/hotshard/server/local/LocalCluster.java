@@ -100,10 +100,9 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Moves a node's replicas to the others, and then stops it. Its files remain. */
     public void removeNode(int nodeId, Duration timeout) throws IOException {
-        NodeProcess node = getNode(nodeId);
         new ClusterResizer(getClusterFilePath()).removeNode(nodeId, timeout);
         clusterFile = ClusterFile.readFile(getClusterFilePath());
-        stopNodes(List.of(node));
+        stopNodes(List.of(new NodeProcess(NodeDirectory.locateInCluster(directory, nodeId))));
     }
 
     public Path getLogFile(int nodeId) {

@@ -10,8 +10,6 @@ import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** An operator repeats a command that has finished. */
 final class RepeatedCommandTest {
@@ -19,9 +17,6 @@ final class RepeatedCommandTest {
     private Path directory;
 
     @Test
-    @ExpectedToFail(
-            value = "remove-node refuses a removed node of a local cluster",
-            withExceptions = AssertionFailedError.class)
     void repeatsRemovalOfLocalNode() throws IOException {
         LocalClusterOptions options = new LocalClusterOptions(
                         4, 1, null, LoopbackPorts.findFreeBasePort(4), null, null, Map.of())
@@ -31,6 +26,7 @@ final class RepeatedCommandTest {
             cluster.removeNode(3, Duration.ofMinutes(3));
 
             CommandRunner.runCommand(0, "remove-node", "--node=3", "--cluster=" + cluster.getClusterFilePath());
+            CommandRunner.runCommand(1, "remove-node", "--node=4", "--cluster=" + cluster.getClusterFilePath());
         }
     }
 }
