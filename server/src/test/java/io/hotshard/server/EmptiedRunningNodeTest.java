@@ -1,0 +1,39 @@
+package io.hotshard.server;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.server.config.Transport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+
+/** An operator removes a node's data directory without stopping the node. */
+final class EmptiedRunningNodeTest {
+    private static final int POLL_INTERVAL_MS = 100;
+    private static final int MAX_POLL_COUNT = 150;
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    @ExpectedToFail(value = "an absent directory counts as a full disk", withExceptions = AssertionFailedError.class)
+    void storesReplicaAgain() throws IOException, InterruptedException {
+        try (TestCluster cluster = new TestCluster(directory, 3, Transport.LOOPBACK, Map.of()).startAllNodes()) {
+            Path dataDirectory = cluster.getNodeDirectory(1).path().resolve("data");
+            Files.move(dataDirectory, dataDirectory.resolveSibling("removed"));
+            Files.createDirectory(dataDirectory);
+            cluster.fundWallets();
+
+            Path shardDirectory = dataDirectory.resolve("shard-0");
+            for (int count = 0; count < MAX_POLL_COUNT && !Files.exists(shardDirectory); count++) {
+                Thread.sleep(POLL_INTERVAL_MS);
+            }
+            assertTrue(Files.exists(shardDirectory), "the replica has no directory");
+        }
+    }
+}
