@@ -26,7 +26,7 @@ final class NodeConnection implements ReplicaNode {
 
     // The allowed pause grows with the time for which a frame has been arriving, so that it is short on a fast link.
     private static final long MIN_FRAME_PAUSE_NS = TimeUnit.MILLISECONDS.toNanos(50);
-    private static final int PAUSE_TO_FRAME_AGE_RATIO = 8;
+    private static final int PAUSE_TO_FRAME_AGE_RATIO = 50;
 
     private final ConnectionPool pool;
     private final int nodeId;
@@ -191,9 +191,17 @@ final class NodeConnection implements ReplicaNode {
         pool.scheduleCheck(responseDeadlineNs);
     }
 
+    private void extendReceiving(long nowNs) {
+        long pauseNs = MIN_FRAME_PAUSE_NS + PAUSE_TO_FRAME_AGE_RATIO * (nowNs - frameStartNs);
+        receivingUntilNs = Math.max(receivingUntilNs, nowNs + Math.min(pauseNs, MAX_FRAME_PAUSE_NS));
+    }
+
     private void handleFrame(byte[] frame) {
         responseDeadlineNs = Long.MAX_VALUE;
-        frameStartNs = Long.MAX_VALUE;
+        if (frameStartNs != Long.MAX_VALUE) {
+            extendReceiving(pool.getMonotonicNs());
+            frameStartNs = Long.MAX_VALUE;
+        }
         FrameType type = Frames.getType(frame);
         if (type == FrameType.REPLIES && ready) {
             failureCount = 0;
@@ -237,8 +245,7 @@ final class NodeConnection implements ReplicaNode {
             if (listener == this && ready) {
                 long nowNs = pool.getMonotonicNs();
                 frameStartNs = Math.min(frameStartNs, nowNs);
-                long pauseNs = MIN_FRAME_PAUSE_NS + PAUSE_TO_FRAME_AGE_RATIO * (nowNs - frameStartNs);
-                receivingUntilNs = Math.max(receivingUntilNs, nowNs + Math.min(pauseNs, MAX_FRAME_PAUSE_NS));
+                extendReceiving(nowNs);
                 responseDeadlineNs = Math.max(responseDeadlineNs, nowNs + RESPONSE_TIMEOUT_NS);
             }
         }

@@ -278,6 +278,32 @@ class FailoverTest {
     }
 
     @Test
+    void takesNoDetourInPauseAfterFrameThatArrivedSlowly() {
+        FakeCluster slowCluster = FakeCluster.startConnected(ClientOptions.DEFAULT);
+        slowCluster.leaderScript = attempt -> null;
+        slowCluster.submitCall(1);
+        slowCluster.advanceMs(50);
+        FakeCluster.Attempt attempt = slowCluster.attempts.get(0);
+        attempt.connection().sendPartialFrame();
+        slowCluster.advanceMs(20);
+        attempt.sendReply(attempt.encodeEcho());
+        slowCluster.nodeStates[0] = NodeState.UNRESPONSIVE;
+        slowCluster.submitCall(2);
+        slowCluster.advanceMs(330);
+        FakeCluster.FakeConnection follower = slowCluster.connections.stream()
+                .filter(connection -> connection.nodeId == 1)
+                .findFirst()
+                .orElseThrow();
+        slowCluster.leaderViews[1] = 1;
+        int attemptCount = slowCluster.attempts.size();
+
+        follower.sendToClient(RelayFrame.encodeNotice(RelayFrame.Kind.OFFER, 0, 0));
+        slowCluster.advanceMs(1);
+
+        assertEquals(attemptCount, slowCluster.attempts.size());
+    }
+
+    @Test
     void takesNoDetourWhileLeaderSendsFrame() {
         FakeCluster slowCluster = FakeCluster.startConnected(ClientOptions.DEFAULT);
         slowCluster.leaderScript = attempt -> null;
