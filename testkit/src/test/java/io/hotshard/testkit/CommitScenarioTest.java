@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a leader reveals, undoes and checkpoints when it has executed ahead of its commit. */
 final class CommitScenarioTest {
@@ -100,8 +102,10 @@ final class CommitScenarioTest {
         assertEquals(List.of(2L, 1L), lostCall.sendTo(firstLeader).awaitCounts());
     }
 
-    @Test
-    void discardsCheckpointThatCopiedUndoneRows() {
+    /** A later checkpoint can replace a wrong one, so the replica restarts at several times. */
+    @ParameterizedTest
+    @ValueSource(ints = {10, 25, 50, 75, 100, 150, 200})
+    void discardsCheckpointThatCopiedUndoneRows(int restartDelayMs) {
         HeldFrames partition = scenario.isolateHomeLeader();
         for (int batchCount = 0; batchCount < 4; batchCount++) {
             scenario.createPaddedCall(INCREMENT, HOME, List.of(counter), ROW_BYTES)
@@ -115,7 +119,7 @@ final class CommitScenarioTest {
             scenario.sendCall(INCREMENT, HOME, otherCounter).awaitResult();
         }
         healPartition(partition);
-        scenario.cluster.runFor(200);
+        scenario.cluster.runFor(restartDelayMs);
         firstLeader.closeReplica();
 
         scenario.checkConvergence();

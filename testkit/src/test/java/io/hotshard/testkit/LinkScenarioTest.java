@@ -10,6 +10,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.engine.loan.LoanMessage.Acquire;
 import io.hotshard.engine.loan.LoanMessage.Grant;
+import io.hotshard.engine.loan.LoanMessage.RepeatRequest;
 import io.hotshard.engine.loan.LoanMessage.Return;
 import io.hotshard.engine.loan.LoanMessage.ReturnAck;
 import io.hotshard.testkit.CounterApplication.CounterId;
@@ -226,6 +227,7 @@ final class LinkScenarioTest {
         replication.dropFrames();
 
         assertEquals(1, scenario.sendCall(READ, OWNER, counter).awaitCount());
+        assertEquals(List.of(), network.findSentFrames(RepeatRequest.class), "the owner found a gap in the returns");
     }
 
     /** OWNER cannot commit, so its next frame answers a probe, and acknowledges all that it has received. */

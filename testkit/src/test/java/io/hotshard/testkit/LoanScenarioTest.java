@@ -19,6 +19,7 @@ import io.hotshard.engine.link.LinkMessage;
 import io.hotshard.engine.loan.LoanMessage;
 import io.hotshard.engine.loan.LoanMessage.Grant;
 import io.hotshard.engine.loan.LoanMessage.Recall;
+import io.hotshard.engine.loan.LoanMessage.RepeatRequest;
 import io.hotshard.engine.loan.LoanMessage.Return;
 import io.hotshard.engine.loan.LoanMessage.ReturnAck;
 import io.hotshard.testkit.CounterApplication.Counter;
@@ -322,6 +323,7 @@ final class LoanScenarioTest {
         assertEquals(
                 List.of(1L, 1L),
                 scenario.sendCall(READ, OWNER, counter, nextCounter).awaitCounts());
+        assertEquals(List.of(), network.findSentFrames(RepeatRequest.class), "the owner found a gap in the returns");
     }
 
     @Test
