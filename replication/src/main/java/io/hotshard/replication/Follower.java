@@ -260,6 +260,7 @@ final class Follower implements Role {
                 context.confirmedTime.readClockLagMs(),
                 context.canStandForElection() && !context.isLastResort(),
                 context.isOutOfMemory(),
+                context.isNearlyFull(),
                 context.getDiskState(),
                 context.getEntrySpaceBytes(),
                 context.isFreeingSpace(),

@@ -87,6 +87,7 @@ sealed interface Message {
             long clockLagMs,
             boolean electable,
             boolean outOfMemory,
+            boolean nearlyFull,
             DiskState diskState,
             long entrySpaceBytes,
             boolean freeingSpace,

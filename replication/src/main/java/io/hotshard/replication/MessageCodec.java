@@ -261,6 +261,7 @@ final class MessageCodec {
         writer.writeLong(response.clockLagMs());
         writer.writeBoolean(response.electable());
         writer.writeBoolean(response.outOfMemory());
+        writer.writeBoolean(response.nearlyFull());
         writer.writeByte(response.diskState().ordinal());
         writer.writeLong(response.entrySpaceBytes());
         writer.writeBoolean(response.freeingSpace());
@@ -278,6 +279,7 @@ final class MessageCodec {
                 new TransferProgress(readCounter(reader), readCounter(reader), readCounter(reader)),
                 reader.readLong(),
                 readCounter(reader),
+                reader.readBoolean(),
                 reader.readBoolean(),
                 reader.readBoolean(),
                 reader.readEnum(DISK_STATES),

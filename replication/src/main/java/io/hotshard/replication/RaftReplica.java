@@ -455,6 +455,16 @@ public final class RaftReplica implements Replica {
         return findFollower(Replicator::isOutOfMemory);
     }
 
+    @Override
+    public void setNearlyFull(boolean nearlyFull) {
+        context.setNearlyFull(nearlyFull);
+    }
+
+    @Override
+    public int findNearlyFullFollower() {
+        return findFollower(Replicator::isNearlyFull);
+    }
+
     private int findFollower(Predicate<Replicator> condition) {
         if (role instanceof Leader leader) {
             for (Replicator replicator : leader.getReplicators().getAll()) {

@@ -132,6 +132,12 @@ public interface Replica {
      */
     int findOutOfMemoryFollower();
 
+    /** Sets whether this replica reports that its node will soon be out of memory or disk space. */
+    void setNearlyFull(boolean nearlyFull);
+
+    /** Returns the node ID of a reachable follower that reports being nearly full, or -1. */
+    int findNearlyFullFollower();
+
     /** Sets what this replica reports. A leader pauses replication to an exhausted disk, unless its quorum needs it. */
     void setDiskState(DiskState diskState);
 

@@ -43,6 +43,7 @@ final class ReplicaContext {
     private boolean lastResort;
     private long competingLoad;
     private boolean outOfMemory;
+    private boolean nearlyFull;
     private DiskState diskState = DiskState.AVAILABLE;
     private TransferAdmission transferAdmission = (_, _) -> true;
     private boolean spaceNeeded;
@@ -231,6 +232,14 @@ final class ReplicaContext {
 
     void setOutOfMemory(boolean outOfMemory) {
         this.outOfMemory = outOfMemory;
+    }
+
+    void setNearlyFull(boolean nearlyFull) {
+        this.nearlyFull = nearlyFull;
+    }
+
+    boolean isNearlyFull() {
+        return nearlyFull;
     }
 
     boolean isOutOfMemory() {

@@ -42,6 +42,7 @@ final class Replicator {
     private Identity identity;
     private boolean electable;
     private boolean outOfMemory;
+    private boolean nearlyFull;
     private long competingLoad;
     private DiskState diskState = DiskState.AVAILABLE;
     private long entrySpaceBytes = Replica.MAX_ENTRY_SPACE_BYTES;
@@ -152,6 +153,10 @@ final class Replicator {
 
     boolean isReachable() {
         return connected && context.getNowNs() - lastResponseNs < context.electionTimeoutNs;
+    }
+
+    boolean isNearlyFull() {
+        return nearlyFull && isReachable();
     }
 
     boolean isOutOfMemory() {
@@ -290,6 +295,7 @@ final class Replicator {
                     response.sequence(), response.wallTimeMs(), response.clockLagMs(), context.clock.readMonotonicNs());
             electable = response.electable();
             outOfMemory = response.outOfMemory();
+            nearlyFull = response.nearlyFull();
             competingLoad = response.competingLoad();
             diskState = response.diskState();
             entrySpaceBytes = response.entrySpaceBytes();

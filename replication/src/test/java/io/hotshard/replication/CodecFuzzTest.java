@@ -57,6 +57,7 @@ final class CodecFuzzTest {
                         20,
                         true,
                         false,
+                        true,
                         DiskState.FULL,
                         100,
                         true,

@@ -237,6 +237,18 @@ final class ReplicationTest {
     }
 
     @Test
+    void reportsFollowerThatIsNearlyFullWhileItIsReachable() {
+        follower.replica.setNearlyFull(true);
+        cluster.commitBatches(1);
+        cluster.waitUntilConverged();
+        assertEquals(follower.nodeId, leader.replica.findNearlyFullFollower());
+        assertEquals(-1, leader.replica.findOutOfMemoryFollower());
+        cluster.isolateNode(follower);
+        cluster.runForMs(2 * TestCluster.ELECTION_TIMEOUT_MS);
+        assertEquals(-1, leader.replica.findNearlyFullFollower());
+    }
+
+    @Test
     void reportsFollowerThatIsOutOfMemoryWhileItIsReachable() {
         follower.replica.setOutOfMemory(true);
         cluster.commitBatches(1);
@@ -265,6 +277,7 @@ final class ReplicationTest {
                         0,
                         0,
                         true,
+                        false,
                         false,
                         DiskState.AVAILABLE,
                         Replica.MAX_ENTRY_SPACE_BYTES,
