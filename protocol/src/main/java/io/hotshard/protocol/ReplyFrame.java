@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class ReplyFrame {
     public static final int RESULT = 0;
     public static final int ERROR = 1;
+    /** A node never drops a reply of up to this size, since the error that would replace it saves little. */
+    public static final int MAX_SMALL_REPLY_BYTES = 1024;
     /** The offset of the first reply. */
     public static final int HEADER_BYTES = Frames.HEADER_BYTES + StreamStatus.ENCODED_BYTES;
 

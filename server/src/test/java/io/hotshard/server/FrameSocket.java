@@ -68,7 +68,9 @@ final class FrameSocket implements AutoCloseable {
     }
 
     byte[] receiveFrame() throws IOException {
-        return input.readNBytes(Integer.reverseBytes(input.readInt()));
+        byte[] frame = new byte[Integer.reverseBytes(input.readInt())];
+        input.readFully(frame);
+        return frame;
     }
 
     /** Ignores redirects to relays, as a client that does not cooperate would. */

@@ -1,6 +1,7 @@
 package io.hotshard.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.Application;
@@ -35,7 +36,6 @@ import java.util.jar.JarOutputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 
 /** Binary connections each send one frame of calls with large results, and do not read the replies. */
@@ -96,9 +96,6 @@ final class UnreadRepliesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "unsent replies are limited only per connection",
-            withExceptions = AssertionFailedError.class)
     void limitsUnsentRepliesOfAllConnections() throws IOException {
         try (TestCluster cluster = new TestCluster(
                                 directory.resolve("cluster"), 1, Transport.LOOPBACK, Map.of(), writeJar())
@@ -112,6 +109,13 @@ final class UnreadRepliesTest {
                 // Once a later write has committed, the connection has all its replies.
                 client.call(LargeResultApplication.STORE_RESULT, SELECTION).getValue();
             }
+
+            assertEquals(
+                    RESULT_BYTES,
+                    client.call(LargeResultApplication.READ_CONTENT, SELECTION)
+                            .getValue()
+                            .bytes()
+                            .length);
 
             // A node that refuses calls or closes connections delivers fewer results.
             long unsentBytes = 0;

@@ -1,7 +1,11 @@
 package io.hotshard.transport;
 
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Outcome;
 import io.hotshard.api.Priority;
+import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ReplyFrame;
@@ -17,6 +21,16 @@ final class InboundStream<C extends StreamConnection> {
     private static final int FULL_FRAME_BYTES = Frames.MAX_NODE_FRAME_BYTES / 8;
 
     private static final long MAX_READ_PAUSE_NS = 1_000_000_000;
+
+    private static final int DROPPED_RESULT_RETRY_DELAY_MS = 200;
+    private static final byte[] RESULT_DROPPED = new CallError(
+                    ErrorCode.OVERLOADED,
+                    Outcome.UNKNOWN,
+                    "the node dropped the result, because its clients have too many unread replies",
+                    DROPPED_RESULT_RETRY_DELAY_MS,
+                    Frames.NO_NODE,
+                    0)
+            .encodeReply();
 
     /** Each unacknowledged burst lengthens the sender's interval, so only a few calls may wait for their replies. */
     static final int MAX_UNAWAITED_CALL_COUNT = 4;
@@ -43,6 +57,9 @@ final class InboundStream<C extends StreamConnection> {
 
     /** The frames of the next answer that precede replies. */
     private final ArrayDeque<ByteWriter> fullFrames = new ArrayDeque<>(0);
+
+    /** What the connection has reserved for the next answer. */
+    private long reservedBytes;
 
     private long lastAnswerNs;
     private int lastSequence;
@@ -102,12 +119,43 @@ final class InboundStream<C extends StreamConnection> {
         return replies;
     }
 
+    /** Replaces a large reply with an error if the connection has no memory for it. */
+    void addReply(int callId, byte[] reply, int offset, int length) {
+        if (tryReserveBytes(length)) {
+            startFrameIfFull();
+            ReplyFrame.writeReply(replies, callId, reply, offset, length);
+        } else {
+            ReplyFrame.writeReply(replies, callId, RESULT_DROPPED, RESULT_DROPPED.length);
+        }
+    }
+
     void addEncodedReplies(byte[] encodedReplies, int offset, int length) {
+        if (tryReserveBytes(length)) {
+            startFrameIfFull();
+            replies.writeBytes(encodedReplies, offset, length);
+            return;
+        }
+        for (ByteReader reader = new ByteReader(encodedReplies, offset, length); reader.hasRemaining(); ) {
+            int callId = reader.readInt();
+            int replyLength = reader.readLength();
+            addReply(callId, encodedReplies, reader.skipBytes(replyLength), replyLength);
+        }
+    }
+
+    private boolean tryReserveBytes(int byteCount) {
+        if (byteCount <= ReplyFrame.MAX_SMALL_REPLY_BYTES) {
+            return true;
+        }
+        boolean isReserved = connection.tryReserveBytes(byteCount);
+        reservedBytes += isReserved ? byteCount : 0;
+        return isReserved;
+    }
+
+    private void startFrameIfFull() {
         if (replies.getLength() >= FULL_FRAME_BYTES) {
             fullFrames.add(replies);
             replies = createAnswer();
         }
-        replies.writeBytes(encodedReplies, offset, length);
     }
 
     CreditWindow getWindow(Priority priority) {
@@ -163,6 +211,10 @@ final class InboundStream<C extends StreamConnection> {
             replies = createAnswer();
         }
         connection.sendFrame(frame);
+        if (reservedBytes > 0) {
+            connection.releaseReservedBytes(reservedBytes);
+            reservedBytes = 0;
+        }
     }
 
     /** Leaves only the header in answer. */

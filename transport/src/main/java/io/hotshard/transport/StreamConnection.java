@@ -8,6 +8,14 @@ public interface StreamConnection {
     /** Returns false while the sender is not reading its replies, or the connection is closed. */
     boolean isWritable();
 
+    /** Reserves memory for replies that await their frame. Returns false if the node has too many unsent bytes. */
+    default boolean tryReserveBytes(int byteCount) {
+        return true;
+    }
+
+    /** Follows the sendFrame of replies for which byteCount bytes were reserved. */
+    default void releaseReservedBytes(long byteCount) {}
+
     /** Reads no input for durationNs, because the sender has exceeded its credit. Only a client's socket needs it. */
     default void pauseReading(long durationNs) {}
 }

@@ -128,7 +128,7 @@ public final class StreamReceiver<C extends StreamConnection> {
     /** Adds a reply that is safe to reveal to connection's next answer. */
     public void addReply(C connection, int callId, byte[] reply, int offset, int length) {
         InboundStream<C> stream = ensureStream(connection, lastSweepNs);
-        ReplyFrame.writeReply(stream.getReplies(), callId, reply, offset, length);
+        stream.addReply(callId, reply, offset, length);
         answers.scheduleNow(stream);
     }
 

@@ -17,6 +17,8 @@ public enum HeapPool {
     HTTP_REQUESTS(8),
     /** HTTP responses that their sockets have not accepted yet. */
     HTTP_RESPONSES(12),
+    /** Frames for binary clients that their sockets have not accepted yet. */
+    CLIENT_REPLIES(8),
     /** Messages for other shards that are not acknowledged yet. */
     LINK_SENDS(4),
     /** Messages of other shards that are not delivered yet. */

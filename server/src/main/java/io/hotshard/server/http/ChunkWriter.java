@@ -1,5 +1,6 @@
 package io.hotshard.server.http;
 
+import io.hotshard.server.net.UnsentByteLimit;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
@@ -25,21 +26,20 @@ final class ChunkWriter {
     private static final long MAX_DELAY_NS = TimeUnit.MILLISECONDS.toNanos(50);
 
     private final ChannelHandlerContext context;
-    private final HttpMemory memory;
+    private final UnsentByteLimit.Account account;
     private final long startNs;
     private final Function<LastHttpContent, ChannelFuture> lastChunkWriter;
     private final List<byte[]> chunk = new ArrayList<>();
-    private long unsentBytes;
     private int remainingPartCount;
     private @Nullable Future<?> writeTimer;
 
     private ChunkWriter(
             ChannelHandlerContext context,
-            HttpMemory memory,
+            UnsentByteLimit.Account account,
             int partCount,
             Function<LastHttpContent, ChannelFuture> lastChunkWriter) {
         this.context = context;
-        this.memory = memory;
+        this.account = account;
         this.startNs = context.executor().ticker().nanoTime();
         this.remainingPartCount = partCount;
         this.lastChunkWriter = lastChunkWriter;
@@ -48,10 +48,10 @@ final class ChunkWriter {
     /** parts are the lines of a {@link CallBatch}, of which there is at least one. */
     static void writeParts(
             ChannelHandlerContext context,
-            HttpMemory memory,
+            UnsentByteLimit.Account account,
             List<CompletableFuture<byte[]>> parts,
             Function<LastHttpContent, ChannelFuture> lastChunkWriter) {
-        ChunkWriter writer = new ChunkWriter(context, memory, parts.size(), lastChunkWriter);
+        ChunkWriter writer = new ChunkWriter(context, account, parts.size(), lastChunkWriter);
         for (int index = 0; index < parts.size(); index++) {
             int partIndex = index;
             parts.get(index).thenAccept(part -> writer.addPart(partIndex, part));
@@ -63,10 +63,10 @@ final class ChunkWriter {
             context.executor().execute(() -> addPart(index, part));
             return;
         }
-        byte[] line = memory.canHoldResult(part.length, unsentBytes)
+        byte[] line = HttpMemory.canHoldResult(part.length, account)
                 ? part
                 : CallBatch.formatLine(index, HttpMemory.createDroppedResultResponse());
-        addUnsentBytes(line.length);
+        account.addBytes(line.length);
         chunk.add(line);
         if (--remainingPartCount == 0) {
             writeChunk();
@@ -87,11 +87,6 @@ final class ChunkWriter {
         ChannelFuture write = remainingPartCount > 0
                 ? context.writeAndFlush(new DefaultHttpContent(bytes))
                 : lastChunkWriter.apply(new DefaultLastHttpContent(bytes));
-        write.addListener(_ -> addUnsentBytes(-byteCount));
-    }
-
-    private void addUnsentBytes(int deltaBytes) {
-        unsentBytes += deltaBytes;
-        memory.addResponseBytes(deltaBytes);
+        account.releaseAfterWrite(write, byteCount);
     }
 }

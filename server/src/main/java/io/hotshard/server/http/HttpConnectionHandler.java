@@ -1,7 +1,9 @@
 package io.hotshard.server.http;
 
+import io.hotshard.server.net.UnsentByteLimit;
 import io.hotshard.server.node.FatalFailures;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -58,6 +60,7 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     private final HttpRouter router;
     private final HttpAdmission admission;
     private final HttpMemory memory;
+    private final UnsentByteLimit.Account responseAccount;
     private final Queue<Object> waitingMessages = new ArrayDeque<>();
     private State state = State.IDLE;
     private long idleTimeoutNs = HttpPipeline.FIRST_REQUEST_TIMEOUT.toNanos();
@@ -68,10 +71,11 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     private boolean inputEnded;
     private @Nullable Future<?> idleTimer;
 
-    HttpConnectionHandler(HttpRouter router, HttpAdmission admission) {
+    HttpConnectionHandler(HttpRouter router, HttpAdmission admission, Channel channel) {
         this.router = router;
         this.admission = admission;
         this.memory = admission.getMemory();
+        this.responseAccount = memory.openResponseAccount(channel);
     }
 
     @Override
@@ -169,7 +173,8 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
         source.thenAcceptAsync(
                         response -> {
                             releaseAfterParts(response, requestBytes);
-                            boolean dropped = isCall && !memory.canHoldResult(response.body().length, 0);
+                            boolean dropped =
+                                    isCall && !HttpMemory.canHoldResult(response.body().length, responseAccount);
                             writeResponse(
                                     context,
                                     dropped ? HttpMemory.createDroppedResultResponse() : response,
@@ -229,12 +234,12 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
         if (streamed) {
             HttpUtil.setTransferEncodingChunked(response, chunked);
             context.write(response);
-            ChunkWriter.writeParts(context, memory, source.streamedParts(), finishResponse::apply);
+            ChunkWriter.writeParts(context, responseAccount, source.streamedParts(), finishResponse::apply);
         } else {
             int bodyBytes = source.body().length;
             HttpUtil.setContentLength(response, bodyBytes);
-            memory.addResponseBytes(bodyBytes);
-            finishResponse.apply(response).addListener(_ -> memory.addResponseBytes(-bodyBytes));
+            responseAccount.addBytes(bodyBytes);
+            responseAccount.releaseAfterWrite(finishResponse.apply(response), bodyBytes);
         }
     }
 

@@ -6,22 +6,20 @@ import io.hotshard.api.Outcome;
 import io.hotshard.engine.heap.HeapAccount;
 import io.hotshard.engine.heap.HeapBudget;
 import io.hotshard.engine.heap.HeapPool;
+import io.hotshard.protocol.ReplyFrame;
+import io.hotshard.server.net.UnsentByteLimit;
+import io.netty.channel.Channel;
 
 /** Charges the requests in progress and the unsent responses of one HTTP port to the node's budget. Thread-safe. */
 final class HttpMemory {
-    /** A result up to this size is always sent, since the error that would replace it saves little. */
-    private static final int MAX_SMALL_RESULT_BYTES = 1024;
-
     private final HeapAccount requests;
-    private final HeapAccount responses;
+    private final UnsentByteLimit responses;
     private final long maxRequestBytes;
-    private final long maxResponseBytes;
 
     HttpMemory(HeapBudget budget) {
         this.requests = budget.openAccount(HeapPool.HTTP_REQUESTS);
-        this.responses = budget.openAccount(HeapPool.HTTP_RESPONSES);
+        this.responses = new UnsentByteLimit(budget.getLimitBytes(HeapPool.HTTP_RESPONSES));
         this.maxRequestBytes = budget.getLimitBytes(HeapPool.HTTP_REQUESTS);
-        this.maxResponseBytes = budget.getLimitBytes(HeapPool.HTTP_RESPONSES);
     }
 
     /** Returns the error that replaces a result for which {@link #canHoldResult} is false. */
@@ -33,27 +31,18 @@ final class HttpMemory {
     }
 
     synchronized boolean canStartCall() {
-        return requests.getUsedBytes() < maxRequestBytes && responses.getUsedBytes() < maxResponseBytes;
+        return requests.getUsedBytes() < maxRequestBytes && !responses.isExceeded();
     }
 
-    /**
-     * A connection with unsent bytes can use half of the limit, and any other three quarters. So slow readers leave
-     * capacity for other connections, and large results leave capacity for small ones.
-     */
-    boolean canHoldResult(int resultBytes, long connectionUnsentBytes) {
-        return resultBytes <= MAX_SMALL_RESULT_BYTES
-                || getResponseBytes() < maxResponseBytes / 4 * (connectionUnsentBytes > 0 ? 2 : 3);
+    static boolean canHoldResult(int resultBytes, UnsentByteLimit.Account connection) {
+        return resultBytes <= ReplyFrame.MAX_SMALL_REPLY_BYTES || connection.canHoldLargeResult();
+    }
+
+    UnsentByteLimit.Account openResponseAccount(Channel channel) {
+        return responses.openAccount(channel);
     }
 
     synchronized void addRequestBytes(long deltaBytes) {
         requests.addBytes(deltaBytes);
-    }
-
-    synchronized void addResponseBytes(long deltaBytes) {
-        responses.addBytes(deltaBytes);
-    }
-
-    private synchronized long getResponseBytes() {
-        return responses.getUsedBytes();
     }
 }

@@ -23,7 +23,7 @@ public final class HttpPipeline {
     /** Appends the HTTP handlers to the pipeline of a new connection. */
     public static void installHandlers(ChannelPipeline pipeline, HttpRouter router, HttpAdmission admission) {
         admission.addChannel(pipeline.channel());
-        HttpConnectionHandler handler = new HttpConnectionHandler(router, admission);
+        HttpConnectionHandler handler = new HttpConnectionHandler(router, admission, pipeline.channel());
         // HttpServerCodec would fail a connection with a long pipeline, where backpressure is enough.
         pipeline.addLast(
                 new HttpConnectionHandler.ReadGate(),

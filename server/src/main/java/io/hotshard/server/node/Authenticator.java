@@ -1,6 +1,8 @@
 package io.hotshard.server.node;
 
 import io.hotshard.api.ErrorCode;
+import io.hotshard.engine.heap.HeapBudget;
+import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
@@ -9,6 +11,7 @@ import io.hotshard.server.config.Credentials;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.Setting;
 import io.hotshard.server.net.ConnectionLimit;
+import io.hotshard.server.net.UnsentByteLimit;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.SocketChannel;
 import java.util.concurrent.Future;
@@ -18,6 +21,8 @@ import java.util.concurrent.TimeUnit;
  * Decides from its HELLO whether an accepted connection is a client's or a peer's. Thread-safe.
  */
 final class Authenticator {
+    /** Most unsent bytes are in direct memory, so a larger heap is no reason to hold more. */
+    private static final long MAX_UNSENT_BYTES = 80L << 20;
 
     private final NodeIdentity identity;
     private final Credentials credentials;
@@ -26,14 +31,17 @@ final class Authenticator {
     private final FrameRouter router;
     private final PeerLinks peers;
     private final ConnectionLimit clientLimit;
+    private final UnsentByteLimit unsentByteLimit;
 
-    Authenticator(NodeConfig config, FrameRouter router, PeerLinks peers) {
+    Authenticator(NodeConfig config, FrameRouter router, PeerLinks peers, HeapBudget heapBudget) {
         this.identity = config.getIdentity();
         this.credentials = config.credentials();
         this.helloTimeoutMs = config.getSetting(Setting.HELLO_TIMEOUT_MS);
 
         this.router = router;
         this.peers = peers;
+        this.unsentByteLimit =
+                new UnsentByteLimit(Math.min(MAX_UNSENT_BYTES, heapBudget.getLimitBytes(HeapPool.CLIENT_REPLIES)));
         this.clientLimit = new ConnectionLimit(config.getIntSetting(Setting.MAX_CLIENT_CONNECTIONS));
     }
 
@@ -92,6 +100,7 @@ final class Authenticator {
                 connection.closeWithError(ErrorCode.OVERLOADED, clientLimit.describeRefusal());
             } else {
                 Sockets.configureClientConnection(channel);
+                connection.joinLimit(unsentByteLimit);
                 connection.setAdministrator(administrator);
                 router.subscribeToDirectory(connection);
                 channel.pipeline().replace(this, null, new ClientHandler(connection, router, peers.getRelay()));

@@ -8,14 +8,17 @@ import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
-import io.netty.channel.ChannelOutboundBuffer;
+import io.hotshard.server.net.UnsentByteLimit;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.TooLongFrameException;
 import java.io.IOException;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,10 +33,11 @@ final class Connection implements ClientConnection {
 
     private final SocketChannel channel;
     private final NodeLoop loop;
+    private final ChannelFutureListener failureListener = this::handleWriteEnd;
     private boolean flushScheduled;
     private final AtomicBoolean readingPaused = new AtomicBoolean();
-    /** The frames that other threads have passed to the loop, and that it has not written yet. */
-    private final AtomicLong handedOffBytes = new AtomicLong();
+    /** Null until the other side has authenticated as a client. */
+    private volatile UnsentByteLimit.@Nullable Account account;
 
     private volatile boolean closing;
     private volatile boolean administrator;
@@ -47,29 +51,48 @@ final class Connection implements ClientConnection {
         return channel;
     }
 
+    /** Charges every later frame to limit. */
+    void joinLimit(UnsentByteLimit limit) {
+        account = limit.openAccount(channel);
+    }
+
     @Override
     public void sendFrame(byte[] frame) {
+        UnsentByteLimit.Account chargedAccount = account;
+        if (chargedAccount != null) {
+            chargedAccount.addBytes(frame.length);
+        }
         if (loop.isCurrentThread()) {
-            writeFrame(frame);
+            writeChargedFrame(frame, chargedAccount);
         } else {
-            handedOffBytes.addAndGet(frame.length);
-            loop.execute(() -> {
-                writeFrame(frame);
-                handedOffBytes.addAndGet(-frame.length);
-            });
+            loop.execute(() -> writeChargedFrame(frame, chargedAccount));
         }
     }
 
     @Override
     public boolean isWritable() {
-        return !closing && channel.isWritable();
+        return !closing && channel.isWritable() && !(isLimitExceeded() && getUnsentBytes() > 0);
+    }
+
+    @Override
+    public boolean tryReserveBytes(int byteCount) {
+        UnsentByteLimit.Account current = account;
+        if (current == null || !current.canHoldLargeResult() || current.getUnsentBytes() >= MAX_EXCESS_BYTES / 2) {
+            return false;
+        }
+        current.addBytes(byteCount);
+        return true;
+    }
+
+    @Override
+    public void releaseReservedBytes(long byteCount) {
+        Objects.requireNonNull(account).addBytes(-byteCount);
     }
 
     @Override
     public long getUnsentBytes() {
-        long byteCount = handedOffBytes.get();
-        ChannelOutboundBuffer buffer = channel.unsafe().outboundBuffer();
-        return buffer == null ? byteCount : byteCount + buffer.totalPendingWriteBytes();
+        UnsentByteLimit.Account current = account;
+        return current == null ? 0 : current.getUnsentBytes();
     }
 
     @Override
@@ -153,12 +176,36 @@ final class Connection implements ClientConnection {
         updateReading();
     }
 
-    /** Sends the concatenation of parts as one frame. Loop thread only. */
-    void writeFrame(byte[]... parts) {
-        if (closing || !channel.isActive()) {
-            return;
+    private boolean isLimitExceeded() {
+        UnsentByteLimit.Account current = account;
+        return current != null && current.isLimitExceeded();
+    }
+
+    /** The account of a connection that drops the frame closes with the channel. */
+    private void writeChargedFrame(byte[] frame, UnsentByteLimit.@Nullable Account chargedAccount) {
+        if (chargedAccount == null) {
+            writeFrame(frame);
+        } else if (!closing && channel.isActive()) {
+            chargedAccount.releaseAfterWrite(channel.write(frame).addListener(failureListener), frame.length);
+            scheduleFlush();
         }
-        channel.write(parts, channel.voidPromise());
+    }
+
+    /** Sends the concatenation of parts as one frame, and charges no account. Loop thread only. */
+    void writeFrame(byte[]... parts) {
+        if (!closing && channel.isActive()) {
+            channel.write(parts, channel.voidPromise());
+            scheduleFlush();
+        }
+    }
+
+    private void handleWriteEnd(ChannelFuture write) {
+        if (!write.isSuccess() && channel.isActive()) {
+            closeForException(write.cause());
+        }
+    }
+
+    private void scheduleFlush() {
         if (!channel.isWritable()) {
             relieveBacklog();
         } else if (!flushScheduled) {
@@ -170,7 +217,7 @@ final class Connection implements ClientConnection {
     /** Flushes early, so that a large burst is not mistaken for a receiver that has stopped reading. */
     private void relieveBacklog() {
         channel.flush();
-        if (channel.bytesBeforeWritable() > MAX_EXCESS_BYTES) {
+        if (channel.bytesBeforeWritable() > (isLimitExceeded() ? 0 : MAX_EXCESS_BYTES)) {
             closeNow();
         }
     }

@@ -79,7 +79,7 @@ public final class Node implements AutoCloseable {
         }
         this.router = agent.getRouter();
         this.peers = agent.getPeers();
-        this.authenticator = new Authenticator(config, router, peers);
+        this.authenticator = new Authenticator(config, router, peers, agent.getHeapBudget());
         this.httpAdmission = new HttpAdmission(
                 new ConnectionLimit(config.getIntSetting(Setting.MAX_CLIENT_CONNECTIONS)), agent.getHeapBudget());
         this.listeners = new Listeners(config.findBindHost(), tls, loops);

@@ -15,6 +15,7 @@ import io.netty.channel.ChannelOutboundHandlerAdapter;
 import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -124,6 +125,23 @@ class HttpAdmissionTest {
         stalledWrites.forEach(ChannelPromise::trySuccess);
         resultBytes = LARGE_RESULT_BYTES;
         assertEquals(200, createPeer().sendRequest(SINGLE_CALL, "").status());
+    }
+
+    @Test
+    void closesConnectionsThatDoNotReadUntilOthersGetLargeResults() {
+        resultBytes = LARGE_RESULT_BYTES;
+        List<HttpPeer> stalledPeers = new ArrayList<>();
+        while (createPeer().sendRequest(SINGLE_CALL, "").status() == 200) {
+            stalledPeers.add(createStalledPeer());
+            stalledPeers.getLast().sendRequest(SINGLE_CALL, "");
+        }
+
+        for (int step = 0; step < 4; step++) {
+            stalledPeers.forEach(peer -> peer.advanceTime(Duration.ofMillis(500)));
+        }
+
+        assertEquals(200, createPeer().sendRequest(SINGLE_CALL, "").status());
+        assertTrue(stalledPeers.getLast().channel.isOpen(), "a connection was closed below half of the limit");
     }
 
     private HttpPeer createPeer() {

@@ -1,0 +1,123 @@
+package io.hotshard.server.net;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOutboundBuffer;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Bounds the bytes that wait for the sockets of one port's clients. From half of the limit on, it refuses large results,
+ * and closes the connections that do not read. Thread-safe.
+ */
+public final class UnsentByteLimit {
+    private static final long STALL_CHECK_INTERVAL_MS = 500;
+    /** The kernel accepts more bytes only once a third of its buffer is free, so a slow reader can miss a few checks. */
+    private static final int MAX_STALLED_CHECK_COUNT = 4;
+
+    private final long limitBytes;
+    private final AtomicLong usedBytes = new AtomicLong();
+
+    public UnsentByteLimit(long limitBytes) {
+        this.limitBytes = limitBytes;
+    }
+
+    public boolean isExceeded() {
+        return usedBytes.get() >= limitBytes;
+    }
+
+    /** The account releases its bytes when channel closes. */
+    public Account openAccount(Channel channel) {
+        Account account = new Account(channel);
+        var _ = channel.closeFuture().addListener(_ -> account.close());
+        return account;
+    }
+
+    /** Changes whenever the socket accepts bytes. With TLS, one write has many buffers. */
+    private record WritePosition(long completedWriteCount, int bufferIdentity, long bufferOffset) {}
+
+    /** The unsent bytes of one connection. */
+    public final class Account {
+        private final Channel channel;
+        private volatile long unsentBytes;
+        private volatile boolean closed;
+
+        // These belong to the channel's loop.
+        private long startedWriteCount;
+        private long completedWriteCount;
+        private boolean checkScheduled;
+
+        private Account(Channel channel) {
+            this.channel = channel;
+        }
+
+        public long getUnsentBytes() {
+            return unsentBytes;
+        }
+
+        public boolean isLimitExceeded() {
+            return isExceeded();
+        }
+
+        /**
+         * A connection with unsent bytes can use half of the limit, and any other three quarters. So slow readers leave
+         * capacity for other connections, and large results leave capacity for small ones.
+         */
+        public boolean canHoldLargeResult() {
+            return !closed && usedBytes.get() < limitBytes / 4 * (unsentBytes > 0 ? 2 : 3);
+        }
+
+        /** Charges deltaBytes, also above the limit, or releases them if negative. */
+        public synchronized void addBytes(long deltaBytes) {
+            if (!closed) {
+                unsentBytes += deltaBytes;
+                usedBytes.addAndGet(deltaBytes);
+            }
+        }
+
+        /** Releases byteCount charged bytes once write has ended. Loop thread only. */
+        public void releaseAfterWrite(ChannelFuture write, int byteCount) {
+            startedWriteCount++;
+            var _ = write.addListener(_ -> {
+                completedWriteCount++;
+                addBytes(-byteCount);
+            });
+            if (!checkScheduled) {
+                scheduleStallCheck(getWritePosition(), 0);
+            }
+        }
+
+        private void scheduleStallCheck(WritePosition position, int stalledCheckCount) {
+            checkScheduled = !closed && completedWriteCount < startedWriteCount;
+            if (checkScheduled) {
+                Runnable check = () -> closeIfStalled(position, stalledCheckCount);
+                var _ = channel.eventLoop().schedule(check, STALL_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+            }
+        }
+
+        /** Counts checks and not time, so a pause of this process closes no connection. */
+        private void closeIfStalled(WritePosition previousPosition, int previousCheckCount) {
+            WritePosition position = getWritePosition();
+            int stalledCheckCount = position.equals(previousPosition) ? previousCheckCount + 1 : 0;
+            if (stalledCheckCount >= MAX_STALLED_CHECK_COUNT && usedBytes.get() >= limitBytes / 2) {
+                // The pipeline's close would wait for TLS to send close_notify behind the unsent bytes.
+                channel.unsafe().close(channel.voidPromise());
+            } else {
+                scheduleStallCheck(position, stalledCheckCount);
+            }
+        }
+
+        private WritePosition getWritePosition() {
+            ChannelOutboundBuffer buffer = channel.unsafe().outboundBuffer();
+            return buffer == null
+                    ? new WritePosition(completedWriteCount, 0, 0)
+                    : new WritePosition(
+                            completedWriteCount, System.identityHashCode(buffer.current()), buffer.currentProgress());
+        }
+
+        private synchronized void close() {
+            addBytes(-unsentBytes);
+            closed = true;
+        }
+    }
+}
