@@ -18,8 +18,6 @@ Refusing such an enum would have been simpler, but a deployed jar that has one m
 half of a surrogate pair now fails with `INVALID_ARGUMENT`. The row cache's test had used such a string as its uncacheable
 value, and now uses a long one.
 
-The arguments' fingerprint is still a 32-bit CRC; see the README's known issues.
-
 ## Tests
 `CodecsTest.refusesUnpairedSurrogate`, `RequestIdTest.derivesNoIdFromAnUnpairedSurrogate`, `RecordJsonTest`
 (`keepsTheSignOfZeroOnlyInADouble`, `distinguishesRejectionNamedOkFromSuccess`), and "sends a value exactly or refuses it"

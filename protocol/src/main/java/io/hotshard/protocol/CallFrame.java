@@ -8,7 +8,6 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 
 /**
  * Writes, and iterates over, a batch of calls of one priority to one shard.
@@ -36,13 +35,13 @@ public final class CallFrame {
     public static final int PROBE_FUNCTION_ID = 0;
 
     /**
-     * Names no function. Its arguments are a {@link #computeFingerprint fingerprint}:4 and minCatalogVersion:8. The reply
+     * Names no function. Its arguments are a {@link Fingerprinter fingerprint}:8 and minCatalogVersion:8. The reply
      * is the stored result of the request, REQUEST_ID_CONFLICT if that has another fingerprint, or UNKNOWN_FUNCTION if
      * there is none. A leader that runs a lower version of the application answers OVERLOADED.
      */
     public static final int LOOKUP_FUNCTION_ID = 1;
 
-    public static final int LOOKUP_ARGUMENT_BYTES = Integer.BYTES + Long.BYTES;
+    public static final int LOOKUP_ARGUMENT_BYTES = 2 * Long.BYTES;
 
     /** Names no function. It has neither arguments nor a request ID, and its result is a {@link ShardProgress}. */
     public static final int PROGRESS_FUNCTION_ID = 2;
@@ -169,20 +168,6 @@ public final class CallFrame {
         writer.writeLong(requestIdHigh);
         writer.writeLong(requestIdLow);
         writer.writeSizedBytes(arguments);
-    }
-
-    /**
-     * Returns what a stored result keeps of its call, to detect a reused request ID. It ignores trailing zeros, so that a
-     * retry still matches after an optional argument has been added.
-     */
-    public static int computeFingerprint(int functionId, byte[] arguments, int offset, int length, CRC32C checksum) {
-        int significantLength = length;
-        while (significantLength > 0 && arguments[offset + significantLength - 1] == 0) {
-            significantLength--;
-        }
-        checksum.reset();
-        checksum.update(arguments, offset, significantLength);
-        return (int) checksum.getValue() * 31 + functionId;
     }
 
     /** Returns the low bits of each call's partitionHash. The caller must not change them. */

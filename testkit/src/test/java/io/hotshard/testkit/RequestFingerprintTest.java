@@ -15,13 +15,10 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** The detection of a request ID that is reused with other arguments. */
 final class RequestFingerprintTest {
     @Test
-    @ExpectedToFail(value = "the fingerprint of the arguments is a CRC32C", withExceptions = AssertionFailedError.class)
     void refusesOtherArgumentsWithEqualCrc() {
         List<Command> commands = findCollidingCommands();
         try (SimulatedCluster cluster =

@@ -5,8 +5,8 @@ import io.hotshard.api.RequestId;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.Fingerprinter;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** A call as it is sent, which no longer depends on the application's classes. Immutable. */
@@ -61,7 +61,7 @@ public final class EncodedCall {
     public static EncodedCall createLookup(
             int functionId, Priority priority, long partitionHash, byte[] arguments, long minCatalogVersion) {
         ByteWriter writer = new ByteWriter();
-        writer.writeInt(CallFrame.computeFingerprint(functionId, arguments, 0, arguments.length, new CRC32C()));
+        writer.writeLong(new Fingerprinter().computeFingerprint(functionId, arguments, 0, arguments.length));
         writer.writeLong(minCatalogVersion);
         return new EncodedCall(CallFrame.LOOKUP_FUNCTION_ID, priority, false, partitionHash, writer.toByteArray());
     }

@@ -34,7 +34,7 @@ public final class ClientCall extends FunctionCall {
     public long startNs;
     public long requestIdHigh;
     public long requestIdLow;
-    public int fingerprint;
+    public long fingerprint;
     public long hintedPartitionHash;
     /** A client that still waits sends another attempt before this time, which then extends it. */
     public long abandonedNs;

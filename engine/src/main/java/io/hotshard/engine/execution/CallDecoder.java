@@ -20,10 +20,10 @@ import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.transaction.FunctionRunner;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.Fingerprinter;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 
 /** Turns a call's bytes into a {@link ClientCall}, and refuses the calls that are invalid in any version. */
 final class CallDecoder {
@@ -31,7 +31,7 @@ final class CallDecoder {
     private final BiConsumer<Caller, CallError> onInvalidCall;
     private final Consumer<FunctionMonitor> endExecution;
     private final ByteReader argumentReader = new ByteReader();
-    private final CRC32C checksum = new CRC32C();
+    private final Fingerprinter fingerprinter = new Fingerprinter();
 
     CallDecoder(FunctionRunner runner, BiConsumer<Caller, CallError> onInvalidCall) {
         this.runner = runner;
@@ -148,7 +148,7 @@ final class CallDecoder {
         boolean isLookup = frame.getFunctionId() == CallFrame.LOOKUP_FUNCTION_ID
                 && frame.getArgumentLength() == CallFrame.LOOKUP_ARGUMENT_BYTES;
         argumentReader.wrap(frame.getArray(), frame.getArgumentOffset(), frame.getArgumentLength());
-        call.fingerprint = isLookup ? argumentReader.readInt() : computeFingerprint(frame);
+        call.fingerprint = isLookup ? argumentReader.readLong() : computeFingerprint(frame);
         if (isLookup && argumentReader.readLong() > catalog.getVersion()) {
             // This version could execute the request after the lookup has found no result.
             return refuseCall(call, ErrorCode.OVERLOADED, "the shard still runs version=" + catalog.getVersion());
@@ -158,13 +158,9 @@ final class CallDecoder {
         return true;
     }
 
-    private int computeFingerprint(CallFrame frame) {
-        return CallFrame.computeFingerprint(
-                frame.getFunctionId(),
-                frame.getArray(),
-                frame.getArgumentOffset(),
-                frame.getArgumentLength(),
-                checksum);
+    private long computeFingerprint(CallFrame frame) {
+        return fingerprinter.computeFingerprint(
+                frame.getFunctionId(), frame.getArray(), frame.getArgumentOffset(), frame.getArgumentLength());
     }
 
     private static boolean hasRequestId(CallFrame frame) {

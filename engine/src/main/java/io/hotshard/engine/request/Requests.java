@@ -15,6 +15,7 @@ import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.engine.statistics.CallStatistics;
 import io.hotshard.engine.statistics.PendingLatencies;
 import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.Fingerprinter;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RateLimitedLog;
 import io.hotshard.protocol.ReplyFrame;
@@ -28,11 +29,12 @@ import org.slf4j.LoggerFactory;
 /**
  * Makes each request take effect at most once, and gives all its attempts the same reply.
  *
- * <p>A stored result is {@code epoch:1 fingerprint:4 reply}. While an attempt waits, for rows or for the disk, it is
- * the request's only candidate: later attempts attach to it.
+ * <p>A stored result is {@code epoch:1 fingerprint:8 reply}, with a fingerprint of 4 bytes if layout 1 or 2 wrote it.
+ * While an attempt waits, for rows or for the disk, it is the request's only candidate: later attempts attach to it.
  */
 public final class Requests {
-    private static final int HEADER_BYTES = 1 + Integer.BYTES;
+    private static final int HEADER_BYTES = 1 + Long.BYTES;
+    private static final int NARROW_HEADER_BYTES = 1 + Integer.BYTES;
     private static final int MAX_ATTACHED_RETRIES = 16;
     private static final int RETRY_DELAY_MS = 20;
     private static final int CLOCK_RETRY_DELAY_MS = 250;
@@ -145,10 +147,10 @@ public final class Requests {
     }
 
     /** Replaces the content of result with the header of a stored result, to which the reply is then appended. */
-    public static void startResult(ByteWriter result, byte epoch, int fingerprint) {
+    public static void startResult(ByteWriter result, byte epoch, long fingerprint) {
         clearResult(result);
-        result.writeLong((long) fingerprint << Byte.SIZE | Byte.toUnsignedLong(epoch));
-        result.truncate(HEADER_BYTES);
+        result.writeByte(epoch);
+        result.writeLong(fingerprint);
     }
 
     /** Stores result, in the same batch as the call's effects, and sends its reply. */
@@ -261,8 +263,10 @@ public final class Requests {
     }
 
     private void replyWithStored(ClientCall call, byte[] result, int length) {
-        if (new ByteReader(result, 1, Integer.BYTES).readInt() == call.fingerprint) {
-            sendReply(call, result, HEADER_BYTES, length - HEADER_BYTES);
+        ByteReader reader = new ByteReader(result, 1, length - 1);
+        boolean isWide = ((long) result[NARROW_HEADER_BYTES] << Integer.SIZE & Fingerprinter.WIDE_FLAG) != 0;
+        if (isWide ? reader.readLong() == call.fingerprint : reader.readInt() == (int) call.fingerprint) {
+            sendReply(call, result, reader.getPosition(), reader.getRemainingBytes());
         } else {
             String message = "the request ID was used with another function or other arguments";
             failCall(call, new CallError(ErrorCode.REQUEST_ID_CONFLICT, Outcome.NOT_APPLIED, message));
