@@ -8,7 +8,12 @@
 **Cause.** The shards switch before the HTTP front ends, which still route by the earlier home. `CallDecoder` stores that mismatch
 as a final error.
 
-**Not fixed, and not attempted yet.** The refusal should be retryable while the front ends' version differs from the shards'. The
-declared change stays, because without it a deployed ticketing jar keeps paying twice.
+**Fix.** The mismatch describes the sender, not the request, so the shard answers `UNKNOWN_FUNCTION`, which it never stores. A front
+end that knows the function turns that into `UNAVAILABLE`. A change that either jar declares is accepted, so the deploy can be rolled back.
 
-**Test.** `HomeChangeDuringDeployTest` is expected to fail.
+**Cost.** A Java client with an outdated home gets another error code than before.
+
+**Rejected.** A retryable error from the shard: the forwarding client would resend the same encoding until its timeout. Keeping
+`INVALID_ARGUMENT` without storing it: clients take that code as proof that no delayed attempt executes.
+
+**Tests.** `HomeChangeDuringDeployTest`. `RetryAfterDeployTest` expects the new code.

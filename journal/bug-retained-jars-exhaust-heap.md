@@ -14,7 +14,7 @@ needs more versions than fit sees them one after another. `backup` likewise hold
 
 **Cost.** The first retry after a start waits for the load. If more versions were deployed within a minute than fit, new
 writes wait for loads until that minute has passed, and can get `OVERLOADED`. The charge is an estimate, since Java cannot
-measure what a class loader retains, and one version is kept even if it exceeds the limit. Jars still stay on disk.
+measure what a class loader retains, and one version is kept even if it exceeds the limit.
 
 **Tests.** `RetryAcrossVersionsTest.answersRetriesOfManyLargeJarsInBoundedHeap` exceeded its limit before.
 `VersionCacheTest` checks that the class loaders are collected.

@@ -2,7 +2,7 @@ package io.hotshard.api;
 
 /**
  * An application that a release bundles, and whose home partitions differ from an earlier release's. A cluster keeps
- * the jars of other applications, so those need no such declaration. With it, a deploy accepts the changed homes.
+ * the jars of other applications, so those need no such declaration. With it, a deploy or a rollback accepts the changed homes.
  */
 public interface RevisedApplication extends Application {
     /**

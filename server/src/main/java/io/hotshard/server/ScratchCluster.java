@@ -177,7 +177,16 @@ final class ScratchCluster implements AutoCloseable {
                 Setting.RELAY_FRAMES_PER_SECOND.getKey(),
                 layout.relayFramesPerSecond());
         return new NodeConfig(
-                NodeConfig.VERSION, nodeId, "warm-up." + nodeId, null, null, settings, credentials, cluster, null);
+                NodeConfig.VERSION,
+                nodeId,
+                "warm-up." + nodeId,
+                null,
+                null,
+                null,
+                settings,
+                credentials,
+                cluster,
+                null);
     }
 
     ClusterFile getClusterFile() {

@@ -82,7 +82,7 @@ final class RetryAfterDeployTest {
                         defineFunction("credit")
                                 .homeIn(KIND, NotedCredit::amountCents)
                                 .writes(body),
-                        ErrorCode.INVALID_ARGUMENT),
+                        ErrorCode.UNKNOWN_FUNCTION),
                 Arguments.of("renamed", defineFunction("deposit").writes(body), ErrorCode.UNKNOWN_FUNCTION),
                 Arguments.of(
                         "internal", defineFunction("credit").makeInternal().writes(body), ErrorCode.UNKNOWN_FUNCTION));

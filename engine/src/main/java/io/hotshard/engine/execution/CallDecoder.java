@@ -5,7 +5,6 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.FunctionMonitor;
 import io.hotshard.api.FunctionMonitor.Phase;
 import io.hotshard.api.FunctionRefusedException;
-import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.Limits;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.RequestId;
@@ -101,8 +100,10 @@ final class CallDecoder {
             if (call.partitionHash != frame.getPartitionHash() && !function.isReadOnly()) {
                 // The request may have executed in the deployed home partition.
                 requireComparison(call, frame);
-                throw new InvalidArgumentException("the client's declaration of " + function
-                        + " selects another home partition than the deployed one");
+                // Not final, because the sender can be a front end that a deploy has yet to switch.
+                String message = "the client's declaration of " + function
+                        + " selects another home partition than the deployed one";
+                return deferRefusal(catalog, call, frame, ErrorCode.UNKNOWN_FUNCTION, message);
             }
             return true;
         } catch (Throwable thrown) {

@@ -33,8 +33,10 @@ public record ClusterInitializer(
     /** Fills directory, which must be empty or absent, and returns the content of its cluster.json. */
     public ClusterFile writeCluster(Path directory) throws IOException {
         Credentials credentials = Credentials.generateCredentials();
+        String application = NodeConfig.identifyApplication(
+                applicationJar == null ? null : LoadedApplication.readJar(applicationJar));
         List<NodeConfig> configs = IntStream.range(0, cluster.nodes().size())
-                .mapToObj(nodeId -> createNodeConfig(nodeId, credentials))
+                .mapToObj(nodeId -> createNodeConfig(nodeId, credentials, application))
                 .toList();
         if (applicationJar != null) {
             // Conflicting declarations fail here, and not on every node.
@@ -55,10 +57,19 @@ public record ClusterInitializer(
         return clusterFile;
     }
 
-    private NodeConfig createNodeConfig(int nodeId, Credentials credentials) {
+    private NodeConfig createNodeConfig(int nodeId, Credentials credentials, String application) {
         String jarName = applicationJar == null ? null : APPLICATION_JAR_NAME;
         return new NodeConfig(
-                NodeConfig.VERSION, nodeId, dataDirectory, jarName, null, settings, credentials, cluster, null);
+                NodeConfig.VERSION,
+                nodeId,
+                dataDirectory,
+                jarName,
+                application,
+                null,
+                settings,
+                credentials,
+                cluster,
+                null);
     }
 
     static void writeCertificate(NodeDirectory directory, CertificateAuthority authority, int nodeId, String host)

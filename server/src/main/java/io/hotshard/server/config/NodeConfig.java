@@ -6,12 +6,14 @@ import io.hotshard.cluster.ShardOptions;
 import io.hotshard.protocol.NodeIdentity;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The content of node.json. Relative paths start at the directory of that file.
  *
  * @param applicationJar null for the application on the class path
+ * @param initialApplication the {@link #identifyApplication identity} of the one that init got; null before layout 3
  * @param listenHost the interface to bind; null for loopback if the node's host is loopback, else for all interfaces
  * @param settings values by {@link Setting} key
  * @param address null for an initial node, whose address is in cluster.nodes
@@ -21,6 +23,7 @@ public record NodeConfig(
         int nodeId,
         String dataDirectory,
         @Nullable String applicationJar,
+        @Nullable String initialApplication,
         @Nullable String listenHost,
         Map<String, Long> settings,
         Credentials credentials,
@@ -55,6 +58,16 @@ public record NodeConfig(
         Setting.validateSettings(settings);
     }
 
+    /** jar is null for the bundled application. */
+    static String identifyApplication(byte @Nullable [] jar) {
+        return jar == null ? "bundled" : UUID.nameUUIDFromBytes(jar).toString();
+    }
+
+    /** Returns false if jar, or null for the bundled application, has replaced the application that init got. */
+    public boolean isInitialApplication(byte @Nullable [] jar) {
+        return initialApplication == null || initialApplication.equals(identifyApplication(jar));
+    }
+
     public NodeIdentity getIdentity() {
         return new NodeIdentity(cluster.id(), nodeId);
     }
@@ -66,7 +79,16 @@ public record NodeConfig(
     /** Returns this configuration for a node that is added to the cluster. */
     public NodeConfig withAddedNode(int newNodeId, NodeAddress newAddress) {
         return new NodeConfig(
-                version, newNodeId, dataDirectory, applicationJar, null, settings, credentials, cluster, newAddress);
+                version,
+                newNodeId,
+                dataDirectory,
+                applicationJar,
+                initialApplication,
+                null,
+                settings,
+                credentials,
+                cluster,
+                newAddress);
     }
 
     /** Returns a cluster file that lists this node and the initial nodes. */
@@ -107,7 +129,16 @@ public record NodeConfig(
         Map<String, Long> merged = new TreeMap<>(settings);
         merged.putAll(overrides);
         return new NodeConfig(
-                version, nodeId, dataDirectory, applicationJar, listenHost, merged, credentials, cluster, address);
+                version,
+                nodeId,
+                dataDirectory,
+                applicationJar,
+                initialApplication,
+                listenHost,
+                merged,
+                credentials,
+                cluster,
+                address);
     }
 
     /** Returns the options of each of this node's hostedReplicaCount replicas, which share its row memory equally. */

@@ -8,6 +8,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A node's durable copies of blob parts, the deployment and the version history. Other nodes can replace any of them. */
 record ApplicationFiles(Path directory) {
+    static final Duration UPLOAD_RETENTION = Duration.ofHours(1);
+
     private static final int DIGEST_LENGTH = 64;
     private static final String DEPLOYMENT_PREFIX = "{\"formatVersion\":1,\"revision\":";
 
@@ -39,6 +44,24 @@ record ApplicationFiles(Path directory) {
 
     void writePart(byte[] part) throws IOException {
         writeIfChanged(directory.resolve(Blob.computeDigest(part)), part);
+    }
+
+    /** Stores part for a deployment that has yet to name it, and so defers its deletion. */
+    synchronized void storeUpload(byte[] part) throws IOException {
+        writePart(part);
+        Files.setLastModifiedTime(directory.resolve(Blob.computeDigest(part)), FileTime.from(Instant.now()));
+    }
+
+    /** Deletes a part, unless a deploy in progress can have uploaded it. */
+    synchronized void deleteUnusedPart(String digest) throws IOException {
+        Path file = directory.resolve(digest);
+        if (isDigest(digest)
+                && containsPart(digest)
+                && Files.getLastModifiedTime(file)
+                        .toInstant()
+                        .isBefore(Instant.now().minus(UPLOAD_RETENTION))) {
+            Files.delete(file);
+        }
     }
 
     /** Returns the initial deployment if the file is absent or damaged. */

@@ -49,6 +49,7 @@ public final class ApplicationHost implements AutoCloseable {
     private static final Duration PEER_TIMEOUT = Duration.ofSeconds(1);
     private static final long RETRY_DELAY_MS = 1000;
     private static final long FILE_RETRY_DELAY_MS = 5000;
+    private static final long JAR_DELETION_INTERVAL_MS = 60_000;
     private static final int MAX_ATTEMPTS_FOR_ABSENT_NODES = 10;
 
     @FunctionalInterface
@@ -74,6 +75,7 @@ public final class ApplicationHost implements AutoCloseable {
     private final ExecutorService closer = Executors.newSingleThreadExecutor(
             Thread.ofPlatform().name("version-closer").daemon().factory());
     private final int nodeId;
+    private final boolean isFirstStart;
     private volatile Supplier<List<ClusterFile.Node>> clusterNodes;
     private volatile LongToIntFunction shardIdFinder = _ -> 0;
     private final LookupLimiter lookups = new LookupLimiter(this::forwardCall, hash -> shardIdFinder.applyAsInt(hash));
@@ -97,16 +99,25 @@ public final class ApplicationHost implements AutoCloseable {
     public ApplicationHost(
             ApplicationCode configured, Path directory, ClusterFile cluster, NodeConfig config, boolean isFirstStart)
             throws IOException {
-        boolean ownsData =
-                isFirstStart || Files.exists(directory) || cluster.nodes().size() == 1;
+        // Nodes can make their first start at once, and only the application of init is known to be equal on all.
+        boolean ownsData = (isFirstStart && config.isInitialApplication(configured.jar))
+                || Files.exists(directory)
+                || cluster.nodes().size() == 1;
         this.initialApplication = configured.application;
         this.files = ApplicationFiles.openDirectory(directory);
         this.nodeId = config.nodeId();
+        this.isFirstStart = isFirstStart;
         // These can all be gone. The cluster state replaces them as soon as the node runs.
         this.clusterNodes = cluster::nodes;
         this.peers = new ApplicationPeers(cluster, this::listPeers, PEER_TIMEOUT);
         this.versions = new VersionRegistry(
-                configured, files, peers, config.getSetting(Setting.RESULT_RETENTION_MS), ownsData, isFirstStart);
+                configured,
+                files,
+                peers,
+                new ShardVersionProbe(this::forwardCall),
+                config.getSetting(Setting.RESULT_RETENTION_MS),
+                ownsData,
+                isFirstStart);
         this.uncheckedCatalog = new Catalog(
                 initialApplication.application(),
                 -1,
@@ -155,6 +166,7 @@ public final class ApplicationHost implements AutoCloseable {
         clientSupplier = clients;
         scheduleTask(() -> exchangeHistory(node, onFollowed), 0);
         scheduleTask(this::completeFiles, FILE_RETRY_DELAY_MS);
+        scheduleTask(this::deleteExpiredJars, 0);
         closer.execute(new VersionCloser(node, this::forwardCall, versions, files, peers)::runAttempts);
         node.addSettingListener(SETTING_NAME, (setting, onApplied) -> {
             byte[] json = setting.value();
@@ -184,6 +196,16 @@ public final class ApplicationHost implements AutoCloseable {
     private boolean completeFiles() {
         versions.completeFiles();
         scheduleTask(this::completeFiles, FILE_RETRY_DELAY_MS);
+        return true;
+    }
+
+    private boolean deleteExpiredJars() {
+        try {
+            versions.deleteExpiredJars();
+        } catch (IOException e) {
+            LOGGER.warn("Cannot delete the jars of expired versions, and will retry: {}", e.toString());
+        }
+        scheduleTask(this::deleteExpiredJars, JAR_DELETION_INTERVAL_MS);
         return true;
     }
 
@@ -220,10 +242,11 @@ public final class ApplicationHost implements AutoCloseable {
 
     /**
      * Returns whether the last node with a history is gone, and the others agree on the configured application. Until
-     * the directory has reached this node, the others can just as well be emptied nodes whose peers are down.
+     * the directory has reached this node, the others can just as well be emptied nodes whose peers are down, except at
+     * a first start.
      */
     private boolean isHistoryLost(ClusterState clusterState) throws IOException {
-        if (clusterState.getVersion() == ClusterState.INITIAL_VERSION) {
+        if (!isFirstStart && clusterState.getVersion() == ClusterState.INITIAL_VERSION) {
             return false;
         }
         int nodeCount = listPeers().size() + 1;

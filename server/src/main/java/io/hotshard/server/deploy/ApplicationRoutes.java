@@ -63,7 +63,7 @@ record ApplicationRoutes(ApplicationFiles files, Supplier<Deployment> deployment
     }
 
     private ApiResponse storePart(byte[] part) throws IOException {
-        files.writePart(part);
+        files.storeUpload(part);
         return ApiResponse.createJson(Map.of("status", "OK"));
     }
 

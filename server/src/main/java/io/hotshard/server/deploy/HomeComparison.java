@@ -37,11 +37,11 @@ final class HomeComparison {
         List<String> problems = new ArrayList<>();
         Catalog oldCatalog = oldCode.application.catalog();
         Catalog newCatalog = newCode.application.catalog();
-        Catalog declaredChanges = newCode.application.findPreviousRevision();
         for (TransactionFunction<?, ?> function : oldCatalog.getFunctions()) {
             if (function.isReadOnly()
                     || newCatalog.findFunction(function.getId()) == null
-                    || (declaredChanges != null && declaredChanges.findFunction(function.getId()) != null)) {
+                    || declaresChange(newCode, function)
+                    || declaresChange(oldCode, function)) {
                 continue;
             }
             Verdict verdict = compareHomesWithTimeout(function, oldCatalog, newCatalog);
@@ -56,6 +56,12 @@ final class HomeComparison {
             }
         }
         return problems;
+    }
+
+    /** A declared change can be deployed, and rolled back. */
+    private static boolean declaresChange(ApplicationCode code, TransactionFunction<?, ?> function) {
+        Catalog declaredChanges = code.application.findPreviousRevision();
+        return declaredChanges != null && declaredChanges.findFunction(function.getId()) != null;
     }
 
     /** The old version's constructor may block on a sample, which must not prevent the deploy of its fix. */

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -58,6 +59,7 @@ final class VersionRegistry implements AutoCloseable {
     private final Version configuredVersion;
     private final ApplicationFiles files;
     private final ApplicationPeers peers;
+    private final ShardVersionProbe probe;
     private final long retentionMs;
     private final boolean isFirstStart;
 
@@ -83,6 +85,7 @@ final class VersionRegistry implements AutoCloseable {
             ApplicationCode configured,
             ApplicationFiles files,
             ApplicationPeers peers,
+            ShardVersionProbe probe,
             long retentionMs,
             boolean ownsData,
             boolean isFirstStart)
@@ -91,13 +94,14 @@ final class VersionRegistry implements AutoCloseable {
         this.configuredVersion = configured.writeVersion(configured.countRevisions(), _ -> {});
         this.files = files;
         this.peers = peers;
+        this.probe = probe;
         this.retentionMs = retentionMs;
         this.isFirstStart = isFirstStart;
         VersionHistory stored = files.readHistory();
         this.history = Objects.requireNonNullElse(stored, VersionHistory.EMPTY);
         this.storedHistory = history;
         this.mayStartHistory = stored == null && ownsData;
-        if (stored == null && !ownsData) {
+        if (stored == null && !ownsData && !isFirstStart) {
             // Without the file, the next start would take the directory for one of a release that kept no history.
             files.writeHistory(VersionHistory.EMPTY);
         }
@@ -211,6 +215,28 @@ final class VersionRegistry implements AutoCloseable {
         }
     }
 
+    /** Deletes the jars that no request ID can need any more. */
+    synchronized void deleteExpiredJars() throws IOException {
+        Usage current = usage;
+        if (current == null || current.deployment().retainedVersions() == null) {
+            return;
+        }
+        Set<String> digests = new HashSet<>();
+        history.listVersions().stream()
+                .map(Version::jar)
+                .filter(Objects::nonNull)
+                .forEach(jar -> digests.addAll(jar.partDigests()));
+        digests.removeAll(listRequiredDigests(current.deployment()));
+        Stream.of(
+                        List.of(configuredVersion, Objects.requireNonNullElse(history.configured(), configuredVersion)),
+                        announcedVersions)
+                .flatMap(Collection::stream)
+                .forEach(version -> version.listPartDigests().forEach(digests::remove));
+        for (String digest : digests) {
+            files.deleteUnusedPart(digest);
+        }
+    }
+
     @Override
     public void close() {
         cache.close();
@@ -298,7 +324,9 @@ final class VersionRegistry implements AutoCloseable {
         usage = newUsage;
         VersionCache.Slot frontEndSlot = cache.getSlot(identifyVersion(deployment.frontEnds()));
         catalogs = new FrontEndCatalogs(
-                newUsage.frontEnd(), new OtherCatalogs(cache, frontEndSlot, findLastUnknownIdMs()));
+                newUsage.frontEnd(),
+                new OtherCatalogs(cache, frontEndSlot, findLastUnknownIdMs()),
+                () -> probe.confirmVersion(deployment.engines().version()));
         storeFiles();
     }
 
@@ -314,6 +342,24 @@ final class VersionRegistry implements AutoCloseable {
     /** Keeps this node's copies complete, for when the other nodes are gone. The node can run without them. */
     private synchronized void storeFiles() {
         Deployment deployment = requireActivated(usage).deployment();
+        IOException failure;
+        try {
+            files.writeDeployment(deployment);
+            if (!history.equals(storedHistory)) {
+                files.writeHistory(history);
+                storedHistory = history;
+            }
+            failure = storeMissingParts(listRequiredDigests(deployment));
+        } catch (IOException e) {
+            failure = e;
+        }
+        if (failure != null && hasAllFiles) {
+            LOGGER.warn("Cannot store all files of the application's versions, and will retry: {}", failure.toString());
+        }
+        hasAllFiles = failure == null;
+    }
+
+    private Set<String> listRequiredDigests(Deployment deployment) {
         Set<String> digests = new LinkedHashSet<>();
         Stream.concat(
                         Stream.of(deployment.schemaHistory(), deployment.retainedVersions()),
@@ -322,21 +368,7 @@ final class VersionRegistry implements AutoCloseable {
                 .forEach(blob -> digests.addAll(blob.partDigests()));
         retained.listUnexpiredEntries()
                 .forEach(entry -> digests.addAll(entry.version().listPartDigests()));
-        IOException failure;
-        try {
-            files.writeDeployment(deployment);
-            if (!history.equals(storedHistory)) {
-                files.writeHistory(history);
-                storedHistory = history;
-            }
-            failure = storeMissingParts(digests);
-        } catch (IOException e) {
-            failure = e;
-        }
-        if (failure != null && hasAllFiles) {
-            LOGGER.warn("Cannot store all files of the application's versions, and will retry: {}", failure.toString());
-        }
-        hasAllFiles = failure == null;
+        return digests;
     }
 
     /** Throws if a write fails. Returns the failure of a fetch, after which it continues for MAX_FETCH_DELAY_NS. */

@@ -27,7 +27,7 @@ record ForwardedWrite(
         try {
             call = json.encodeCall(catalogs.current());
         } catch (RuntimeException | Error refusal) {
-            return lookUpOtherCalls(null, () -> refuseRequest(refusal));
+            return lookUpOtherCalls(null, () -> catalogs.confirmRefusal(describeRefusal(refusal)));
         }
         // The lookups come first, because a result in another home partition would cause no conflict.
         return catalogs.mayPredateDeploy(requestId)
@@ -38,8 +38,8 @@ record ForwardedWrite(
     private CompletableFuture<byte[]> executeCall(EncodedCall call) {
         return caller.forwardCall(call, requestId)
                 .exceptionallyCompose(failure -> hasCode(failure, ErrorCode.REQUEST_ID_CONFLICT)
-                        ? lookUpOtherCalls(call, () -> refuseRequest(failure))
-                        : CompletableFuture.failedFuture(failure));
+                        ? lookUpOtherCalls(call, () -> CompletableFuture.failedFuture(describeRefusal(failure)))
+                        : CompletableFuture.failedFuture(FrontEndCatalogs.translateShardFailure(failure)));
     }
 
     /** Looks up the distinct encodings of the other versions, except that of currentCall. */
@@ -74,15 +74,14 @@ record ForwardedWrite(
         });
     }
 
-    private CompletableFuture<byte[]> refuseRequest(Throwable refusal) {
+    private Throwable describeRefusal(Throwable refusal) {
         if (requestId.getTimestampMs() <= catalogs.others().getLastUnknownIdMs()
                 && refusal instanceof HotshardException error) {
             String message =
                     error.getMessage() + "; an earlier version of the application may have executed the request";
-            return CompletableFuture.failedFuture(
-                    new HotshardException(error.getErrorCode(), Outcome.UNKNOWN, message));
+            return new HotshardException(error.getErrorCode(), Outcome.UNKNOWN, message);
         }
-        return CompletableFuture.failedFuture(refusal);
+        return refusal;
     }
 
     private static boolean hasCode(Throwable failure, ErrorCode code) {

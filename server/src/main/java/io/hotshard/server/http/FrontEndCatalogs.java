@@ -11,6 +11,7 @@ import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.protocol.json.RecordJson;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +19,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param current encodes new requests
  * @param others can have encoded or executed the first attempt of a retry
+ * @param versionCheck returns a future that fails unless the cluster runs no version that this node lacks
  */
-public record FrontEndCatalogs(Catalog current, OtherVersions others) {
+public record FrontEndCatalogs(Catalog current, OtherVersions others, Supplier<CompletableFuture<Void>> versionCheck) {
     /** The defaults describe an application that has no other version. Thread-safe. */
     public interface OtherVersions {
         /** Returns the greatest request ID timestamp that one of the versions can have executed. */
@@ -39,7 +41,22 @@ public record FrontEndCatalogs(Catalog current, OtherVersions others) {
     }
 
     public FrontEndCatalogs(Catalog current) {
-        this(current, new OtherVersions() {});
+        this(current, new OtherVersions() {}, () -> CompletableFuture.completedFuture(null));
+    }
+
+    /** Fails with refusal, unless a deploy that this node has missed can have made the call valid. */
+    CompletableFuture<byte[]> confirmRefusal(Throwable refusal) {
+        return versionCheck.get().thenCompose(_ -> CompletableFuture.failedFuture(refusal));
+    }
+
+    /** Returns the error for a call that current has accepted, and that a shard has answered with failure. */
+    static Throwable translateShardFailure(Throwable failure) {
+        return failure instanceof HotshardException error && error.getErrorCode() == ErrorCode.UNKNOWN_FUNCTION
+                ? new HotshardException(
+                        ErrorCode.UNAVAILABLE,
+                        error.getOutcome(),
+                        "this node and the shard run different versions of the application: " + error.getMessage())
+                : failure;
     }
 
     boolean mayPredateDeploy(RequestId requestId) {

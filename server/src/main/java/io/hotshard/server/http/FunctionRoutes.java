@@ -104,16 +104,31 @@ public final class FunctionRoutes {
     private CompletableFuture<byte[]> fetchResult(JsonCall call, FrontEndCatalogs catalogs, ResponseDeadline deadline) {
         TransactionFunction<?, ?> function = catalogs.current().findFunction(call.getFunctionName());
         if (function != null && function.isReadOnly()) {
-            return caller.forwardCall(call.encodeCall(catalogs.current()), null);
+            return forwardRead(call, catalogs);
         }
         RequestId requestId;
         try {
             requestId = call.parseRequestId();
         } catch (HotshardException invalidId) {
-            // UNKNOWN_FUNCTION takes precedence.
-            call.getFunction(catalogs.current());
+            try {
+                call.getFunction(catalogs.current());
+            } catch (HotshardException unknownFunction) {
+                return catalogs.confirmRefusal(unknownFunction);
+            }
             throw invalidId;
         }
         return new ForwardedWrite(call, requestId, catalogs, caller, deadline).fetchResult();
+    }
+
+    private CompletableFuture<byte[]> forwardRead(JsonCall call, FrontEndCatalogs catalogs) {
+        EncodedCall encodedCall;
+        try {
+            encodedCall = call.encodeCall(catalogs.current());
+        } catch (RuntimeException | Error refusal) {
+            return catalogs.confirmRefusal(refusal);
+        }
+        return caller.forwardCall(encodedCall, null)
+                .exceptionallyCompose(
+                        failure -> CompletableFuture.failedFuture(FrontEndCatalogs.translateShardFailure(failure)));
     }
 }

@@ -1,6 +1,7 @@
 package io.hotshard.server.deploy;
 
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.RequestId;
 import io.hotshard.server.TestCluster;
@@ -11,13 +12,14 @@ import io.hotshard.server.deploy.VersionHistory.Version;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** What deploys leave behind: a front end with the earlier version, and the jars of expired versions. */
 final class DeployRemnantTest {
@@ -30,9 +32,6 @@ final class DeployRemnantTest {
     private TestCluster cluster;
 
     @Test
-    @ExpectedToFail(
-            value = "a front end does not know that it has missed a deploy",
-            withExceptions = AssertionFailedError.class)
     void doesNotReportDeployedFunctionAsUnknown() throws IOException {
         startCluster(3);
         // The last node to start has its peers' history, so it does not ask them again by HTTP.
@@ -50,15 +49,14 @@ final class DeployRemnantTest {
 
         String response = postCall(2, "added");
 
-        assertFalse(response.contains("UNKNOWN_FUNCTION"), response);
+        assertTrue(response.contains("\"UNAVAILABLE\""), response);
     }
 
     @Test
-    @ExpectedToFail(value = "no jar is ever deleted", withExceptions = AssertionFailedError.class)
     void deletesJarOfExpiredVersion() throws IOException, InterruptedException {
         startCluster(1);
         String digest = Blob.computeDigest(deployFunction("first"));
-        deployFunction("second");
+        String runningDigest = Blob.computeDigest(deployFunction("second"));
 
         // Waiting for the expiry would take minutes.
         Deployment deployment = Deployment.fetchSetting(cluster.admin);
@@ -70,13 +68,31 @@ final class DeployRemnantTest {
             throw new IllegalStateException("earlier versions have not expired: " + retained);
         }
         new Deployer(cluster.file, _ -> {}).installRetainedVersions(retained);
+        Path partDirectory = cluster.getNodeDirectory(0).path().resolve("data/application");
+        ApplicationFiles files = new ApplicationFiles(partDirectory);
+        restartNode();
+        assertTrue(files.containsPart(digest), "a recent upload can belong to a deploy in progress");
+
+        FileTime uploadTime = FileTime.from(Instant.now().minus(ApplicationFiles.UPLOAD_RETENTION));
+        try (Stream<Path> paths = Files.list(partDirectory)) {
+            for (Path path : paths.toList()) {
+                Files.setLastModifiedTime(path, uploadTime);
+            }
+        }
+        restartNode();
+
+        assertFalse(files.containsPart(digest), "the expired jar is still stored as " + digest);
+        assertTrue(files.containsPart(runningDigest), "the running jar was deleted");
+        restartNode();
+        assertTrue(postCall(0, "second").contains("\"OK\""));
+        deployFunction("first");
+        assertTrue(postCall(0, "first").contains("\"OK\""));
+    }
+
+    private void restartNode() throws IOException, InterruptedException {
         cluster.stopNode(0);
         cluster.startAllNodes();
         Thread.sleep(DELETION_DELAY_MS);
-
-        ApplicationFiles files =
-                new ApplicationFiles(cluster.getNodeDirectory(0).path().resolve("data/application"));
-        assertFalse(files.containsPart(digest), "the expired jar is still stored as " + digest);
     }
 
     private void startCluster(int nodeCount) throws IOException {

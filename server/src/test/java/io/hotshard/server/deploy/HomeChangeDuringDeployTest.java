@@ -17,8 +17,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Sends HTTP requests while a rolling replacement of application.jar deploys a declared home change. */
 final class HomeChangeDuringDeployTest {
@@ -59,9 +57,6 @@ final class HomeChangeDuringDeployTest {
     private TestCluster cluster;
 
     @Test
-    @ExpectedToFail(
-            value = "a shard stores INVALID_ARGUMENT for a request that was routed by the earlier home",
-            withExceptions = AssertionFailedError.class)
     void executesRetryOfRequestRoutedByEarlierHome() throws IOException {
         Path earlierJar = AT_RECIPIENT.buildJar(directory);
         cluster = new TestCluster(directory.resolve("cluster"), 3, Transport.LOOPBACK, Map.of(), earlierJar);
@@ -86,6 +81,23 @@ final class HomeChangeDuringDeployTest {
                     postPayment(recipientId, requestIds.get(recipientId)),
                     "recipientId=" + recipientId);
         }
+    }
+
+    @Test
+    void rollsBackDeclaredChangeAndKeepsResults() throws IOException {
+        Path earlierJar = AT_RECIPIENT.buildJar(directory);
+        byte[] earlierContent = Files.readAllBytes(earlierJar);
+        cluster = new TestCluster(directory.resolve("cluster"), 3, Transport.LOOPBACK, Map.of(), earlierJar);
+        cluster.startAllNodes();
+        Deployer deployer = new Deployer(cluster.file, _ -> {});
+        deployer.deployJar(Files.readAllBytes(AT_SENDER.buildJar(directory)), false);
+        RequestId requestId = RequestId.generate();
+        String firstResponse = postPayment(1, requestId);
+        assertEquals("{\"status\":\"OK\",\"count\":1}", firstResponse);
+
+        assertEquals(2, deployer.deployJar(earlierContent, false));
+
+        assertEquals(firstResponse, postPayment(1, requestId));
     }
 
     private void replaceJar(int nodeId, Path jarFile) throws IOException {

@@ -1,18 +1,21 @@
 package io.hotshard.server.deploy;
 
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.api.RequestId;
 import io.hotshard.server.TestCluster;
+import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.application.CounterJar;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.Transport;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Two nodes make their first start at once, so each loads its application before the other serves HTTP. */
 final class IncompatibleFirstStartTest {
@@ -20,9 +23,6 @@ final class IncompatibleFirstStartTest {
     private Path directory;
 
     @Test
-    @ExpectedToFail(
-            value = "a first start activates its jar without comparing it with any peer's",
-            withExceptions = AssertionFailedError.class)
     void activatesAtMostOneOfTwoIncompatibleJars() throws IOException {
         Path firstJar = CounterJar.BASE.appendField("long", "price", "0").buildJar(directory);
         Path secondJar = CounterJar.BASE.appendField("String", "owner", "\"\"").buildJar(directory);
@@ -33,6 +33,30 @@ final class IncompatibleFirstStartTest {
             assertFalse(
                     canExecuteCalls(firstHost) && canExecuteCalls(secondHost),
                     "two nodes can execute calls with different types for one field of a row");
+        }
+    }
+
+    @Test
+    void startsWithEqualReplacementOnAllNodes() throws IOException {
+        Path initialJar = CounterJar.BASE.buildJar(directory);
+        Path replacementJar = CounterJar.BASE.addFunction("added", "").buildJar(directory);
+        try (TestCluster cluster =
+                new TestCluster(directory.resolve("cluster"), 3, Transport.LOOPBACK, Map.of(), initialJar)) {
+            for (int nodeId = 0; nodeId < 3; nodeId++) {
+                Path nodeJar = cluster.getNodeDirectory(nodeId).path().resolve("application.jar");
+                Files.copy(replacementJar, nodeJar, StandardCopyOption.REPLACE_EXISTING);
+            }
+
+            cluster.startAllNodes();
+
+            String response = new NodeHttpClient(cluster.file, cluster.file.token(), TestCluster.TIMEOUT)
+                    .sendPost(
+                            cluster.file.getNode(0),
+                            "/v1/functions/added",
+                            Map.of("Idempotency-Key", RequestId.generate().toString()),
+                            "{\"id\": 1}")
+                    .getText();
+            assertTrue(response.contains("\"OK\""), response);
         }
     }
 

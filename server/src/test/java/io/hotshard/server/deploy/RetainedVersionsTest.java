@@ -27,6 +27,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -74,7 +75,8 @@ final class RetainedVersionsTest {
                 new TestCluster(directory.resolve("cluster"), 1, Transport.LOOPBACK, Map.of()).file,
                 List::of,
                 Duration.ofSeconds(1));
-        try (VersionRegistry versions = new VersionRegistry(running, files, peers, 1000, true, true)) {
+        try (VersionRegistry versions = new VersionRegistry(
+                running, files, peers, new ShardVersionProbe((_, _) -> new CompletableFuture<>()), 1000, true, true)) {
             versions.admitConfiguredApplication(deployment, VersionHistory.EMPTY);
             versions.activateDeployment(deployment, _ -> running.application);
             Catalog catalog = versions.createEngineCatalog(deployment.engines(), running.application, null);

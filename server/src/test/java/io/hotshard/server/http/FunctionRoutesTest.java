@@ -135,17 +135,20 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
     @Test
     void limitsAllStepsOfWriteAfterDeployToOneTimeout() {
         CompletableFuture<Void> versionsLoaded = new CompletableFuture<>();
-        FrontEndCatalogs catalogs = new FrontEndCatalogs(new Catalog(this), new FrontEndCatalogs.OtherVersions() {
-            @Override
-            public long getLastIdMs() {
-                return Long.MAX_VALUE;
-            }
+        FrontEndCatalogs catalogs = new FrontEndCatalogs(
+                new Catalog(this),
+                new FrontEndCatalogs.OtherVersions() {
+                    @Override
+                    public long getLastIdMs() {
+                        return Long.MAX_VALUE;
+                    }
 
-            @Override
-            public CompletableFuture<Void> visitCatalogs(long idTimestampMs, Consumer<Catalog> visitor) {
-                return versionsLoaded;
-            }
-        });
+                    @Override
+                    public CompletableFuture<Void> visitCatalogs(long idTimestampMs, Consumer<Catalog> visitor) {
+                        return versionsLoaded;
+                    }
+                },
+                () -> CompletableFuture.completedFuture(null));
         ResponseDeadline deadline = new ResponseDeadline(
                 System.nanoTime() - Duration.ofMillis(9_900).toNanos());
         JsonCall call = new JsonCall("pay", List.of(REQUEST_ID), ARGUMENTS.getBytes(StandardCharsets.UTF_8));
