@@ -12,9 +12,11 @@ most twice as fast as the shard runs, so that a wrong clock cannot delete result
 nothing. The floor goes no further than both the clocks at the start of the term and the ID's timestamp allow. Logging the
 floor on idle shards was not built, since it does not help a first start.
 
-**What remains.** After an outage of a shard that has results, expiry is still late. An outage cannot be told from a restart with
-clocks that are ahead, which must not delete results.
+**After an outage** of a shard that has results, the floor must lag at first: an outage cannot be told from a restart with clocks that are
+ahead, which must not delete results. Once a leader has run for a whole retention, the speed limit protects nothing any more, so the floor
+catches up, as far as the clocks' lowest offset in that term allows. The results from after the outage therefore expire on time. A new
+leader starts that wait again, while the floor keeps its double speed.
 
 **Cost.** None that was measured.
 
-**Test.** `WrongClockScenarioTest.expiresResultOnTimeAfterIdlePeriodAndFailover`.
+**Tests.** `WrongClockScenarioTest.expiresResultOnTimeAfterIdlePeriodAndFailover` and `TimeAnomalyTest.expiresResultOnTimeAfterOutage`.

@@ -57,7 +57,10 @@ one more case: the replay after a restart applied the old, higher floor to a che
 **Cost.** System schema 3, backup format 2 and layout 3. Each link frame has 8 more bytes, and a shard that stores results
 logs one more row per second, of at most about 1 KiB. The effect on throughput was not measured.
 
-**What remains.** A call that was scheduled while the clocks were ahead keeps its time, so such a hold expires late. While a
+**What cannot be fixed.** A call that was scheduled while the clocks were ahead keeps its time, so such a hold expires late. `schedule`
+takes an absolute time, so a delay that a function added to the wrong time looks like a date that it was given, and that date must not
+run early. The time can go back on a row that two shards use if their times differ by over 1 s: the later call must see either an earlier
+time, or one that its own clocks have not reached, or wait for as long as the error. While a
 majority stays ahead for longer than the retention, the floor passes the correct time and refuses new IDs.
 
 **Tests.** `WrongClockScenarioTest` has each case, and `WrongClockSimulationTest` random ones; the simulator had allowed only one

@@ -68,9 +68,6 @@ final class TimeAnomalyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the expiry floor advances at most twice as fast as the shard runs",
-            withExceptions = AssertionFailedError.class)
     void expiresResultOnTimeAfterOutage() {
         DirectCall call = scenario.sendCall(INCREMENT, HOME, scenario.getCounterId(HOME, 0));
         runSetup(call::awaitResult);

@@ -47,6 +47,10 @@ final class RequestExpiry {
     private long floorUpdatedMs;
     /** The term's first quorum time minus the monotonic time, which later clock steps do not affect. */
     private long termOffsetMs;
+
+    private long termStartMs;
+    /** The lowest such difference in this term. */
+    private long minOffsetMs;
     /** How far the next result can raise the floor at once. */
     private long maxJumpFloorMs;
 
@@ -105,6 +109,8 @@ final class RequestExpiry {
     /** Must follow the term's first quorum time. originMs is the shard's stored ID origin. */
     void startTerm(long originMs, long monotonicMs) {
         termOffsetMs = time.getQuorumTimeMs() - monotonicMs;
+        minOffsetMs = termOffsetMs;
+        termStartMs = monotonicMs;
         floorUpdatedMs = monotonicMs;
         if (needsEstimate) {
             needsEstimate = false;
@@ -156,6 +162,11 @@ final class RequestExpiry {
         floorMs = Math.clamp(targetMs, floorMs, floorLimitMs);
         floorUpdatedMs = monotonicMs;
         raiseFloor(legacyFloorMs);
+        minOffsetMs = Math.min(minOffsetMs, time.getQuorumTimeMs() - monotonicMs);
+        if (monotonicMs - termStartMs >= retentionMs) {
+            // The lag is an outage's. Were it a clock error, MAX_FLOOR_SPEED would have deleted all results by now too.
+            raiseFloor(monotonicMs + minOffsetMs - retentionMs);
+        }
         if (floorMs < Math.min(targetMs, formerFloorMs)) {
             restoreFormerFloor();
         }

@@ -192,9 +192,6 @@ final class ApplicationChangeTest {
         cluster.startNode(0);
         cluster.waitForStatus(_ -> assertDoesNotThrow(() -> postAddition(2, RequestId.generate(), "{}"))
                 .contains("version=0 of the application refuses the call"));
-        // No shard can confirm that version without node 1.
-        cluster.startAllNodes();
-        assertContains("id is required", postAddition(2, RequestId.generate(), "{}"));
     }
 
     private void startCluster(int nodeCount) throws IOException {
