@@ -64,11 +64,13 @@ The script passed after the first version, but its output showed a follower with
 - A follower that the quorum needs takes entries even into its checkpoint's space. The leader refuses new writes then.
 - With calls of several MiB, the copy advances by at most 1 MiB per batch. Refusals then bound the log.
 - An increment needs free space for the live rows of the oldest segment, up to 16 MiB, and for the results that are only in
-  memory. With less, and with under R/8 for deletions, an operator must free that much.
+  memory. With less, the replicas [replace their files in turn](bug-no-space-for-two-checkpoints.md).
 
 ## Tests
 `CheckpointSpaceTest`, `IncrementalCheckpointTest` and `DiskMonitorTest`. The precondition of
-`FullDiskTest.refusesWritesWhileCheckpointDoesNotFit`, a lasting refusal, no longer occurred with 300 KiB, so it now has 150 KiB.
+`FullDiskTest.refusesWritesWhileCheckpointDoesNotFit`, a lasting refusal, no longer occurred with 300 KiB, so it got 150 KiB.
+With 300 KiB, results expired before they filled the disk; that case is back, with three times the retention. Offers of the leader's checkpoint had
+also masked the planted defect that a paused follower ignores the expiry floor, which `pausedFollowerDeletesExpiredResults` now detects.
 
 On real processes, a1e7bf5d filled three disks of 1,000 MiB with 197 MiB of rows and their overwrites, and was then upgraded.
 Each line is one run.

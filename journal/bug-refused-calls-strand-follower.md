@@ -14,8 +14,7 @@ That log made checkpoints due, and the leader compacted it without regard for a 
 **Cost.** A deletion that needs a row from another shard is refused, as on a1e7bf5d. A paused or slow follower can prolong a refusal
 of writes by 10 s.
 
-**What remains.** After a longer pause, during which deletions led to a checkpoint, the follower stores nothing until it has space for a
-whole checkpoint. Retention without a deadline was not built: one follower's disk could then keep the leader's full for good.
+**What remained.** After a longer pause, during which deletions led to a checkpoint, the follower stored nothing until it had space for a
+whole checkpoint; [a later fix](bug-no-space-for-two-checkpoints.md) ended that. Retention without a deadline was not built: one follower's disk could then keep the leader's full for good.
 
 **Tests.** `CheckpointSpaceTest`: `borrowsNoRowForRefusedCall` and `followerCatchesUpAfterShortPauseOnFullDisks`.
-`followerCatchesUpAfterLongPauseOnFullDisks` is expected to fail.

@@ -22,8 +22,7 @@ The first version made that same mistake at a factor of 1: between nodes with ro
 dropped at 80% of its copy, for ever. Independent testing of the fix found it. A learner that still has some space is now
 replaced only by a node with room for 2.5 copies, and the balancer uses only such nodes.
 
-Such a repair no longer alternates, but it does not finish either: since [the fix of full disks](bug-log-fills-disk.md), a replica
-stores no entries without room for its next checkpoint, so a learner needs room for two. `status` names that cause.
+Such a repair no longer alternated, but it finished only after [a further fix](bug-no-space-for-two-checkpoints.md).
 
 A spare shard whose nodes have all stopped still cannot be removed; see the README's known issues.
 

@@ -44,6 +44,7 @@ final class CheckpointScheduler {
     private long planDeadlineNs;
     private long nextStepNs;
     private long startDeadlineNs;
+    private long overdueTimeNs = Long.MAX_VALUE;
     private long nextStartNs = Long.MIN_VALUE;
     private long nextCleanupNs;
 
@@ -90,6 +91,7 @@ final class CheckpointScheduler {
         boolean isRunning =
                 store.isCheckpointInProgress() || (nowNs >= nextStartNs && tryStartCheckpoint(appliedPosition, nowNs));
         replica.setFreeingSpace(isFreeingSpace(nowNs));
+        replica.setDiscardRequested(disk.needsDiscard(appliedPosition.index(), isCheckpointOverdue(isRunning, nowNs)));
         if (!isRunning) {
             // The completion of each read prompts a planner's next step.
             nextStepNs = nowNs + (planner == null || planner.isComplete() ? START_CHECK_INTERVAL_NS : 0);
@@ -126,6 +128,18 @@ final class CheckpointScheduler {
         return nowNs < startDeadlineNs;
     }
 
+    /** Returns whether a full disk has had no space for a due checkpoint or an increment for START_TIMEOUT_NS. */
+    private boolean isCheckpointOverdue(boolean isRunning, long nowNs) {
+        if (isRunning
+                || !disk.isFull()
+                || !isCheckpointDue(replica.getAppliedPosition().index())) {
+            overdueTimeNs = Long.MAX_VALUE;
+        } else {
+            overdueTimeNs = Math.min(overdueTimeNs, nowNs + START_TIMEOUT_NS);
+        }
+        return nowNs >= overdueTimeNs && (planner == null || planner.isComplete());
+    }
+
     private boolean tryStartCheckpoint(LogPosition appliedPosition, long nowNs) {
         if (!isCheckpointDue(appliedPosition.index())) {
             discardPlanner();
@@ -133,7 +147,7 @@ final class CheckpointScheduler {
         }
         if (disk.getMissingCheckpointBytes() > 0) {
             log.deleteSpareFiles();
-            return tryStartIncrement(appliedPosition, nowNs);
+            return !store.isCheckpointDiscarded() && tryStartIncrement(appliedPosition, nowNs);
         }
         discardPlanner();
         if (!tryAcquirePermit()) {
@@ -240,6 +254,9 @@ final class CheckpointScheduler {
                 || checkpointIndex < log.getStartPosition().index()
                 || appliedIndex > log.getLastIndex()) {
             return false;
+        }
+        if (store.isCheckpointDiscarded()) {
+            return !disk.isAwaitingTransfer();
         }
         long rowBytes = store.getRows().getUsedBytes();
         long rowIntervalBytes = activity.isQuiet() || disk.isLow() ? rowBytes / MAX_WRITE_AMPLIFICATION : rowBytes;

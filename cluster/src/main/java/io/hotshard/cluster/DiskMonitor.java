@@ -47,6 +47,16 @@ final class DiskMonitor implements TransferAdmission {
     /** The size of the checkpoint that was admitted last. */
     private long transferBytes;
 
+    /** The rows files and the log that the last discarded checkpoint covered. */
+    private long discardedBytes;
+
+    private boolean discardsForTransfer;
+
+    // The last transfer that was refused while this replica had its checkpoint.
+    private long offeredBytes;
+    private boolean isOfferOptional;
+    private long offerDeadlineNs = Long.MIN_VALUE;
+
     /** A bound on the rows that the running checkpoint writes, or -1 if none is running. */
     private long maxRowBytes = -1;
 
@@ -140,9 +150,14 @@ final class DiskMonitor implements TransferAdmission {
 
     /** Rows take more memory than disk space, and each one is either in the last checkpoint or in the log after it. */
     private long estimateCheckpointBytes(StoreSizes sizes) {
-        long storedBytes = sizes.rowsFileBytes()
-                + log.getBytesAfter(store.getCheckpointPosition().index());
+        long storedBytes = store.isCheckpointDiscarded()
+                ? discardedBytes + getUncheckpointedLogBytes()
+                : sizes.rowsFileBytes() + getUncheckpointedLogBytes();
         return Math.min(store.getRows().getUsedBytes(), storedBytes) + sizes.unwrittenResultBytes();
+    }
+
+    private long getUncheckpointedLogBytes() {
+        return log.getBytesAfter(store.getCheckpointPosition().index());
     }
 
     private void updateState(DiskSpace latest) {
@@ -167,7 +182,10 @@ final class DiskMonitor implements TransferAdmission {
                 || (space.pendingBytes() > 0 && space.getFreeBytes() < reserveBytes / 4)) {
             return DiskState.UNWRITABLE;
         }
-        if (remainingExhaustedMeasurementCount > 0 || isDiskExhausted(getUnreservedBytes(), reserveBytes)) {
+        // A leader sends an exhausted follower offers of its checkpoint instead of entries.
+        if (remainingExhaustedMeasurementCount > 0
+                || isDiskExhausted(getUnreservedBytes(), reserveBytes)
+                || (store.isCheckpointDiscarded() && !store.isReceivingCheckpoint())) {
             return DiskState.EXHAUSTED;
         }
         return Math.min(space.usableBytes(), space.getMaxSpareBytes()) < reserveBytes
@@ -176,12 +194,18 @@ final class DiskMonitor implements TransferAdmission {
     }
 
     /**
-     * Returns the usable bytes less the space that is kept for a checkpoint. None is kept if far more is missing, because a
-     * pause of replication would only withhold the deletions that make the checkpoint fit.
+     * Returns the usable bytes less the space that is kept for a checkpoint. A pause of replication must end with that
+     * checkpoint, so none is kept if it does not fit, and the log may always reach the segment that makes it due.
      */
     private long getUnreservedBytes() {
         long spareBytes = space.getMaxSpareBytes();
-        return spareBytes > -(reserveBytes / 2) ? Math.min(space.usableBytes(), spareBytes) : space.usableBytes();
+        if (spareBytes < 0) {
+            return space.usableBytes();
+        }
+        long missingLogBytes = log.getSegmentBytes() - getUncheckpointedLogBytes();
+        return Math.min(
+                space.usableBytes(),
+                missingLogBytes > 0 ? Math.max(spareBytes, reserveBytes / 2 + missingLogBytes) : spareBytes);
     }
 
     /** Returns how far the log can grow before the disk is exhausted. It is positive until a measurement shows that. */
@@ -279,26 +303,72 @@ final class DiskMonitor implements TransferAdmission {
      */
     @Override
     public boolean admitTransfer(long sizeBytes, boolean optional) {
-        if (optional && (!state.isExhausted() || store.isCheckpointInProgress())) {
+        boolean isRequired = !optional || store.isCheckpointDiscarded();
+        if (!isRequired && (!state.isExhausted() || store.isCheckpointInProgress())) {
             return false;
         }
         StoreSizes sizes = store.getSizes();
-        boolean needsSpareBytes = optional || sizeBytes > getReplaceableBytes(sizes);
+        boolean needsSpareBytes =
+                !isRequired || (sizeBytes > getReplaceableBytes(sizes) && !store.isCheckpointDiscarded());
         boolean admitted = budget.trySetClaim(
                 shardId,
-                createTransferClaim(sizeBytes + sizes.writtenBytes(), sizes, optional ? sizeBytes : 0),
+                createTransferClaim(sizeBytes + sizes.writtenBytes(), sizes, isRequired ? 0 : sizeBytes),
                 resulting -> !isDiskExhausted(resulting.getFreeBytes(), reserveBytes)
                         && !(needsSpareBytes && isDiskExhausted(resulting.getMaxSpareBytes(), reserveBytes)));
+        if (!admitted && !store.isCheckpointDiscarded()) {
+            offeredBytes = sizeBytes;
+            isOfferOptional = optional;
+            offerDeadlineNs = nowNs + TRANSFER_REFUSAL_REPORT_NS;
+        }
         if (admitted) {
+            offerDeadlineNs = Long.MIN_VALUE;
             transferBytes = sizeBytes;
             transferRefusal = null;
-        } else if (!optional) {
+        } else if (isRequired) {
             transferRefusalDeadlineNs = nowNs + TRANSFER_REFUSAL_REPORT_NS;
             transferRefusal = describeShortage("is too little to receive the leader's checkpoint of sizeBytes="
                     + sizeBytes + ", beside half of minUsableDiskBytes=" + reserveBytes
                     + " and the checkpoints of the node's other replicas");
         }
         return admitted;
+    }
+
+    /**
+     * Returns whether a checkpoint fits only in the space of the present one and of the log through appliedIndex: the one that
+     * the leader has recently offered, or a local one if isCheckpointOverdue.
+     */
+    boolean needsDiscard(long appliedIndex, boolean isCheckpointOverdue) {
+        boolean hasOffer = nowNs < offerDeadlineNs;
+        if ((!hasOffer && !isCheckpointOverdue) || store.isCheckpointDiscarded() || store.isCheckpointInProgress()) {
+            return false;
+        }
+        StoreSizes sizes = store.getSizes();
+        long freeBytes = space.getFreeBytes() + sizes.rowsFileBytes() + log.getReclaimableBytes(appliedIndex);
+        discardedBytes = sizes.rowsFileBytes() + getUncheckpointedLogBytes();
+        discardsForTransfer = hasOffer && enablesTransfer(freeBytes - offeredBytes);
+        long checkpointBytes = estimateCheckpointBytes(sizes);
+        return discardsForTransfer
+                || (isCheckpointOverdue
+                        && !willCheckpointFit()
+                        && (endsExhaustion(freeBytes - checkpointBytes)
+                                || freeBytes - 2 * checkpointBytes >= reserveBytes));
+    }
+
+    private boolean enablesTransfer(long remainingBytes) {
+        return isOfferOptional
+                ? endsExhaustion(remainingBytes)
+                : isDiskExhausted(space.getFreeBytes() - offeredBytes, reserveBytes)
+                        && !isDiskExhausted(remainingBytes - reserveBytes / 8, reserveBytes);
+    }
+
+    /** With less than the reserve, the next entries would exhaust the disk again. */
+    private boolean endsExhaustion(long remainingBytes) {
+        return isDiskExhausted(space.usableBytes(), reserveBytes) && remainingBytes >= reserveBytes;
+    }
+
+    /** Returns whether the space of a discarded checkpoint is kept for the leader's next offer. */
+    boolean isAwaitingTransfer() {
+        return store.isCheckpointDiscarded() && discardsForTransfer && nowNs < offerDeadlineNs;
     }
 
     void close() {

@@ -4,6 +4,7 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.replication.Message.Append;
 import io.hotshard.replication.Message.AppendResponse;
 import io.hotshard.replication.Message.CheckpointChunk;
+import io.hotshard.replication.Message.DiscardPermit;
 import io.hotshard.replication.Message.ExpiryFloor;
 import io.hotshard.replication.Message.Header;
 import io.hotshard.replication.Message.PauseNotice;
@@ -221,6 +222,18 @@ final class Follower implements Role {
         closeCheckpointReceiver();
     }
 
+    /** The log keeps its last position, so this replica's votes remain valid. */
+    void handleDiscardPermit(DiscardPermit permit) {
+        LogPosition position = context.applier.getAppliedPosition();
+        if (permit.sequence() > lastSequence
+                && Math.max(matchedIndex, position.index()) <= permit.storedIndex()
+                && context.getDiscardState() == DiscardState.REQUESTED) {
+            context.checkpoints.discardCheckpoint(
+                    position,
+                    context.membership.findConfigurationAt(position.index()).encodeBytes());
+        }
+    }
+
     long getLeaderExpiryFloorMs(long appliedIndex) {
         return appliedIndex <= leaderExpiryFloor.lastIndex() ? leaderExpiryFloor.floorMs() : 0;
     }
@@ -234,6 +247,10 @@ final class Follower implements Role {
     @Override
     public long poll() {
         long durableIndex = Math.min(matchedIndex, log.getDurableIndex());
+        if (context.checkpoints.isCheckpointDiscarded()) {
+            // A restart could not use the entries.
+            durableIndex = 0;
+        }
         if (leaderNodeId != Frames.NO_NODE
                 && (responseDue
                         || durableIndex > acknowledgedIndex
@@ -264,6 +281,7 @@ final class Follower implements Role {
                 context.getDiskState(),
                 context.getEntrySpaceBytes(),
                 context.isFreeingSpace(),
+                context.getDiscardState(),
                 context.getCompetingLoad());
     }
 

@@ -23,6 +23,7 @@ final class Leader implements Role {
     private final ReadConfirmer readConfirmer;
     private final QuorumClock quorumClock;
     private final LeadershipTransfer transfer;
+    private final DiscardCoordinator discardCoordinator;
     private final Registrar registrar;
     private final MembershipChange membershipChange;
 
@@ -42,6 +43,7 @@ final class Leader implements Role {
         readConfirmer = new ReadConfirmer(context, replicators);
         quorumClock = new QuorumClock(context, replicators);
         transfer = new LeadershipTransfer(context, replicators);
+        discardCoordinator = new DiscardCoordinator(context, replicators, termStartIndex);
         membershipChange = new MembershipChange(context, replicators, transfer, this::appendConfiguration);
         registrar = new Registrar(context, replicators, this::appendConfiguration);
         registrar.registerReplicas(candidate::hasForcedVote);
@@ -108,6 +110,7 @@ final class Leader implements Role {
             return;
         }
         replicator.handleResponse(response);
+        discardCoordinator.handleResponse(replicator);
         advanceCommitIndex();
         readConfirmer.updateConfirmedRound();
     }

@@ -62,6 +62,9 @@ sealed interface Message {
             byte[] chunk)
             implements Message {}
 
+    /** Permits a follower to delete its checkpoint, if it has acknowledged no entry after storedIndex. */
+    record DiscardPermit(Header header, long sequence, long storedIndex) implements Message {}
+
     /** Tells a leader that its follower has no disk space for a transfer. */
     record TransferRefusal(Header header, long transferId) implements Message {}
 
@@ -91,6 +94,7 @@ sealed interface Message {
             DiskState diskState,
             long entrySpaceBytes,
             boolean freeingSpace,
+            DiscardState discardState,
             long competingLoad)
             implements Message {}
 

@@ -8,6 +8,7 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.replication.Message.Append;
 import io.hotshard.replication.Message.AppendResponse;
 import io.hotshard.replication.Message.CheckpointChunk;
+import io.hotshard.replication.Message.DiscardPermit;
 import io.hotshard.replication.Message.ExpiryFloor;
 import io.hotshard.replication.Message.Header;
 import io.hotshard.replication.Message.PauseNotice;
@@ -35,6 +36,7 @@ final class MessageCodec {
     private static final int SMALL_FRAME_BYTES = 160;
     private static final Kind[] KINDS = Kind.values();
     private static final DiskState[] DISK_STATES = DiskState.values();
+    private static final DiscardState[] DISCARD_STATES = DiscardState.values();
 
     private enum Kind {
         VOTE_REQUEST,
@@ -48,7 +50,8 @@ final class MessageCodec {
         REFUSAL,
         REMOVAL_QUERY,
         PAUSE_NOTICE,
-        TRANSFER_REFUSAL
+        TRANSFER_REFUSAL,
+        DISCARD_PERMIT
     }
 
     private MessageCodec() {}
@@ -74,6 +77,7 @@ final class MessageCodec {
             case RemovalQuery _ -> writer.writeByte(Kind.REMOVAL_QUERY.ordinal());
             case RemovalNotice notice -> writeRemovalNotice(writer, notice);
             case Refusal refusal -> writeRefusal(writer, refusal);
+            case DiscardPermit permit -> writeDiscardPermit(writer, permit);
             case PauseNotice notice -> writePauseNotice(writer, notice);
             case TransferRefusal refusal -> writeTransferRefusal(writer, refusal);
         }
@@ -96,6 +100,7 @@ final class MessageCodec {
             case TERM_NOTICE -> new TermNotice(header);
             case PAUSE_NOTICE -> new PauseNotice(header, new ExpiryFloor(readCounter(reader), readCounter(reader)));
             case TRANSFER_REFUSAL -> new TransferRefusal(header, readCounter(reader));
+            case DISCARD_PERMIT -> new DiscardPermit(header, readCounter(reader), readCounter(reader));
             case REMOVAL_QUERY -> new RemovalQuery(header);
             case REMOVAL_NOTICE -> new RemovalNotice(header, readCounter(reader), readCounter(reader));
             case REFUSAL -> new Refusal(header, reader.readLong(), reader.readEnum(Refusal.Reason.values()));
@@ -243,6 +248,12 @@ final class MessageCodec {
         writer.writeLong(refusal.transferId());
     }
 
+    private static void writeDiscardPermit(ByteWriter writer, DiscardPermit permit) {
+        writer.writeByte(Kind.DISCARD_PERMIT.ordinal());
+        writer.writeLong(permit.sequence());
+        writer.writeLong(permit.storedIndex());
+    }
+
     private static void writeAppendResponse(ByteWriter writer, AppendResponse response) {
         writer.writeByte(Kind.APPEND_RESPONSE.ordinal());
         writer.writeLong(response.leaderIncarnation());
@@ -265,6 +276,7 @@ final class MessageCodec {
         writer.writeByte(response.diskState().ordinal());
         writer.writeLong(response.entrySpaceBytes());
         writer.writeBoolean(response.freeingSpace());
+        writer.writeByte(response.discardState().ordinal());
         writer.writeLong(response.competingLoad());
     }
 
@@ -285,6 +297,7 @@ final class MessageCodec {
                 reader.readEnum(DISK_STATES),
                 readCounter(reader),
                 reader.readBoolean(),
+                reader.readEnum(DISCARD_STATES),
                 readCounter(reader));
     }
 

@@ -7,6 +7,7 @@ import io.hotshard.protocol.PeerNetwork;
 import io.hotshard.replication.Message.Append;
 import io.hotshard.replication.Message.AppendResponse;
 import io.hotshard.replication.Message.CheckpointChunk;
+import io.hotshard.replication.Message.DiscardPermit;
 import io.hotshard.replication.Message.ExpiryFloor;
 import io.hotshard.replication.Message.PauseNotice;
 import io.hotshard.replication.Message.RemovalNotice;
@@ -114,7 +115,7 @@ public final class RaftReplica implements Replica {
     /** A leader is followed whatever the configuration says, since only a leader can bring a newer one. */
     private boolean admitMessage(int senderNodeId, Message message) {
         return switch (message) {
-            case Append _, CheckpointChunk _, PauseNotice _, TimeoutNow _ -> true;
+            case Append _, CheckpointChunk _, PauseNotice _, DiscardPermit _, TimeoutNow _ -> true;
             case VoteRequest request ->
                 context.membership.isMember(senderNodeId) || voter.admitRequestOfNonMember(senderNodeId, request, role);
             default ->
@@ -143,6 +144,7 @@ public final class RaftReplica implements Replica {
             case Append append -> followLeader(senderNodeId).handleAppend(senderNodeId, append);
             case CheckpointChunk chunk -> followLeader(senderNodeId).handleCheckpointChunk(senderNodeId, chunk);
             case PauseNotice notice when role instanceof Follower follower -> follower.handlePauseNotice(notice);
+            case DiscardPermit permit when role instanceof Follower follower -> follower.handleDiscardPermit(permit);
             case AppendResponse response
             when role instanceof Leader leader -> leader.handleResponse(senderNodeId, response);
             case TransferRefusal refusal
@@ -415,6 +417,11 @@ public final class RaftReplica implements Replica {
     @Override
     public void setFreeingSpace(boolean freeingSpace) {
         context.setFreeingSpace(freeingSpace);
+    }
+
+    @Override
+    public void setDiscardRequested(boolean requested) {
+        context.setDiscardRequested(requested);
     }
 
     @Override

@@ -150,6 +150,9 @@ public interface Replica {
      */
     void setFreeingSpace(boolean freeingSpace);
 
+    /** Sets whether a follower asks its leader for the permission to delete its checkpoint before it has the next one. */
+    void setDiscardRequested(boolean requested);
+
     /** Sets who decides whether this replica receives a checkpoint. A leader repeats a refused offer after 5 s. */
     void setTransferAdmission(TransferAdmission admission);
 

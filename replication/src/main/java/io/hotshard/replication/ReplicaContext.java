@@ -49,6 +49,7 @@ final class ReplicaContext {
     private boolean spaceNeeded;
     private long entrySpaceBytes = Replica.MAX_ENTRY_SPACE_BYTES;
     private boolean freeingSpace;
+    private boolean discardRequested;
     private ExpiryFloor expiryFloor = ExpiryFloor.NONE;
     private boolean installingCheckpoint;
     private long lastSequence;
@@ -278,6 +279,17 @@ final class ReplicaContext {
         return freeingSpace;
     }
 
+    void setDiscardRequested(boolean discardRequested) {
+        this.discardRequested = discardRequested;
+    }
+
+    DiscardState getDiscardState() {
+        if (checkpoints.isCheckpointDiscarded()) {
+            return DiscardState.DISCARDED;
+        }
+        return discardRequested ? DiscardState.REQUESTED : DiscardState.NONE;
+    }
+
     void setSpaceNeeded(boolean spaceNeeded) {
         this.spaceNeeded = spaceNeeded;
     }
@@ -312,6 +324,7 @@ final class ReplicaContext {
                 && !isRejoining()
                 && membership.allowsCandidacy()
                 && !installingCheckpoint
+                && !checkpoints.isCheckpointDiscarded()
                 && RaftLog.containsPosition(log, applier.getCheckpointEndPosition());
     }
 

@@ -47,6 +47,7 @@ final class Replicator {
     private DiskState diskState = DiskState.AVAILABLE;
     private long entrySpaceBytes = Replica.MAX_ENTRY_SPACE_BYTES;
     private boolean freeingSpace;
+    private DiscardState discardState = DiscardState.NONE;
     private final long termStartIndex;
     private long durableIndex;
     private long answeredSequence;
@@ -167,13 +168,17 @@ final class Replicator {
         return diskState != DiskState.AVAILABLE && isReachable();
     }
 
-    /** A follower that has refused a checkpoint acknowledges nothing until it has installed one. */
+    /** A follower that has refused or discarded a checkpoint acknowledges nothing until it has a new one. */
     boolean canReceiveEntries() {
-        return isReachable() && !hasRefusedTransfer;
+        return isReachable() && !hasRefusedTransfer && discardState != DiscardState.DISCARDED;
     }
 
     boolean isDiskExhausted() {
         return diskState.isExhausted();
+    }
+
+    DiscardState getDiscardState() {
+        return discardState;
     }
 
     boolean isDiskUnwritable() {
@@ -217,7 +222,11 @@ final class Replicator {
     }
 
     boolean isCaughtUp() {
-        return isReachable() && !probing && !paused && log.getLastIndex() - durableIndex <= MAX_CAUGHT_UP_LAG_ENTRIES;
+        return isReachable()
+                && !probing
+                && !paused
+                && discardState != DiscardState.DISCARDED
+                && log.getLastIndex() - durableIndex <= MAX_CAUGHT_UP_LAG_ENTRIES;
     }
 
     /** Returns whether this follower counts toward a quorum, and needs only the newest entries. */
@@ -300,6 +309,7 @@ final class Replicator {
             diskState = response.diskState();
             entrySpaceBytes = response.entrySpaceBytes();
             freeingSpace = response.freeingSpace();
+            discardState = response.discardState();
             if (diskState.isExhausted()) {
                 pauseDeadlineNs = context.getNowNs() + PAUSE_NS;
             }

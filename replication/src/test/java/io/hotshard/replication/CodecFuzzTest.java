@@ -7,6 +7,7 @@ import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.replication.Message.Append;
 import io.hotshard.replication.Message.AppendResponse;
 import io.hotshard.replication.Message.CheckpointChunk;
+import io.hotshard.replication.Message.DiscardPermit;
 import io.hotshard.replication.Message.Header;
 import io.hotshard.replication.Message.Refusal;
 import io.hotshard.replication.Message.RemovalNotice;
@@ -45,6 +46,7 @@ final class CodecFuzzTest {
                 new Append(header, 1, position, 3, 900, entries),
                 new CheckpointChunk(header, 1, 2, position, 100, true, 3, new byte[3]),
                 new TransferRefusal(header, 2),
+                new DiscardPermit(header, 2, 4),
                 new AppendResponse(
                         header,
                         2,
@@ -61,6 +63,7 @@ final class CodecFuzzTest {
                         DiskState.FULL,
                         100,
                         true,
+                        DiscardState.NONE,
                         5),
                 new TimeoutNow(header),
                 new RemovalNotice(header, 6, 2),

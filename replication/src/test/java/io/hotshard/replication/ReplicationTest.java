@@ -282,6 +282,7 @@ final class ReplicationTest {
                         DiskState.AVAILABLE,
                         Replica.MAX_ENTRY_SPACE_BYTES,
                         false,
+                        DiscardState.NONE,
                         0));
         for (TestNode node : List.of(leader, follower)) {
             ReplicaStatus expectedStatus = node.replica.getStatus();

@@ -155,6 +155,16 @@ final class TestStore implements StateMachine, CheckpointTransfer {
     }
 
     @Override
+    public void discardCheckpoint(LogPosition position, byte[] metadata) {
+        throw new UnsupportedOperationException("these replicas admit every transfer");
+    }
+
+    @Override
+    public boolean isCheckpointDiscarded() {
+        return false;
+    }
+
+    @Override
     public Source openSource() {
         assertNotEquals(Checkpoint.NONE, checkpoint);
         openSourceCount++;

@@ -8,6 +8,7 @@ import static io.hotshard.testkit.CounterApplication.PARTITION;
 import static io.hotshard.testkit.CounterApplication.READ;
 import static io.hotshard.testkit.Scenario.HOME;
 import static io.hotshard.testkit.Scenario.OWNER;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -25,8 +26,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A replica keeps the disk space for its next checkpoint, so that its log can always be compacted. */
 final class CheckpointSpaceTest {
@@ -144,11 +143,94 @@ final class CheckpointSpaceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a full leader compacts the log that a follower needs after a long pause",
-            withExceptions = AssertionFailedError.class)
     void followerCatchesUpAfterLongPauseOnFullDisks() {
         assertFollowerCatchesUpAfterPause(20_000);
+    }
+
+    @Test
+    void restartsAfterFollowerWithoutSpaceForTwoCheckpointsFellBehind() {
+        ReplicaHost follower = compactLogWithoutFollower();
+
+        scenario.cluster.restartAfterPowerLoss();
+        reconnectFollower();
+        scenario.cluster.runFor(10_000);
+
+        assertEquals(2, sendCall(READ, 0, 1, 0).awaitCount());
+        scenario.checkConvergence();
+        assertTrue(hasCheckpoint(follower));
+    }
+
+    @Test
+    void followerKeepsCheckpointWhileNoOtherMajorityIsReachable() {
+        ReplicaHost follower = compactLogWithoutFollower();
+        ReplicaHost leader = scenario.getLeader(HOME);
+        getOtherHost(leader, follower).closeReplica();
+        scenario.cluster.runFor(500);
+        reconnectFollower();
+
+        for (int stepCount = 0; stepCount < 300; stepCount++) {
+            scenario.cluster.runFor(100);
+            assertTrue(hasCheckpoint(follower));
+        }
+        String refusal = String.valueOf(follower.findStatus().writeRefusal());
+        assertTrue(refusal.contains("too little to receive the leader's checkpoint"), refusal);
+    }
+
+    @Test
+    void followerRewritesDiscardedCheckpointIfNoTransferFollows() {
+        ReplicaHost follower = compactLogWithoutFollower();
+        ReplicaHost leader = scenario.getLeader(HOME);
+        ReplicaHost otherFollower = getOtherHost(leader, follower);
+        reconnectFollower();
+        scenario.waitUntil(() -> !hasCheckpoint(follower));
+        long rowCount = follower.findStatus().rowCount();
+        leader.closeReplica();
+        otherFollower.closeReplica();
+
+        scenario.cluster.runFor(20_000);
+        follower.closeReplica();
+        follower.openReplica();
+        scenario.cluster.runFor(1_000);
+
+        assertEquals(rowCount, follower.findStatus().rowCount());
+        leader.openReplica();
+        otherFollower.openReplica();
+        scenario.checkConvergence();
+    }
+
+    @Test
+    void followerRejoinsAfterCrashWithDiscardedCheckpoint() {
+        ReplicaHost follower = compactLogWithoutFollower();
+        reconnectFollower();
+        scenario.waitUntil(() -> !hasCheckpoint(follower));
+        scenario.cluster.runFor(1_000);
+
+        follower.closeReplica();
+        follower.openReplica();
+        scenario.cluster.runFor(10_000);
+
+        scenario.checkConvergence();
+    }
+
+    /** The rows take about 410 KiB. The largest capacity leaves the space of a second checkpoint, but not the reserve. */
+    @ParameterizedTest(name = "capacityKib={0}")
+    @ValueSource(ints = {660, 840, 850, 860, 870, 880, 890, 900})
+    void emptyReplicaCatchesUpWithoutSpaceForTwoCheckpoints(int capacityKib) {
+        writeRows(0, ROW_COUNT);
+        scenario.cluster.runFor(5_000);
+        ReplicaHost follower = getFollower();
+        follower.closeReplica();
+        follower.getFiles().restoreFiles(Map.of());
+        follower.getFiles().setCapacityBytes((long) capacityKib * KIB);
+        follower.openReplica();
+        scenario.cluster.runFor(30_000);
+        assertTrue(scenario.cluster.isHealthy(), scenario.cluster::describeShards);
+
+        writeRows(0, ROW_COUNT);
+        scenario.cluster.runFor(30_000);
+
+        assertTrue(scenario.cluster.isHealthy(), scenario.cluster::describeShards);
+        scenario.checkConvergence();
     }
 
     @Test
@@ -257,6 +339,37 @@ final class CheckpointSpaceTest {
         assertEquals(
                 scenario.getLeader(HOME).findStatus().replica().lastIndex(),
                 follower.findStatus().replica().lastIndex());
+    }
+
+    /** Returns a follower that receives no frame, needs the leader's checkpoint, and has space for it only without its own. */
+    private ReplicaHost compactLogWithoutFollower() {
+        writeRows(0, ROW_COUNT);
+        scenario.cluster.runFor(5_000);
+        ReplicaHost follower = getFollower();
+        int followerNodeId = follower.getNode().getNodeId();
+        scenario.cluster.getNetwork().setFrameFilter((_, receiverNodeId, _) -> receiverNodeId != followerNodeId);
+        writeRows(0, 1);
+        for (int round = 0; round < 5; round++) {
+            writeRows(1, ROW_COUNT - 1);
+        }
+        scenario.cluster.runFor(5_000);
+        follower.getFiles().setCapacityBytes(follower.getFiles().getUsedBytes() + 100 * KIB);
+        return follower;
+    }
+
+    private void reconnectFollower() {
+        scenario.cluster.getNetwork().setFrameFilter((_, _, _) -> true);
+    }
+
+    private static boolean hasCheckpoint(ReplicaHost host) {
+        return assertDoesNotThrow(host.getFiles()::listFiles).contains("checkpoint");
+    }
+
+    private ReplicaHost getOtherHost(ReplicaHost first, ReplicaHost second) {
+        return scenario.getHosts(HOME).stream()
+                .filter(host -> host != first && host != second)
+                .findFirst()
+                .orElseThrow();
     }
 
     private void checkNoReplicaReopened() {

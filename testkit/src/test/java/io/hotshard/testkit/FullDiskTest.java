@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.ErrorCode;
+import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -82,6 +83,32 @@ final class FullDiskTest {
         scenario.checkConvergence();
     }
 
+    /** The follower can store neither entries nor a checkpoint, so only its leader's notices tell it the expiry floor. */
+    @Test
+    void pausedFollowerDeletesExpiredResults() throws IOException {
+        scenario = Scenario.startWithRetention(RETENTION_MS, SHORT_CHECKPOINT_INTERVAL_BYTES);
+        ReplicaHost leader = scenario.getLeader(HOME);
+        ReplicaHost follower = scenario.getHosts(HOME).stream()
+                .filter(host -> host != leader)
+                .findFirst()
+                .orElseThrow();
+        for (int count = 0; count < 500; count++) {
+            sendIncrement().awaitResult();
+        }
+        scenario.cluster.runFor(1_000);
+        assertTrue(hasResultFiles(follower));
+
+        // Other files take whatever the follower frees, so it stays paused.
+        for (int elapsedMs = 0; elapsedMs < 2 * RETENTION_MS; elapsedMs += 10) {
+            follower.getFiles().setCapacityBytes(follower.getFiles().getUsedBytes() + 2 * KIB);
+            scenario.cluster.runFor(10);
+        }
+
+        assertTrue(follower.findStatus().replica().lastIndex()
+                < leader.findStatus().replica().lastIndex());
+        assertFalse(hasResultFiles(follower));
+    }
+
     @Test
     void resumesReplicationToExhaustedDiskThatQuorumNeeds() {
         scenario = Scenario.startCluster();
@@ -147,16 +174,18 @@ final class FullDiskTest {
         assertEquals(101, sendIncrement().awaitCount());
     }
 
-    @Test
-    void refusesWritesWhileCheckpointDoesNotFit() {
-        scenario = Scenario.startWithRetention(RETENTION_MS, SHORT_CHECKPOINT_INTERVAL_BYTES);
+    /** The results fill the larger disk only if they are retained longer. */
+    @ParameterizedTest(name = "usableKib={0}, retentionMs={1}")
+    @CsvSource({"150, 60000", "300, 180000"})
+    void refusesWritesWhileCheckpointDoesNotFit(int usableKib, int retentionMs) {
+        scenario = Scenario.startWithRetention(retentionMs, SHORT_CHECKPOINT_INTERVAL_BYTES);
         for (int key = 1; key <= 100; key++) {
             writeRow(key, KIB);
         }
         scenario.cluster.runFor(1_000);
-        limitDisks(150 * KIB);
+        limitDisks((long) usableKib * KIB);
         fillDisks();
-        scenario.cluster.runFor(2 * RETENTION_MS);
+        scenario.cluster.runFor(2L * retentionMs);
         sendIncrement().awaitResult();
         assertTrue(scenario.getHosts(HOME).stream().noneMatch(FullDiskTest::isOutOfDiskSpace));
         scenario.getHosts(HOME).forEach(host -> assertEquals(1, host.getOpenCount(), "openCount of " + host));
@@ -181,6 +210,10 @@ final class FullDiskTest {
             }
         }
         throw new AssertionError("no write was refused:" + scenario.cluster.describeShards());
+    }
+
+    private static boolean hasResultFiles(ReplicaHost host) throws IOException {
+        return host.getFiles().listFiles().stream().anyMatch(name -> name.startsWith("results-"));
     }
 
     private static boolean isOutOfDiskSpace(ReplicaHost host) {

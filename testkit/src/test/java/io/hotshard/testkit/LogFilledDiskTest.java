@@ -1,15 +1,13 @@
 package io.hotshard.testkit;
 
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
-import static io.hotshard.testkit.Preconditions.callSetup;
-import static io.hotshard.testkit.Preconditions.runSetup;
 import static io.hotshard.testkit.Scenario.HOME;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Each replica's disk is full of log, most of which consists of overwritten rows. */
 final class LogFilledDiskTest {
@@ -25,28 +23,35 @@ final class LogFilledDiskTest {
     private final Scenario scenario = Scenario.startCluster();
 
     @Test
-    @ExpectedToFail(
-            value = "freeing the oldest segment needs space for its live rows",
-            withExceptions = AssertionFailedError.class)
     void resumesWritesIfRowsOfOldestSegmentExceedFreeSpace() {
-        runSetup(() -> {
-            scenario.sendPaddedCall(INCREMENT, HOME, scenario.getCounterIds(HOME, 1, ROW_COUNT), ROW_BYTES)
-                    .awaitResult();
-            for (int callIndex = 0; callIndex < OVERWRITE_COUNT; callIndex++) {
-                overwriteRow().awaitResult();
-            }
-            scenario.cluster.runFor(1000);
-            for (ReplicaHost host : scenario.getHosts(HOME)) {
-                host.getFiles().setCapacityBytes(host.getFiles().getUsedBytes() + USABLE_BYTES);
-            }
-            scenario.cluster.restartAfterPowerLoss();
-            scenario.cluster.runFor(60_000);
-        });
+        scenario.sendPaddedCall(INCREMENT, HOME, scenario.getCounterIds(HOME, 1, ROW_COUNT), ROW_BYTES)
+                .awaitResult();
+        for (int callIndex = 0; callIndex < OVERWRITE_COUNT; callIndex++) {
+            overwriteRow().awaitResult();
+        }
+        scenario.cluster.runFor(1000);
+        for (ReplicaHost host : scenario.getHosts(HOME)) {
+            host.getFiles().setCapacityBytes(host.getFiles().getUsedBytes() + USABLE_BYTES);
+        }
+        scenario.cluster.restartAfterPowerLoss();
+        for (int elapsedMs = 0; elapsedMs < 60_000; elapsedMs++) {
+            scenario.cluster.runFor(1);
+            long storingCount = scenario.getHosts(HOME).stream()
+                    .filter(LogFilledDiskTest::storesRows)
+                    .count();
+            assertTrue(storingCount >= 2, () -> "storingCount=" + storingCount);
+        }
 
-        DirectCall call = callSetup(this::overwriteRow);
-        runSetup(() -> scenario.waitUntil(call::isAnswered));
+        assertEquals(OVERWRITE_COUNT + 1, overwriteRow().awaitCount());
+        scenario.cluster.restartAfterPowerLoss();
+        assertEquals(OVERWRITE_COUNT + 2, overwriteRow().awaitCount());
+        scenario.checkConvergence();
+    }
 
-        assertTrue(call.hasResult(), () -> call.awaitError().toString());
+    /** Returns whether host has a checkpoint or its whole log. */
+    private static boolean storesRows(ReplicaHost host) {
+        return host.getFiles().getUsedBytes() > (long) OVERWRITE_COUNT * KIB
+                || assertDoesNotThrow(host.getFiles()::listFiles).contains("checkpoint");
     }
 
     private DirectCall overwriteRow() {

@@ -39,6 +39,16 @@ public interface CheckpointTransfer {
     /** Returns the metadata with which the latest durable checkpoint was started, or null if there is none. */
     byte @Nullable [] findCheckpointMetadata();
 
+    /**
+     * Deletes the latest checkpoint, to make space for another replica's. Until a new one is durable, only memory holds the
+     * state through position, which replaces the checkpoint's position so that the log can be compacted. The call has no
+     * effect while a checkpoint is being written or received.
+     */
+    void discardCheckpoint(LogPosition position, byte[] metadata);
+
+    /** Returns whether {@link #discardCheckpoint} has left this replica without a state that survives a restart. */
+    boolean isCheckpointDiscarded();
+
     /** Opens the latest durable checkpoint, which must exist. */
     Source openSource();
 

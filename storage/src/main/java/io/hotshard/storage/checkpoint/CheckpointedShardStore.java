@@ -14,6 +14,8 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A {@link ShardStore} whose checkpoint is a {@link Manifest}, files of {@link RowBlock}s, and result files that
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * their submission. The latest durable checkpoint holds a reference to its files until its successor is durable.
  */
 public final class CheckpointedShardStore implements ShardStore {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointedShardStore.class);
+
     private final Disk disk;
     private final FileAllocator allocator;
     private final CopySizes sizes;
@@ -231,8 +235,31 @@ public final class CheckpointedShardStore implements ShardStore {
     }
 
     @Override
+    public void discardCheckpoint(LogPosition position, byte[] metadata) {
+        if (isCheckpointInProgress()) {
+            return;
+        }
+        LOGGER.warn("Deleting the checkpoint in {}, because the next one does not fit beside it", disk.getFileSystem());
+        // The deletions of the checkpoint's files follow on the same queue.
+        Disk.Task<Boolean> deletion = files -> {
+            Manifest.deleteIfExists(files);
+            return true;
+        };
+        disk.submit(Disk.Queue.BACKGROUND, deletion, _ -> {});
+        LogPosition endPosition =
+                position.index() < getCheckpointEndPosition().index() ? getCheckpointEndPosition() : position;
+        replaceDurableCheckpoint(
+                new Checkpoint(position, endPosition, endPosition.index(), metadata, List.of(), List.of()));
+    }
+
+    @Override
+    public boolean isCheckpointDiscarded() {
+        return durableCheckpoint != null && durableCheckpoint.rowsFiles().isEmpty();
+    }
+
+    @Override
     public Source openSource() {
-        if (durableCheckpoint == null) {
+        if (durableCheckpoint == null || isCheckpointDiscarded()) {
             throw new IllegalStateException("there is no durable checkpoint to send");
         }
         return new CheckpointSource(disk, durableCheckpoint, sizes.chunkBytes());

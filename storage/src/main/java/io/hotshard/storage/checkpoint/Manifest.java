@@ -113,6 +113,13 @@ record Manifest(
         files.syncDirectory();
     }
 
+    static void deleteIfExists(FileSystem files) throws IOException {
+        if (files.listFiles().contains(FILE_NAME)) {
+            files.deleteFile(FILE_NAME);
+            files.syncDirectory();
+        }
+    }
+
     /** Returns the rows files and then the result files. */
     List<FileEntry> listFiles() {
         List<FileEntry> entries = new ArrayList<>(rowsEntries);

@@ -1,0 +1,10 @@
+package io.hotshard.replication;
+
+/** Whether a follower needs the space of its checkpoint for another one. See {@link DiscardCoordinator}. */
+enum DiscardState {
+    NONE,
+    REQUESTED,
+
+    /** Only memory holds the follower's state. It acknowledges no entry, and does not stand for election. */
+    DISCARDED
+}
