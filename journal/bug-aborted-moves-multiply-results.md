@@ -6,11 +6,17 @@
 destination about every 12 s. After a minute it had 33 and 37 MB, in two runs, against 7 MB on the source. The copies stayed after
 the move had ended. No data was lost or wrong.
 
-**Cause** (read in the code). `MoveDestination.handleAbort` deletes the rows, but leaves the results to expire, by default after
+**Cause** (read in the code before the fix). `MoveDestination.handleAbort` deletes the rows, but leaves the results to expire, by default after
 24 hours. `NodeAgent.directReplica` restarts the move without backoff, and the new `RangeCopy` sends all results again.
 
-**Not fixed yet.** An untested idea: keep the copy when only the freeze fails, and back off between aborted moves.
+**Fix.** A freeze that times out no longer aborts the copy, and neither does a destination that is unresponsive for less than 30 s. A
+copy that still fails is repeated after 5 s, and then after twice the previous delay, up to 43 minutes. A move that is
+[refused](bug-isolate-exhausts-row-memory.md) is withdrawn.
 
-**Test**, expected to fail: `UnfinishedIsolationTest.keepsOneCopyOfResultsWhileMoveWaitsForLentRow`. Its move aborts because a lent
-row does not return, so a longer freeze timeout does not make it pass. After a simulated minute, the destination has eight times
-the source's result files.
+**What remains.** A copy that is cancelled, refused or ended by a failover of its source leaves the results that it had sent, until they
+expire. Its rows are deleted. Result files are immutable, and deleting single results would mean rewriting them on every replica, which was not attempted.
+
+**Cost.** While a borrower is down, the destination holds the copy, and logs the range's changes.
+
+**Tests.** `UnfinishedIsolationTest.keepsOneCopyOfResultsWhileMoveWaitsForLentRow`, in which the destination had eight times the source's
+result files after a simulated minute, and `MoveScenarioTest.delaysRepetitionOfFailedCopy`.

@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Watches a replica's memory and disk, so that it refuses writes before either runs out. */
 final class ResourceMonitor implements WriteLimits {
+    /** A move ends at this fraction of a memory limit. The rest is for its chunks in flight, and for calls. */
+    private static final double MAX_MOVE_MEMORY_FRACTION = 0.95;
+
     private final int shardId;
     private final ShardOptions options;
     private final ShardStore store;
@@ -24,6 +27,7 @@ final class ResourceMonitor implements WriteLimits {
     private long allowedRowBytes;
 
     private int fullNodeId = Frames.NO_NODE;
+    private int nearlyFullNodeId = Frames.NO_NODE;
     private boolean hasWritableQuorum;
 
     ResourceMonitor(int shardId, ShardOptions options, ShardStore store, DiskMonitor disk) {
@@ -60,6 +64,10 @@ final class ResourceMonitor implements WriteLimits {
         checkFollowerDisks(replica);
         chargeNodeBudget(store.getRows().getUsedBytes());
         allowedRowBytes = Math.min(getMaxRowMemoryBytes(), chargedBytes + nodeBudget.getSpareBytes());
+        boolean nearlyFull =
+                nodeBudget.exceedsFraction(MAX_MOVE_MEMORY_FRACTION) || (disk.isSpaceNeeded() && disk.isLow());
+        replica.setNearlyFull(nearlyFull);
+        nearlyFullNodeId = nearlyFull ? ownNodeId : replica.findNearlyFullFollower();
         boolean exceeded = nodeBudget.isExceeded();
         replica.setOutOfMemory(exceeded);
         int nodeId = exceeded ? ownNodeId : replica.findOutOfMemoryFollower();
@@ -131,6 +139,20 @@ final class ResourceMonitor implements WriteLimits {
     @Override
     public @Nullable String getGrowthRefusal() {
         return growthRefusal != null ? growthRefusal : nodeGrowthRefusal;
+    }
+
+    @Override
+    public @Nullable String findMoveRefusal(boolean servesRanges) {
+        if (nearlyFullNodeId != Frames.NO_NODE) {
+            return "nodeId=" + nearlyFullNodeId + " of shard " + shardId + " has too little space: its rows exceed "
+                    + Math.round(100 * MAX_MOVE_MEMORY_FRACTION) + "% of rowMemoryBytes, or its disk is nearly full";
+        }
+        long limitBytes = getMaxRowMemoryBytes();
+        if (store.getRows().getUsedBytes() > (servesRanges ? MAX_MOVE_MEMORY_FRACTION : 1) * limitBytes) {
+            return "shard " + shardId + " has too little memory: the range does not fit in maxRowMemoryBytes="
+                    + limitBytes;
+        }
+        return getGrowthRefusal();
     }
 
     @Override

@@ -35,6 +35,10 @@ public final class RowMemoryBudget {
         return limitBytes - usedBytes.get();
     }
 
+    boolean exceedsFraction(double fraction) {
+        return usedBytes.get() > fraction * limitBytes;
+    }
+
     boolean isExceeded() {
         return usedBytes.get() > limitBytes;
     }

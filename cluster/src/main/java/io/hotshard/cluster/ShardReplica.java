@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -240,6 +241,11 @@ public final class ShardReplica implements AutoCloseable {
      */
     public boolean startMove(ShardRange range) {
         return engine.startMove(range);
+    }
+
+    /** See {@link ShardEngine#orderMove}. The caller repeats it, as it would {@link #startMove}. */
+    public void orderMove(@Nullable ShardRange range) {
+        engine.orderMove(range);
     }
 
     /** See {@link Replica#checkRemoval}. */

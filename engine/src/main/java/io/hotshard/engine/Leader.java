@@ -9,7 +9,6 @@ import io.hotshard.engine.batch.PipelineStatistics;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.context.EngineContext;
-import io.hotshard.engine.context.WriteLimits;
 import io.hotshard.engine.execution.Executor;
 import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.engine.history.Histories;
@@ -104,7 +103,6 @@ final class Leader {
                 context.batchIntervalNs());
         EffectWriter effects = pipeline.getEffects();
         MoveTable moveTable = new MoveTable(effects);
-        WriteLimits limits = context.writeLimits();
 
         this.histories = new Histories(shardId, term, context.random().nextInt(), pipeline, metadata);
         this.links = new ShardLinks(shardId, term, directory, context.network(), pipeline, histories, context.heap());
@@ -118,8 +116,9 @@ final class Leader {
                 context.store().getResults(),
                 metadata,
                 loans::hasLentRows,
+                loans::findOldestLoanId,
                 loans::cancelFences,
-                () -> limits.getLogRefusal() == null && limits.getGrowthRefusal() == null));
+                context.writeLimits()));
         this.executor = new Executor(context, directory, pipeline, metadata, ownership, loans, callStatistics);
         this.linkUser = new LinkDispatcher(loans, moves, executor);
     }
@@ -136,6 +135,10 @@ final class Leader {
 
     void updateDirectory(Directory directory) {
         ownership.updateRoutes(directory);
+    }
+
+    void setOrderedMove(@Nullable ShardRange range) {
+        moves.setOrderedMove(range);
     }
 
     boolean startMove(ShardRange range) {
@@ -243,7 +246,7 @@ final class Leader {
                 ? !wasTransferring && loans.closeLendingEpochs()
                 : pipeline.getCloseDeadlineNs() <= nowNs) {
             executor.flushWrites();
-            moves.sendFullChunk();
+            moves.sendFullChunk(nowNs);
             histories.logDependencies();
             pipeline.closeBatch(nowNs);
         }

@@ -168,6 +168,16 @@ public final class ShardEngine implements StateMachine {
         return leader != null && leader.startMove(range);
     }
 
+    /** Starts the move that the directory orders, if any, and aborts the copy of a move that it ordered before. */
+    public void orderMove(@Nullable ShardRange range) {
+        if (leader != null) {
+            leader.setOrderedMove(range);
+        }
+        if (range != null) {
+            startMove(range);
+        }
+    }
+
     /** Returns null unless this replica is serving. */
     public @Nullable RangeStatus getRangeStatus() {
         return leader == null ? null : leader.getRangeStatus();

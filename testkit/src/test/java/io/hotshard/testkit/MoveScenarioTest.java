@@ -59,7 +59,7 @@ final class MoveScenarioTest {
         HeldFrames chunks = network.holdMessages(Chunk.class);
         scenario.sendCall(INCREMENT, HOME, counter).awaitResult();
         startMove();
-        // The first freeze times out, so the range is served again.
+        // The range is served until its scan has been acknowledged.
         scenario.cluster.runFor(200);
         DirectCall call = scenario.sendCall(INCREMENT, HOME, counter);
         assertEquals(2, call.awaitCount());
@@ -69,6 +69,21 @@ final class MoveScenarioTest {
         assertEquals(2, readAtDestination());
         assertEquals(2, sendToDestination(call).awaitCount());
         assertEquals(2, readAtDestination());
+    }
+
+    @Test
+    void delaysRepetitionOfFailedCopy() {
+        scenario.sendCall(INCREMENT, HOME, counter).awaitResult();
+        network.holdMessages(Chunk.class);
+        startMove();
+        scenario.cluster.runFor(29_000);
+        assertEquals(range, getRanges(HOME).outgoing());
+        scenario.waitUntil(() -> getRanges(HOME).outgoing() == null);
+
+        scenario.cluster.runFor(4_500);
+        scenario.getLeader(HOME).deliverInput(replica -> assertFalse(replica.startMove(range)));
+        scenario.cluster.runFor(1_000);
+        scenario.getLeader(HOME).deliverInput(replica -> assertTrue(replica.startMove(range)));
     }
 
     @Test

@@ -5,6 +5,7 @@ import static io.hotshard.testkit.CounterApplication.INCREMENT;
 import static io.hotshard.testkit.CounterApplication.PARTITION;
 import static io.hotshard.testkit.Preconditions.requireState;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.HotshardException;
@@ -23,13 +24,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** The range move of an isolation meets an obstacle. Three nodes host all shards. */
 final class UnfinishedIsolationTest {
@@ -53,9 +53,6 @@ final class UnfinishedIsolationTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a move's copy can exceed the nodes' row memory",
-            withExceptions = AssertionFailedError.class)
     void refusesNoInsertForPartitionThatDoesNotFitTwice() {
         Runnable shareBudgets = createBudgetSharing();
         shareBudgets.run();
@@ -83,12 +80,73 @@ final class UnfinishedIsolationTest {
         }
 
         assertEquals(Set.of(), refusals, "the refusals of inserts on another shard");
+        test.waitUntilSettled();
+        assertNull(test.getState().findIsolatingShard(PARTITION.hashPartition(partitionId)));
+        assertEquals(SOURCE_SHARD_ID, getOwnerShardId());
+        String reason = getSourceRanges().refusal().reason();
+        assertTrue(reason.contains("rowMemoryBytes"), reason);
+        assertDestinationIsEmpty(getSourceRanges().refusal().range().shardId());
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a freeze needs less than 256 KiB of changes in flight",
-            withExceptions = AssertionFailedError.class)
+    void cancelsMoveWhoseIsolationHasEnded() {
+        for (int key = 0; key < 50; key++) {
+            submitIncrement(partitionId, key, LARGE_PADDING_LENGTH).get().requireResult();
+        }
+        lendRowIndefinitely();
+        int destinationShardId = startIsolation();
+        cluster.runFor(2000);
+        requireState(getRowMemoryBytes(destinationShardId) > KIB * KIB, "the destination has no copy");
+
+        assertNull(test.runCommand(0, new Command.EndIsolation(RestorableCluster.getPartition(partitionId))));
+        cluster.runFor(3000);
+
+        assertNull(test.getState().getShard(SOURCE_SHARD_ID).outgoingMove());
+        assertNull(getSourceRanges().outgoing());
+        assertDestinationIsEmpty(destinationShardId);
+    }
+
+    @Test
+    void pausesPartitionOnceWhileMoveWaitsForLentRow() {
+        HeldFrames returns = lendRowIndefinitely();
+        int destinationShardId = startIsolation();
+        cluster.runFor(2000);
+
+        for (int callCount = 0; callCount < 1000; callCount++) {
+            var command = new CounterApplication.Command(partitionId, List.of(new CounterId(partitionId, 1)), "");
+            new DirectCall(cluster, INCREMENT, command, requests.createRequestId(INCREMENT))
+                    .sendTo(cluster.getShard(SOURCE_SHARD_ID).findLeader())
+                    .awaitResult();
+            cluster.runFor(10);
+        }
+        returns.releaseFrames();
+
+        test.waitForState(_ -> getOwnerShardId() == destinationShardId, TIMEOUT_MS);
+    }
+
+    @Test
+    void movesPartitionThatGrowsFasterThanTheScanWindow() {
+        for (int key = 0; key < 100; key++) {
+            submitIncrement(partitionId, key, LARGE_PADDING_LENGTH).get().requireResult();
+        }
+        // A chunk is acknowledged after 600 ms, in which 1.2 MB of rows are appended.
+        cluster.getNetwork().setFrameFilter(new SlowNetwork(cluster, 100, 10_000));
+
+        assertMovesUnderLoad(10, 20_000, 15_000, callIndex -> 100 + callIndex);
+    }
+
+    @Test
+    void movesPartitionWhoseChangesExceedTheThroughputOfTheLink() {
+        for (int key = 0; key < 400; key++) {
+            submitIncrement(partitionId, key, LARGE_PADDING_LENGTH).get().requireResult();
+        }
+        // The link carries at most 4 MiB in 200 ms, and 30 MB/s are written.
+        cluster.getNetwork().setFrameFilter(new SlowNetwork(cluster, 100, 10_000));
+
+        assertMovesUnderLoad(2, LARGE_PADDING_LENGTH, 15_000, callIndex -> callIndex % 400);
+    }
+
+    @Test
     void movesPartitionWithHighWriteRate() {
         // With these rows, the scan lasts until the changes are in flight.
         for (int key = 0; key < 50; key++) {
@@ -97,35 +155,25 @@ final class UnfinishedIsolationTest {
         // A chunk is acknowledged after at least two commits of 20 ms, in which 400 KB are written.
         cluster.getNetwork().setFrameFilter(new SlowNetwork(cluster, 10, 10_000));
 
-        assertMovesUnderLoad(2, 20_000, 15_000);
+        assertMovesUnderLoad(2, 20_000, 15_000, callIndex -> callIndex % 50);
     }
 
     @Test
-    @ExpectedToFail(value = "a freeze ends after at most 240 ms", withExceptions = AssertionFailedError.class)
     void movesPartitionWithSlowCommits() {
         // A commit takes 200 ms, and a freeze lasts for one commit of each shard.
         cluster.getNetwork().setFrameFilter(new SlowNetwork(cluster, 100, 10_000));
 
-        assertMovesUnderLoad(10, 0, TIMEOUT_MS);
+        assertMovesUnderLoad(10, 0, TIMEOUT_MS, callIndex -> callIndex % 50);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the destination keeps the results of each aborted move",
-            withExceptions = AssertionFailedError.class)
     void keepsOneCopyOfResultsWhileMoveWaitsForLentRow() {
         for (int callCount = 0; callCount < 5000; callCount++) {
             submitIncrement(partitionId, 0, 0).get().requireResult();
         }
         long sourceBytes = countResultFileBytes(SOURCE_SHARD_ID);
         requireState(sourceBytes > 0, "the source has no result file");
-        ScriptedNetwork network = new ScriptedNetwork(cluster);
-        cluster.getNetwork().setFrameFilter(network);
-        HeldFrames returns = network.holdMessages(Return.class);
-        requests.executeRequest(
-                INCREMENT,
-                new CounterApplication.Command(otherPartitionId, List.of(new CounterId(partitionId, 0)), ""));
-        returns.waitForFrames(1);
+        lendRowIndefinitely();
 
         int destinationShardId = startIsolation();
         cluster.runFor(TIMEOUT_MS);
@@ -136,13 +184,34 @@ final class UnfinishedIsolationTest {
                 "result files have destinationBytes=" + destinationBytes + " and sourceBytes=" + sourceBytes);
     }
 
+    /** Returns the frames that would return the row. */
+    private HeldFrames lendRowIndefinitely() {
+        ScriptedNetwork network = new ScriptedNetwork(cluster);
+        cluster.getNetwork().setFrameFilter(network);
+        HeldFrames returns = network.holdMessages(Return.class);
+        requests.executeRequest(
+                INCREMENT,
+                new CounterApplication.Command(otherPartitionId, List.of(new CounterId(partitionId, 0)), ""));
+        returns.waitForFrames(1);
+        return returns;
+    }
+
+    private void assertDestinationIsEmpty(int shardId) {
+        assertNull(cluster.getShard(shardId).findLeader().findStatus().ranges().incoming());
+        assertTrue(getRowMemoryBytes(shardId) < KIB * KIB, "rowMemoryBytes=" + getRowMemoryBytes(shardId));
+    }
+
+    private RangeStatus getSourceRanges() {
+        return cluster.getShard(SOURCE_SHARD_ID).findLeader().findStatus().ranges();
+    }
+
     /** Writes a row of the partition every intervalMs, from before its isolation until after timeoutMs. */
-    private void assertMovesUnderLoad(int intervalMs, int paddingLength, int timeoutMs) {
+    private void assertMovesUnderLoad(int intervalMs, int paddingLength, int timeoutMs, IntUnaryOperator keySelector) {
         List<Supplier<CallOutcome<Counts>>> calls = new ArrayList<>();
         for (int delayMs = 0; delayMs < timeoutMs + 1000; delayMs += intervalMs) {
             test.events.schedule(
                     delayMs * EventQueue.MS,
-                    () -> calls.add(submitIncrement(partitionId, calls.size() % 50, paddingLength)));
+                    () -> calls.add(submitIncrement(partitionId, keySelector.applyAsInt(calls.size()), paddingLength)));
         }
         long endNs = test.events.getMonotonicNs() + timeoutMs * EventQueue.MS;
 
@@ -152,8 +221,7 @@ final class UnfinishedIsolationTest {
                 timeoutMs,
                 cluster::describeShards);
         int ownerShardId = getOwnerShardId();
-        RangeStatus ranges =
-                cluster.getShard(SOURCE_SHARD_ID).findLeader().findStatus().ranges();
+        RangeStatus ranges = getSourceRanges();
 
         List.copyOf(calls).forEach(call -> call.get().requireResult());
         assertEquals(

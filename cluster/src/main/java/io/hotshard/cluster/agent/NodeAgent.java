@@ -226,9 +226,7 @@ public final class NodeAgent {
         if (shard.replicas().version() > 0) {
             replica.changeMembership(shard.replicas().version(), shard.getVoterNodeIds());
         }
-        if (shard.outgoingMove() != null) {
-            replica.startMove(shard.outgoingMove());
-        }
+        replica.orderMove(shard.outgoingMove());
     }
 
     private boolean isMoveDestination(int shardId) {

@@ -6,6 +6,7 @@ import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.tree.LeaderReport;
 import io.hotshard.cluster.tree.LeaderReport.Load;
 import io.hotshard.cluster.tree.NodeReport;
+import io.hotshard.engine.move.MoveRefusal;
 import io.hotshard.engine.statistics.HotPartition;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.replication.ReplicaStatus.FollowerStatus;
@@ -130,6 +131,7 @@ final class ReportBuilder {
 
     private static LeaderReport createLeaderReport(ShardStatus status, List<ShardRange> ranges, Load load) {
         List<FollowerStatus> followers = status.replica().followers();
+        MoveRefusal refusal = Objects.requireNonNull(status.ranges()).refusal();
         return new LeaderReport(
                 status.shardId(),
                 status.nodeId(),
@@ -144,6 +146,7 @@ final class ReportBuilder {
                 followers.stream()
                         .allMatch(follower -> follower.reachable() && follower.verified() && follower.caughtUp()),
                 ranges,
+                refusal != null && refusal.isOrdered() ? refusal.range() : null,
                 load);
     }
 

@@ -29,6 +29,7 @@ public final class ClusterView {
     private final Map<Integer, Long> lastLiveTimesMs = new HashMap<>();
     private final Map<Integer, Long> lastHotTimesMs = new HashMap<>();
     private final Map<Integer, ReportedSize> sizesByShardId = new HashMap<>();
+    private final MoveBackoff moveBackoff;
     private Summary summary = new Summary(List.of(), 0, List.of());
     private boolean rerouting;
     private boolean recovering;
@@ -37,6 +38,7 @@ public final class ClusterView {
 
     ClusterView(ControlOptions options) {
         this.options = options;
+        this.moveBackoff = new MoveBackoff(options);
     }
 
     /** Replaces the observations. reports are those of the live nodes. */
@@ -123,6 +125,15 @@ public final class ClusterView {
                 .filter(node -> node.isActive() && !isLive(node.nodeId()))
                 .map(NodeRecord::nodeId)
                 .toList();
+    }
+
+    MoveBackoff getMoveBackoff() {
+        return moveBackoff;
+    }
+
+    /** Returns false for some time after a move from the shard was refused. */
+    boolean canStartMove(int sourceShardId) {
+        return moveBackoff.canStartMove(sourceShardId, nowMs);
     }
 
     boolean wasRecentlyHot(int shardId) {

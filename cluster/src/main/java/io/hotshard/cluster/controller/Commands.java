@@ -20,7 +20,7 @@ final class Commands {
             case Command.AddNode(NodeRecord node) -> addNode(plan, node);
             case Command.RemoveNode(int nodeId) -> removeNode(plan, nodeId);
             case Command.Isolate(String partition) -> isolatePartition(view, plan, partition);
-            case Command.EndIsolation(String partition) -> endIsolation(plan, partition);
+            case Command.EndIsolation(String partition) -> endIsolation(view, plan, partition);
             case Command.PutSetting setting -> putSetting(plan, setting);
         }
     }
@@ -97,8 +97,13 @@ final class Commands {
         plan.putSetting(command.name(), command.value());
     }
 
-    private static void endIsolation(Plan plan, String partition) {
-        ShardRecord shard = plan.getState().findIsolatingShard(Isolation.hashPartition(partition));
+    private static void endIsolation(ClusterView view, Plan plan, String partition) {
+        long hash = Isolation.hashPartition(partition);
+        ShardRecord owner = plan.getState().getOwner(hash);
+        if (owner.dedicated()) {
+            view.getMoveBackoff().endDelay(owner.shardId());
+        }
+        ShardRecord shard = plan.getState().findIsolatingShard(hash);
         if (shard != null) {
             plan.putShard(shard.withIsolation(null));
         }

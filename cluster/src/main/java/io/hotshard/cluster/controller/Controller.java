@@ -103,6 +103,7 @@ public final class Controller {
     static List<Policy> createPolicies(ClusterState initialState) {
         return List.of(
                 new ProgressPolicy(),
+                new MoveCancellationPolicy(),
                 new RepairPolicy(),
                 new HotPartitionPolicy(),
                 new IsolationPolicy(),

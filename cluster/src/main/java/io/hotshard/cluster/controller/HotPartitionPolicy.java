@@ -74,6 +74,7 @@ final class HotPartitionPolicy implements Policy {
         int busyPercent = view.getReport(leader.nodeId()).busyPercent();
         if (hotMs < options.getMinIsolationDelayMs()
                 || busyPercent < MIN_SOURCE_BUSY_PERCENT
+                || !view.canStartMove(leader.shardId())
                 || plan.getState().findIsolatingShard(isolation.getHash()) != null) {
             return;
         }

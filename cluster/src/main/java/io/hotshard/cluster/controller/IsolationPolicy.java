@@ -8,6 +8,7 @@ import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.ShardRange;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -21,7 +22,7 @@ final class IsolationPolicy implements Policy {
         for (ShardRecord shard : plan.getState().getDataShards()) {
             if (shard.dedicated()) {
                 fetchPartition(view, plan, shard.shardId());
-                returnOtherRanges(plan, shard.shardId());
+                returnOtherRanges(view, plan, shard.shardId());
             }
         }
     }
@@ -65,13 +66,16 @@ final class IsolationPolicy implements Policy {
         }
     }
 
-    private static void returnOtherRanges(Plan plan, int shardId) {
+    private static void returnOtherRanges(ClusterView view, Plan plan, int shardId) {
         ShardRecord shard = plan.getState().getShard(shardId);
-        if (shard.outgoingMove() == null) {
+        if (shard.outgoingMove() == null && view.canStartMove(shardId)) {
             shard.ranges().stream()
                     .flatMap(range -> excludePartition(range, shard.isolation()))
                     .findFirst()
-                    .map(range -> range.withShardId(findGeneralNeighbor(plan.getState(), range)))
+                    .map(range -> range.withShardId(
+                            view.getMoveBackoff().hasRefusal(shardId)
+                                    ? findSmallestGeneralShard(view, plan.getState())
+                                    : findGeneralNeighbor(plan.getState(), range)))
                     .ifPresent(move -> plan.putShard(shard.withOutgoingMove(move)));
         }
     }
@@ -82,6 +86,14 @@ final class IsolationPolicy implements Policy {
             ranges = ranges.withRange(new ShardRange(isolation.getHash(), isolation.getHash(), Frames.NO_SHARD));
         }
         return ranges.getRangesOfShard(range.shardId()).stream();
+    }
+
+    private static int findSmallestGeneralShard(ClusterView view, ClusterState state) {
+        return state.getDataShards().stream()
+                .filter(shard -> shard.isGeneral() && view.findLeader(shard.shardId()) != null)
+                .map(ShardRecord::shardId)
+                .min(Comparator.comparingLong(shardId -> view.getLoad(shardId).rowBytes()))
+                .orElse(0);
     }
 
     /** Returns the general shard that owns the nearest lower hash, so that the returned range merges with its own. */

@@ -22,7 +22,7 @@ final class ProgressPolicy implements Policy {
             adoptReportedRanges(view, plan, shard.shardId());
         }
         for (ShardRecord shard : plan.getState().getDataShards()) {
-            finishMove(plan, shard);
+            finishMove(view, plan, shard);
         }
         for (NodeRecord node : plan.getState().getNodes()) {
             if (node.state() == NodeRecord.State.LEAVING
@@ -72,11 +72,12 @@ final class ProgressPolicy implements Policy {
                 .anyMatch(leader -> leader != null && range.overlapsAny(leader.ownedRanges()));
     }
 
-    private static void finishMove(Plan plan, ShardRecord shard) {
+    private static void finishMove(ClusterView view, Plan plan, ShardRecord shard) {
         ShardRange move = shard.outgoingMove();
         if (move != null
                 && !plan.getState().getDirectory().getRangeMap().isAssigned(move.withShardId(shard.shardId()))) {
             plan.putShard(shard.withOutgoingMove(null));
+            view.getMoveBackoff().clearRefusals(shard.shardId());
         }
     }
 }

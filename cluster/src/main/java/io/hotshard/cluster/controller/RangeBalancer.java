@@ -97,7 +97,9 @@ final class RangeBalancer {
         boolean fits = destination.getVoterNodeIds().stream()
                 .allMatch(
                         nodeId -> source.getVoterNodeIds().contains(nodeId) || selector.hasMemory(nodeId, movedBytes));
-        if (!fits || !view.isVersionKnown(state.getShardVersion(destination.shardId()))) {
+        if (!fits
+                || !view.canStartMove(source.shardId())
+                || !view.isVersionKnown(state.getShardVersion(destination.shardId()))) {
             return Optional.empty();
         }
         return source.ranges().stream()

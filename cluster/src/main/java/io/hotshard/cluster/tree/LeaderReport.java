@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param membershipVersion the version of the shard's last completed membership change
  * @param reachableNodeIds the replicas that answer the leader, itself included
  * @param healthy whether all replicas are verified and caught up
+ * @param refusedMove the shard's outgoing move, if its destination has refused it
  */
 public record LeaderReport(
         int shardId,
@@ -19,6 +20,7 @@ public record LeaderReport(
         List<Integer> reachableNodeIds,
         boolean healthy,
         List<ShardRange> ownedRanges,
+        @Nullable ShardRange refusedMove,
         Load load) {
     /** Approximate figures. hotPartition is the busiest partition if it is hot, and hotCallsPerSecond its rate. */
     public record Load(

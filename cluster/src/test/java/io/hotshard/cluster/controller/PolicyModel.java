@@ -38,6 +38,7 @@ final class PolicyModel {
     String hotPartition;
 
     boolean completesChanges = true;
+    boolean refusesMoves;
     ClusterState state;
 
     final ClusterView view = new ClusterView(ControlOptions.createDefault(NODE_MEMORY_BYTES));
@@ -96,7 +97,7 @@ final class PolicyModel {
 
     private void completeMove(ShardRange move) {
         int sourceId = ranges.findShardId(move.firstHash());
-        if (sourceId != move.shardId()) {
+        if (sourceId != move.shardId() && !refusesMoves) {
             long movedBytes = (long) (rowBytesByShardId.getOrDefault(sourceId, 0L)
                     * HashRanges.computeShare(move)
                     / HashRanges.computeShare(state.getShard(sourceId)));
@@ -146,6 +147,7 @@ final class PolicyModel {
                 liveNodeIds,
                 liveNodeIds.size() == shard.getVoterNodeIds().size(),
                 ranges.getRangesOfShard(shard.shardId()),
+                refusesMoves ? shard.outgoingMove() : null,
                 load));
     }
 }

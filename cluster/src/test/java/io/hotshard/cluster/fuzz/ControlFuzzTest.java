@@ -68,6 +68,7 @@ final class ControlFuzzTest {
                 List.of(1, 2),
                 true,
                 shard.ranges(),
+                new ShardRange(5, 7, 0),
                 new LeaderReport.Load(1, 2, "event:42", 3));
         var query = new ControlMessage.RemovalQuery(1, new CommitPoint(new Timeline(2, 3), 4));
         return List.of(

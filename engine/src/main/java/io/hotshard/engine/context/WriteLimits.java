@@ -18,6 +18,13 @@ public interface WriteLimits {
     @Nullable
     String getGrowthRefusal();
 
+    /**
+     * Returns why no more rows can arrive from another shard. It keeps a margin to the limits of the nodes, and if
+     * servesRanges, to that of the shard.
+     */
+    @Nullable
+    String findMoveRefusal(boolean servesRanges);
+
     /** Returns by how much the rows can grow before there is a growth refusal. */
     long getSpareRowBytes();
 }

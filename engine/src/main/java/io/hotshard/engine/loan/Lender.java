@@ -135,6 +135,14 @@ final class Lender {
         return loansById.values().stream().flatMap(Loan::streamLentKeys);
     }
 
+    long findOldestLoanId(ShardRange range) {
+        return loansById.values().stream()
+                .filter(loan -> loan.streamLentKeys().anyMatch(key -> range.containsHash(key.partitionHash())))
+                .mapToLong(loan -> loan.loanId)
+                .min()
+                .orElse(Long.MAX_VALUE);
+    }
+
     OwnedRows getOwnedRows() {
         return ownedRows;
     }

@@ -113,6 +113,11 @@ public final class Loans {
         return fences.isPending() || lender.streamLentKeys().anyMatch(key -> range.containsHash(key.partitionHash()));
     }
 
+    /** Returns the least ID of a loan of range's rows, Long.MAX_VALUE if there is none, or 0 while they are unknown. */
+    public long findOldestLoanId(ShardRange range) {
+        return fences.isPending() ? 0 : lender.findOldestLoanId(range);
+    }
+
     /** Returns whether a row of key's table and partition, absent ones included, is lent, claimed or waited for. */
     public boolean isTableContended(RowKey key) {
         return fences.isPending()

@@ -10,6 +10,7 @@ import io.hotshard.engine.move.MoveMessage.Begin;
 import io.hotshard.engine.move.MoveMessage.Chunk;
 import io.hotshard.engine.move.MoveMessage.Progress;
 import io.hotshard.engine.move.MoveMessage.Query;
+import io.hotshard.engine.move.MoveMessage.Refusal;
 import io.hotshard.engine.move.MoveTable.Incoming;
 import io.hotshard.engine.move.MoveTable.LastMove;
 import io.hotshard.engine.move.MoveTable.Unscanned;
@@ -24,13 +25,16 @@ import org.jspecify.annotations.Nullable;
 final class MoveDestination {
     private static final int MAX_BYTES_PER_STEP = 1024 * 1024;
 
-    /** The chunks of the incoming move that wait until this shard can grow. The source bounds their size. */
+    /** The chunks of the incoming move that wait until this shard can log them. The source bounds their size. */
     private final ArrayDeque<Chunk> parkedChunks = new ArrayDeque<>();
 
     private final MoveContext context;
     private final ShardLinks links;
     private final RangeCleaner cleaner;
     private @Nullable Incoming incoming;
+
+    /** Whether the present stream to the source carries a refusal of the incoming move. */
+    private boolean isRefusalSent;
 
     MoveDestination(MoveContext context, RangeCleaner cleaner) {
         this.context = context;
@@ -62,6 +66,7 @@ final class MoveDestination {
         long moveId = getMoveId(link.getShardId());
         if (moveId != MoveMessage.NO_MOVE) {
             link.sendMessage(new Query(moveId));
+            isRefusalSent = false;
         }
     }
 
@@ -93,11 +98,25 @@ final class MoveDestination {
         while (incoming != null
                 && !parkedChunks.isEmpty()
                 && appliedBytes < MAX_BYTES_PER_STEP
-                && context.canGrow().getAsBoolean()) {
+                && !refuseIfFull(incoming)
+                && context.limits().getLogRefusal() == null) {
             Chunk chunk = parkedChunks.removeFirst();
             appliedBytes += chunk.effects().length;
             applyChunk(incoming, chunk);
         }
+    }
+
+    /** Returns whether move is refused. That happens before it could make any shard refuse calls. */
+    private boolean refuseIfFull(Incoming move) {
+        if (!isRefusalSent) {
+            String reason = context.limits()
+                    .findMoveRefusal(!context.ownership().getOwnedRanges().isEmpty());
+            if (reason != null) {
+                isRefusalSent = true;
+                links.sendAfterCommit(links.getLink(move.range().shardId()), new Refusal(move.moveId(), reason));
+            }
+        }
+        return isRefusalSent;
     }
 
     private void applyChunk(Incoming move, Chunk chunk) {
@@ -154,6 +173,7 @@ final class MoveDestination {
 
     private void endMove() {
         parkedChunks.clear();
+        isRefusalSent = false;
         setIncoming(null);
         setUnscannedRange(null);
     }

@@ -44,6 +44,9 @@ public sealed interface MoveMessage extends LinkMessage {
     /** Source to destination: this move will never be activated. */
     record Abort(long moveId) implements MoveMessage {}
 
+    /** Destination to source: there is no space for the next chunk, so abort this move. */
+    record Refusal(long moveId, String reason) implements MoveMessage {}
+
     /**
      * Any shard to another: the sender's claims. The receiver of a request merges them, and replies with its own.
      *
@@ -73,7 +76,8 @@ public sealed interface MoveMessage extends LinkMessage {
             Activated.class,
             Query.class,
             Abort.class,
-            ClaimReport.class);
+            ClaimReport.class,
+            Refusal.class);
 
     @Override
     default void encode(ByteWriter writer) {

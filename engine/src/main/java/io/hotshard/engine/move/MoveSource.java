@@ -8,7 +8,7 @@ import io.hotshard.engine.move.MoveMessage.Abort;
 import io.hotshard.engine.move.MoveMessage.Activate;
 import io.hotshard.engine.move.MoveTable.Handoff;
 import io.hotshard.protocol.ShardRange;
-import java.util.concurrent.TimeUnit;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,11 +23,10 @@ import org.slf4j.LoggerFactory;
 final class MoveSource {
     private static final Logger LOGGER = LoggerFactory.getLogger(MoveSource.class);
 
-    /** A freeze waits for the range's lent rows. If a borrower is down, the range resumes and tries again later. */
-    private static final long INITIAL_FREEZE_TIMEOUT_NS = 60_000_000;
+    /** Each failed copy leaves request results on the destination until they expire, so it is repeated ever more rarely. */
+    private static final long INITIAL_RESTART_DELAY_NS = 5_000_000_000L;
 
-    private static final long FREEZE_RETRY_INTERVAL_NS = 1_000_000_000;
-    private static final int MAX_FREEZE_ATTEMPTS = 8;
+    private static final int MAX_RESTART_DELAY_DOUBLINGS = 9;
 
     private final MoveTable table;
     private final Ownership ownership;
@@ -39,11 +38,15 @@ final class MoveSource {
     private @Nullable RangeCopy copy;
     private @Nullable Handoff handoff;
     private boolean isActivationSent;
-    private boolean frozen;
-    private int freezeAttemptCount;
-    private long freezeStartNs;
-    /** When a freeze ends if frozen, and otherwise when the next may start. */
-    private long deadlineNs;
+
+    /** Belongs to the present copy, or else to the handoff if this leader has logged it. */
+    private @Nullable RangeFreeze freeze;
+
+    private @Nullable ShardRange orderedRange;
+    private @Nullable MoveRefusal refusal;
+    private @Nullable ShardRange failedRange;
+    private int failureCount;
+    private long restartNs;
 
     MoveSource(MoveContext context, RangeCleaner cleaner) {
         this.table = context.table();
@@ -72,18 +75,39 @@ final class MoveSource {
                 && !ownership.hasHandedOff(moveId);
     }
 
+    @Nullable
+    MoveRefusal getRefusal() {
+        return refusal;
+    }
+
+    /** Records the directory's order, and aborts the copy of an order that it has withdrawn. */
+    void setOrderedRange(@Nullable ShardRange range) {
+        if (!Objects.equals(range, orderedRange)) {
+            if (copy != null && copy.range.equals(orderedRange)) {
+                abortCopy();
+            }
+            if (refusal != null) {
+                refusal = new MoveRefusal(refusal.moveId(), refusal.range(), refusal.reason(), false);
+            }
+            orderedRange = range;
+            failedRange = null;
+        }
+    }
+
     boolean startMove(ShardRange range, long nowNs) {
-        if (getRange() == null && range.shardId() != links.getLocalShardId() && ownership.ownsRange(range)) {
+        if (getRange() == null
+                && range.shardId() != links.getLocalShardId()
+                && ownership.ownsRange(range)
+                && (!range.equals(failedRange) || nowNs >= restartNs)) {
             copy = new RangeCopy(ownership.allocateGeneration(metadata), range, context, nowNs);
-            freezeAttemptCount = 0;
-            deadlineNs = 0;
+            freeze = new RangeFreeze(copy, context);
         }
         return range.equals(getRange());
     }
 
     void continueMove(long nowNs) {
         if (copy != null) {
-            continueCopy(copy, nowNs);
+            continueCopy(copy, Objects.requireNonNull(freeze), nowNs);
         }
         if (handoff != null && !isActivationSent) {
             isActivationSent = true;
@@ -97,11 +121,11 @@ final class MoveSource {
         }
     }
 
-    void sendFullChunk() {
+    void sendFullChunk(long nowNs) {
         if (copy != null) {
-            copy.sendFullChunk();
+            copy.sendFullChunk(nowNs);
             if (copy.hasOverflowed()) {
-                abortCopy();
+                failCopy(copy, "its changes exceed the buffer for the destination", nowNs);
             }
         }
     }
@@ -120,7 +144,7 @@ final class MoveSource {
         if (!isDestination(link)) {
             return LinkWait.NONE;
         }
-        return frozen || handoff != null ? LinkWait.URGENT : LinkWait.BACKGROUND;
+        return handoff != null || (freeze != null && freeze.isFrozen()) ? LinkWait.URGENT : LinkWait.BACKGROUND;
     }
 
     void handleProgress(MoveMessage.Progress progress, long nowNs) {
@@ -129,15 +153,23 @@ final class MoveSource {
         }
     }
 
+    void handleRefusal(MoveMessage.Refusal message, long nowNs) {
+        if (copy != null && copy.moveId == message.moveId()) {
+            refusal = new MoveRefusal(copy.moveId, copy.range, message.reason(), copy.range.equals(orderedRange));
+            failCopy(copy, message.reason(), nowNs);
+        }
+    }
+
     void handleActivated(long moveId, long nowNs) {
         if (handoff != null && handoff.moveId() == moveId) {
-            if (freezeAttemptCount > 0) {
+            if (freeze != null) {
                 LOGGER.info(
                         "Moved {} after freezeAttemptCount={}, with a last pause of pauseMs={}",
                         handoff.range(),
-                        freezeAttemptCount,
-                        TimeUnit.NANOSECONDS.toMillis(nowNs - freezeStartNs));
+                        freeze.getAttemptCount(),
+                        freeze.computePauseMs(nowNs));
             }
+            freeze = null;
             handoff = null;
             table.writeRecord(Handoff.class, null);
         }
@@ -154,7 +186,8 @@ final class MoveSource {
         if (copy != null) {
             copy.close();
             copy = null;
-            setFrozenRange(null);
+            freeze = null;
+            ownership.setFrozenRange(null);
         }
     }
 
@@ -176,34 +209,36 @@ final class MoveSource {
         return range != null && range.shardId() == link.getShardId();
     }
 
-    private void continueCopy(RangeCopy current, long nowNs) {
+    private void continueCopy(RangeCopy current, RangeFreeze currentFreeze, long nowNs) {
         current.continueCopy(nowNs);
-        if (frozen && current.isComplete() && !hasLentRows.test(current.range)) {
+        if (currentFreeze.isFrozen() && current.isComplete() && !hasLentRows.test(current.range)) {
             handOff(current);
-        } else if (current.hasFailed(nowNs) || (!frozen && freezeAttemptCount == MAX_FREEZE_ATTEMPTS)) {
-            abortCopy();
-        } else if (frozen && nowNs >= deadlineNs) {
-            setFrozenRange(null);
-            deadlineNs = nowNs + FREEZE_RETRY_INTERVAL_NS;
-        } else if (!frozen && nowNs >= deadlineNs && current.isNearlyComplete()) {
-            setFrozenRange(current.range);
-            freezeStartNs = nowNs;
-            // Later attempts wait longer, so that a move completes on a slow network too.
-            deadlineNs = nowNs + INITIAL_FREEZE_TIMEOUT_NS * (1 + freezeAttemptCount++ / 2);
+            freeze = currentFreeze;
+        } else if (current.hasFailed(nowNs)) {
+            failCopy(current, "the destination does not acknowledge it in time", nowNs);
+        } else {
+            currentFreeze.updateFreeze(nowNs);
         }
+    }
+
+    private void failCopy(RangeCopy current, String reason, long nowNs) {
+        if (current.isAccepted()) {
+            LOGGER.warn("Aborted the move of {}: {}", current.range, reason);
+            failureCount = current.range.equals(failedRange) ? failureCount + 1 : 0;
+            failedRange = current.range;
+            restartNs = nowNs + (INITIAL_RESTART_DELAY_NS << Math.min(failureCount, MAX_RESTART_DELAY_DOUBLINGS));
+        }
+        abortCopy();
     }
 
     private void handOff(RangeCopy current) {
         stopCopy();
+        refusal = null;
+        failedRange = null;
         ownership.storeClaim(new Claim(current.range, current.moveId));
         handoff = new Handoff(current.moveId, current.range);
         table.writeRecord(Handoff.class, handoff);
         cleaner.addRange(current.range);
         isActivationSent = false;
-    }
-
-    private void setFrozenRange(@Nullable ShardRange range) {
-        frozen = range != null;
-        ownership.setFrozenRange(range);
     }
 }

@@ -5,6 +5,7 @@ import io.hotshard.engine.link.ShardLink;
 import io.hotshard.protocol.ShardRange;
 import java.util.ArrayDeque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Moves hash ranges between shards, with their rows, request results and scheduled calls, while they are served. */
 public final class Moves {
@@ -46,11 +47,17 @@ public final class Moves {
         return canStartMove() && source.startMove(range, nowNs);
     }
 
+    /** Records the move that the directory orders, if any, and aborts the copy of a move that it ordered before. */
+    public void setOrderedMove(@Nullable ShardRange range) {
+        source.setOrderedRange(range);
+    }
+
     public void handleMessage(ShardLink link, MoveMessage message, long nowNs) {
         switch (message) {
             case MoveMessage.ClaimReport report -> handleClaimReport(link.getShardId(), report);
             case MoveMessage.Progress progress -> source.handleProgress(progress, nowNs);
             case MoveMessage.Activated activated -> source.handleActivated(activated.moveId(), nowNs);
+            case MoveMessage.Refusal refusal -> source.handleRefusal(refusal, nowNs);
             case MoveMessage.Query query -> source.handleQuery(link, query.moveId());
             case MoveMessage.Begin _ when !canStartMove() -> {}
             case MoveMessage.Chunk _, MoveMessage.Abort _ when ownership.isRecovering() -> {}
@@ -114,8 +121,8 @@ public final class Moves {
     }
 
     /** Must precede the end of each batch, because no step runs while the batches are full. */
-    public void sendFullChunk() {
-        source.sendFullChunk();
+    public void sendFullChunk(long nowNs) {
+        source.sendFullChunk(nowNs);
     }
 
     /** Releases what a copy holds, when the leader steps down. */
@@ -129,6 +136,7 @@ public final class Moves {
                 recovering ? List.of() : ownership.getOwnedRanges(),
                 source.getRange(),
                 destination.getRange(),
+                source.getRefusal(),
                 !cleaner.isIdle(),
                 recovering,
                 ownership.isRestoring(),

@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
  * the range and every change to it, so the last write of a row in the stream is its current value.
  */
 final class RangeCopy {
+    /** The scan also gets as many bytes as the changes have, so that it overtakes a range that grows at its end. */
     private static final long MAX_SCAN_AHEAD_BYTES = 1024 * 1024;
+
     private static final long MAX_UNACKNOWLEDGED_BYTES = 64 * 1024 * 1024;
 
     /** Above the changes of one batch, unless it rewrites a hot row, and within a frame and a batch of the destination. */
@@ -41,10 +43,16 @@ final class RangeCopy {
         }
     }
 
+    /** scanBytes is the part of the effects that comes from the scan. The rest are changes. */
+    private record SentChunk(Chunk chunk, int scanBytes, long sendTimeNs) {}
+
     /** A destination ignores Begin while it is busy with another range. */
     private static final long BEGIN_RETRY_INTERVAL_NS = 100_000_000;
 
-    private static final long PROGRESS_TIMEOUT_NS = 5_000_000_000L;
+    private static final long BEGIN_TIMEOUT_NS = 5_000_000_000L;
+
+    /** Outlasts a restart of the destination's nodes, because the next copy would send every result again. */
+    private static final long PROGRESS_TIMEOUT_NS = 30_000_000_000L;
 
     final long moveId;
     final ShardRange range;
@@ -55,11 +63,16 @@ final class RangeCopy {
     private final ResultEpochs resultEpochs;
     private final RangeScan rowScan;
     private final BatchFormat stream = new BatchFormat();
-    private final ArrayDeque<Chunk> unacknowledgedChunks = new ArrayDeque<>();
+    private final ArrayDeque<SentChunk> unacknowledgedChunks = new ArrayDeque<>();
     /** Null until the destination has accepted the move. */
     private @Nullable ResultScan resultScan;
 
     private long unacknowledgedBytes;
+    private long unacknowledgedScanBytes;
+    private int unsentScanBytes;
+    private long changeBytesSinceScan;
+    private long minRoundTripNs;
+    private long lastAcknowledgementNs = Long.MIN_VALUE;
     private long nextSequence;
     private long lastProgressNs;
     private long nextBeginNs;
@@ -82,8 +95,13 @@ final class RangeCopy {
             resultScan = results.openScan(range.firstHash(), range.lastHash());
         }
         while (!unacknowledgedChunks.isEmpty()
-                && unacknowledgedChunks.getFirst().sequence() < acknowledgedSequence) {
-            unacknowledgedBytes -= unacknowledgedChunks.removeFirst().effects().length;
+                && unacknowledgedChunks.getFirst().chunk().sequence() < acknowledgedSequence) {
+            SentChunk sent = unacknowledgedChunks.removeFirst();
+            unacknowledgedBytes -= sent.chunk().effects().length;
+            unacknowledgedScanBytes -= sent.scanBytes();
+            long roundTripNs = nowNs - sent.sendTimeNs();
+            minRoundTripNs = minRoundTripNs == 0 ? roundTripNs : Math.min(minRoundTripNs, roundTripNs);
+            lastAcknowledgementNs = nowNs;
             lastProgressNs = nowNs;
         }
     }
@@ -94,10 +112,9 @@ final class RangeCopy {
             if (unacknowledgedChunks.isEmpty()) {
                 lastProgressNs = nowNs;
             }
-            if (unacknowledgedBytes < MAX_SCAN_AHEAD_BYTES) {
-                scanNext(resultScan);
-            }
-            sendChunk();
+            continueScan(resultScan, nowNs);
+            sendChunk(nowNs);
+            changeBytesSinceScan = 0;
         } else if (nowNs >= nextBeginNs) {
             nextBeginNs = nowNs + BEGIN_RETRY_INTERVAL_NS;
             links.sendAfterCommit(link, new Begin(moveId, range));
@@ -105,19 +122,24 @@ final class RangeCopy {
     }
 
     /** Sends what has accumulated, if that is much. The last change must have ended a call. */
-    void sendFullChunk() {
+    void sendFullChunk(long nowNs) {
         if (stream.getLength() >= FULL_CHUNK_BYTES) {
-            sendChunk();
+            sendChunk(nowNs);
         }
     }
 
     /** Sends the destination's new leader the chunks that may not have committed. */
     void resendChunks() {
-        unacknowledgedChunks.forEach(chunk -> links.sendAfterCommit(link, new LazyChunk(chunk)));
+        unacknowledgedChunks.forEach(sent -> links.sendAfterCommit(link, new LazyChunk(sent.chunk())));
+    }
+
+    /** Returns whether the destination has accepted the move, and so can have stored some of it. */
+    boolean isAccepted() {
+        return resultScan != null;
     }
 
     boolean hasFailed(long nowNs) {
-        return nowNs - lastProgressNs > PROGRESS_TIMEOUT_NS || hasOverflowed();
+        return nowNs - lastProgressNs > (isAccepted() ? PROGRESS_TIMEOUT_NS : BEGIN_TIMEOUT_NS) || hasOverflowed();
     }
 
     /** Returns whether the range changes faster than it can be copied. */
@@ -125,23 +147,55 @@ final class RangeCopy {
         return unacknowledgedBytes > MAX_UNACKNOWLEDGED_BYTES || stream.getLength() > MAX_CHUNK_BYTES;
     }
 
-    /** Returns whether only recent changes are on their way. */
-    boolean isNearlyComplete() {
-        return resultScan != null
-                && resultScan.isComplete()
-                && rowScan.isComplete()
-                && unacknowledgedBytes < MAX_SCAN_AHEAD_BYTES / 4;
+    /** Returns whether the destination has committed the whole scan, so that only changes are in flight. */
+    boolean isScanAcknowledged() {
+        return resultScan != null && resultScan.isComplete() && rowScan.isComplete() && unacknowledgedScanBytes == 0;
     }
 
     /** Returns whether the destination has committed every change so far. */
     boolean isComplete() {
-        return isNearlyComplete() && stream.isEmpty() && unacknowledgedChunks.isEmpty();
+        return isScanAcknowledged() && stream.isEmpty() && unacknowledgedChunks.isEmpty();
+    }
+
+    /** Returns the size of the changes that were sent and are not acknowledged. */
+    long getChangeBytes() {
+        return unacknowledgedBytes - unacknowledgedScanBytes;
+    }
+
+    /** Returns the least time from a chunk to its acknowledgement, or 0 before the first. */
+    long getMinRoundTripNs() {
+        return minRoundTripNs;
+    }
+
+    long getLastAcknowledgementNs() {
+        return lastAcknowledgementNs;
+    }
+
+    /** Returns false if a chunk is unacknowledged, and none has been acknowledged since timeNs. */
+    boolean isAdvancingSince(long timeNs) {
+        return unacknowledgedChunks.isEmpty() || lastAcknowledgementNs >= timeNs;
     }
 
     void close() {
         effects.stopCopying();
         if (resultScan != null) {
             resultScan.close();
+        }
+    }
+
+    private void continueScan(ResultScan openResultScan, long nowNs) {
+        long remainingBytes = changeBytesSinceScan + stream.getLength();
+        while (remainingBytes >= 0
+                && unacknowledgedScanBytes + unsentScanBytes < MAX_SCAN_AHEAD_BYTES + getChangeBytes()) {
+            int previousLength = stream.getLength();
+            scanNext(openResultScan);
+            int scannedBytes = stream.getLength() - previousLength;
+            if (scannedBytes == 0) {
+                return;
+            }
+            unsentScanBytes += scannedBytes;
+            remainingBytes -= scannedBytes;
+            sendFullChunk(nowNs);
         }
     }
 
@@ -160,10 +214,13 @@ final class RangeCopy {
         }
     }
 
-    private void sendChunk() {
+    private void sendChunk(long nowNs) {
         if (!stream.isEmpty() && !hasOverflowed()) {
             Chunk chunk = new Chunk(moveId, nextSequence++, stream.takeBatch(), rowScan.getUnscannedRange());
-            unacknowledgedChunks.add(chunk);
+            unacknowledgedChunks.add(new SentChunk(chunk, unsentScanBytes, nowNs));
+            changeBytesSinceScan += chunk.effects().length - unsentScanBytes;
+            unacknowledgedScanBytes += unsentScanBytes;
+            unsentScanBytes = 0;
             unacknowledgedBytes += chunk.effects().length;
             links.sendAfterCommit(link, new LazyChunk(chunk));
         }

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param outgoing the range being given away, with its destination
  * @param incoming the range being received, with its source
+ * @param refusal the last outgoing move that was refused, unless one has succeeded since
  * @param cleaning whether rows of ranges that the shard does not own are still being deleted
  * @param recovering whether the shard serves nothing, because it has yet to determine its ranges after a recovery
  * @param restoring whether the shard serves nothing, because a restore from a backup has begun and not finished
@@ -20,6 +21,7 @@ public record RangeStatus(
         List<ShardRange> owned,
         @Nullable ShardRange outgoing,
         @Nullable ShardRange incoming,
+        @Nullable MoveRefusal refusal,
         boolean cleaning,
         boolean recovering,
         boolean restoring,

@@ -124,6 +124,8 @@ final class ClusterAssessment {
             if (shard.outgoingMove() != null) {
                 operations.add("moving a range from " + name + " to shard "
                         + shard.outgoingMove().shardId());
+            } else if (shard.dedicated() && shard.isolation() == null && !shard.isSpare()) {
+                operations.add("waiting for a shard with space for the partition of " + name);
             }
         }
         return operations;

@@ -4,8 +4,12 @@ import io.hotshard.cluster.controller.Command.EndIsolation;
 import io.hotshard.cluster.controller.Command.Isolate;
 import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.engine.move.MoveRefusal;
 import io.hotshard.server.admin.AdminClient;
 import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,19 +33,43 @@ final class IsolateCommand extends ClusterCommand {
         // This refuses a misspelled kind, for which an empty shard would otherwise be created.
         admin.locatePartition(partition);
         long hash = Isolation.hashPartition(partition);
+        List<Long> earlierMoveIds =
+                streamRefusals(admin, hash).map(MoveRefusal::moveId).toList();
         ShardRecord shard = admin.runCommand(
                         undo ? new EndIsolation(partition) : new Isolate(partition),
-                        state -> state.isPartitionPlaced(hash),
+                        state -> state.isPartitionPlaced(hash)
+                                || (undo
+                                        && state.getOwner(hash).outgoingMove() == null
+                                        && findNewRefusal(admin, hash, earlierMoveIds)
+                                                .isPresent()),
                         waiting.getTimeout())
                 .getOwner(hash);
         if (shard.dedicated() == undo) {
-            throw new IOException("the request for " + partition + " was cancelled by a node failure or by another"
-                    + " command; repeat it");
+            throw new IOException(findNewRefusal(admin, hash, earlierMoveIds)
+                    .map(reason -> partition + " stays on shard " + shard.shardId() + ", because " + reason)
+                    .orElse("the request for " + partition + " was cancelled by a node failure or by another"
+                            + " command; repeat it"));
         }
         getOutput()
                 .printf(
                         "%s is %s shard %d, with replicas on nodes %s.%n",
                         partition, undo ? "on" : "isolated on", shard.shardId(), shard.getVoterNodeIds());
         return SUCCESS;
+    }
+
+    /** Returns the reason for which a move of hash, other than those of earlierMoveIds, was refused. */
+    private static Optional<String> findNewRefusal(AdminClient admin, long hash, List<Long> earlierMoveIds) {
+        return streamRefusals(admin, hash)
+                .filter(refusal -> !earlierMoveIds.contains(refusal.moveId()))
+                .map(MoveRefusal::reason)
+                .findFirst();
+    }
+
+    private static Stream<MoveRefusal> streamRefusals(AdminClient admin, long hash) {
+        return admin.surveyCluster().reportsByNodeId().values().stream()
+                .flatMap(report -> report.shards().stream())
+                .flatMap(shard -> Stream.ofNullable(shard.ranges()))
+                .flatMap(ranges -> Stream.ofNullable(ranges.refusal()))
+                .filter(refusal -> refusal.range().containsHash(hash));
     }
 }

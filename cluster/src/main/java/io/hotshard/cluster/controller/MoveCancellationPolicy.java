@@ -1,0 +1,39 @@
+package io.hotshard.cluster.controller;
+
+import io.hotshard.cluster.directory.Isolation;
+import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.tree.LeaderReport;
+import io.hotshard.protocol.ShardRange;
+
+/**
+ * Withdraws the moves that were refused, and those whose isolation has ended. The source then aborts its copy. If it has
+ * already handed the range off, the directory follows the reports as usual.
+ */
+final class MoveCancellationPolicy implements Policy {
+    @Override
+    public void planChanges(ClusterView view, Plan plan) {
+        for (ShardRecord shard : plan.getState().getDataShards()) {
+            ShardRange move = shard.outgoingMove();
+            if (move != null) {
+                cancelMoveIfNeeded(view, plan, shard.shardId(), move);
+            }
+        }
+    }
+
+    private static void cancelMoveIfNeeded(ClusterView view, Plan plan, int sourceShardId, ShardRange move) {
+        ShardRecord destination = plan.getState().getShard(move.shardId());
+        Isolation isolation = destination.isolation();
+        boolean isolates = isolation != null && move.containsHash(isolation.getHash());
+        LeaderReport leader = view.findLeader(sourceShardId);
+        boolean refused = leader != null && move.equals(leader.refusedMove());
+        if (refused) {
+            view.getMoveBackoff().recordRefusal(sourceShardId, view.getTimeMs());
+        }
+        if (refused && isolates) {
+            plan.putShard(destination.withIsolation(null));
+        }
+        if (refused || (destination.dedicated() && !isolates)) {
+            plan.putShard(plan.getState().getShard(sourceShardId).withOutgoingMove(null));
+        }
+    }
+}
