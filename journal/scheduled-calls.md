@@ -11,8 +11,8 @@ during a defective deploy stayed held for ever.
 | **Keep the row, and reread the passed rows with one backoff per shard** | Chosen. No new stored state and no memory per call. |
 
 A pass starts 1 s after a failure, and the delay doubles to 60 s. A deploy, a new leader and a range move each start one
-at once. First attempts precede retries, and both are paced. The price of one backoff per shard is that a call which
-fails beside a permanently failing one waits up to 60 s for its first retry.
+at once. First attempts precede retries, and both are paced. A new failure shortens the backoff again, to a millisecond for
+each failing call and at least 1 s.
 
 Calls that b3c411d recorded as failed are not revived: its manual said that they are not retried, so operators may have
 compensated for them.

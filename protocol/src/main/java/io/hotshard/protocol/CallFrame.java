@@ -46,6 +46,17 @@ public final class CallFrame {
     /** Names no function. It has neither arguments nor a request ID, and its result is a {@link ShardProgress}. */
     public static final int PROGRESS_FUNCTION_ID = 2;
 
+    /**
+     * Replaces the function ID of a call that no version above maxCatalogVersion may execute. The arguments then end with
+     * functionId:4 and maxCatalogVersion:8. A later version answers with the stored result, or with UNKNOWN_FUNCTION.
+     */
+    private static final int VERSIONED_FUNCTION_ID = 3;
+
+    private static final int VERSION_SUFFIX_BYTES = Integer.BYTES + Long.BYTES;
+
+    /** The maxCatalogVersion of a call that every version may execute. */
+    public static final long ANY_VERSION = Long.MAX_VALUE;
+
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -170,6 +181,26 @@ public final class CallFrame {
         writer.writeSizedBytes(arguments);
     }
 
+    /** Writes a call that no version of the application above maxCatalogVersion executes. */
+    public static void writeCall(
+            ByteWriter writer,
+            int callId,
+            int functionId,
+            long partitionHash,
+            long requestIdHigh,
+            long requestIdLow,
+            byte[] arguments,
+            long maxCatalogVersion) {
+        if (maxCatalogVersion == ANY_VERSION) {
+            writeCall(writer, callId, functionId, partitionHash, requestIdHigh, requestIdLow, arguments);
+            return;
+        }
+        byte[] content = Arrays.copyOf(arguments, arguments.length + VERSION_SUFFIX_BYTES);
+        INT.set(content, arguments.length, functionId);
+        LONG.set(content, arguments.length + Integer.BYTES, maxCatalogVersion);
+        writeCall(writer, callId, VERSIONED_FUNCTION_ID, partitionHash, requestIdHigh, requestIdLow, content);
+    }
+
     /** Returns the low bits of each call's partitionHash. The caller must not change them. */
     public char[] getPartitionTags() {
         return partitionTags;
@@ -288,7 +319,17 @@ public final class CallFrame {
     }
 
     public int getFunctionId() {
-        return (int) INT.get(frame, callOffset + FUNCTION_ID_OFFSET);
+        return (int)
+                INT.get(frame, isVersioned() ? nextCallOffset - VERSION_SUFFIX_BYTES : callOffset + FUNCTION_ID_OFFSET);
+    }
+
+    public long getMaxCatalogVersion() {
+        return isVersioned() ? (long) LONG.get(frame, nextCallOffset - Long.BYTES) : ANY_VERSION;
+    }
+
+    private boolean isVersioned() {
+        return (int) INT.get(frame, callOffset + FUNCTION_ID_OFFSET) == VERSIONED_FUNCTION_ID
+                && nextCallOffset - getArgumentOffset() >= VERSION_SUFFIX_BYTES;
     }
 
     public long getRequestIdHigh() {
@@ -312,6 +353,6 @@ public final class CallFrame {
     }
 
     public int getArgumentLength() {
-        return nextCallOffset - getArgumentOffset();
+        return nextCallOffset - getArgumentOffset() - (isVersioned() ? VERSION_SUFFIX_BYTES : 0);
     }
 }

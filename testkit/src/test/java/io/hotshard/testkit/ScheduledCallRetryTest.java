@@ -93,6 +93,18 @@ final class ScheduledCallRetryTest {
     }
 
     @Test
+    void retriesNewFailureSoonBesideOldOnes() {
+        cluster.runFor(130_000);
+        requests.executeRequest(defectiveVersion.schedule, TARGET);
+        cluster.runFor(DELAY_MS + 100);
+        long failureCount = getStatistics().failedScheduledCallCount();
+
+        cluster.runFor(1_100);
+
+        assertEquals(CALL_COUNT + 1, getStatistics().failedScheduledCallCount() - failureCount);
+    }
+
+    @Test
     void retriesWithBackoffAndDiscardsWrites() {
         assertEquals(CALL_COUNT, getStatistics().failedScheduledCallCount());
         cluster.runFor(20_000);

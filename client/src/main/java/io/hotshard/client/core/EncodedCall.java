@@ -19,8 +19,20 @@ public final class EncodedCall {
     final boolean readOnly;
     final long partitionHash;
     final byte[] arguments;
+    private final long maxCatalogVersion;
 
     private EncodedCall(int functionId, Priority priority, boolean readOnly, long partitionHash, byte[] arguments) {
+        this(functionId, priority, readOnly, partitionHash, arguments, CallFrame.ANY_VERSION);
+    }
+
+    private EncodedCall(
+            int functionId,
+            Priority priority,
+            boolean readOnly,
+            long partitionHash,
+            byte[] arguments,
+            long maxCatalogVersion) {
+        this.maxCatalogVersion = maxCatalogVersion;
         this.functionId = functionId;
         this.priority = priority;
         this.readOnly = readOnly;
@@ -45,11 +57,16 @@ public final class EncodedCall {
         return partitionHash;
     }
 
+    /** Returns this call, which a shard refuses if it runs a version of the application above version. */
+    public EncodedCall withMaxCatalogVersion(long version) {
+        return new EncodedCall(functionId, priority, readOnly, partitionHash, arguments, version);
+    }
+
     /** Appends this call to a {@link CallFrame}. */
     public void writeAttempt(ByteWriter writer, int callId, @Nullable RequestId requestId) {
         long highBits = requestId == null ? 0 : requestId.highBits();
         long lowBits = requestId == null ? 0 : requestId.lowBits();
-        CallFrame.writeCall(writer, callId, functionId, partitionHash, highBits, lowBits, arguments);
+        CallFrame.writeCall(writer, callId, functionId, partitionHash, highBits, lowBits, arguments, maxCatalogVersion);
     }
 
     /** Returns the call of {@link CallFrame#LOOKUP_FUNCTION_ID} that asks for this one's stored result. */

@@ -58,6 +58,7 @@ public final class ClientCall extends FunctionCall {
     public int waitingSlot;
 
     private int functionId;
+    private long maxCatalogVersion;
     /** The frame, or a copy of the arguments once the attempt has waited. */
     private byte[] argumentArray;
 
@@ -68,6 +69,7 @@ public final class ClientCall extends FunctionCall {
         this.connection = connection;
         this.callId = frame.getCallId();
         this.functionId = frame.getFunctionId();
+        this.maxCatalogVersion = frame.getMaxCatalogVersion();
         this.argumentArray = frame.getArray();
         this.argumentOffset = frame.getArgumentOffset();
         this.arrivalNs = arrivalNs;
@@ -104,7 +106,14 @@ public final class ClientCall extends FunctionCall {
         ByteWriter writer = new ByteWriter();
         CallFrame.writeHeader(writer, Frames.NO_SHARD, Priority.NORMAL, 0);
         CallFrame.writeCall(
-                writer, caller.callId(), functionId, partitionHash, requestIdHigh, requestIdLow, copyArguments());
+                writer,
+                caller.callId(),
+                functionId,
+                partitionHash,
+                requestIdHigh,
+                requestIdLow,
+                copyArguments(),
+                maxCatalogVersion);
         CallFrame frame = new CallFrame(writer.toByteArray());
         frame.readNextCall();
         return frame;

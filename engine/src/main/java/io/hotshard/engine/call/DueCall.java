@@ -14,6 +14,12 @@ public final class DueCall extends FunctionCall {
     /** Whether the executor has taken the call from its queue before. */
     public boolean isDequeued;
 
+    /** Whether an earlier attempt under this leader has failed. */
+    public boolean isRetry;
+
+    /** How many executions of this attempt have missed a row. */
+    public int discardedExecutionCount;
+
     public DueCall(ScheduledCall key, boolean hasPermit, long partitionHash) {
         this.key = key;
         this.hasPermit = hasPermit;

@@ -75,6 +75,10 @@ final class CallDecoder {
             return refuseCall(
                     call, ErrorCode.TOO_LARGE, "the arguments exceed " + Limits.MAX_ARGUMENT_BYTES + " bytes");
         }
+        if (frame.getMaxCatalogVersion() < catalog.getVersion()) {
+            String message = "the call was encoded without knowledge of version=" + catalog.getVersion();
+            return deferRefusal(catalog, call, frame, ErrorCode.UNKNOWN_FUNCTION, message);
+        }
         TransactionFunction<?, ?> function = catalog.findFunction(frame.getFunctionId());
         if (function == null || function.isInternal()) {
             String message = "no function has functionId=" + frame.getFunctionId();

@@ -20,6 +20,9 @@ final class DueCallExecutor {
     /** What the row of a scheduled call takes besides the arguments: its key, the home partition and the function ID. */
     private static final int ROW_OVERHEAD_BYTES = 3 * Long.BYTES + Integer.BYTES;
 
+    /** Allows for a scan, which waits for one lent row at a time. */
+    private static final int MAX_DISCARDED_EXECUTION_COUNT = 1000;
+
     private final IdOrderingRunner<DueCall> runner;
     private final Transaction transaction;
     private final WriteApplier writeApplier;
@@ -68,7 +71,7 @@ final class DueCallExecutor {
             Status status = runner.runFunction(call, result);
             call.arguments = null;
             if (transaction.getLendableAccesses().hasMissingRows()) {
-                parkedCalls.parkCall(call, transaction.getLendableAccesses().getKeys());
+                parkCall(call);
                 return;
             }
             if (status == Status.INTERRUPTED) {
@@ -96,6 +99,20 @@ final class DueCallExecutor {
             }
             statistics.countScheduledResult(call.function, result.getArray(), result.getLength());
         }
+        scheduler.endCall(call);
+        parkedCalls.removeCall(call);
+    }
+
+    /** No client's timeout ends a call whose keys change in each execution, and it would keep its other rows for ever. */
+    private void parkCall(DueCall call) {
+        if (++call.discardedExecutionCount <= MAX_DISCARDED_EXECUTION_COUNT) {
+            parkedCalls.parkCall(call, transaction.getLendableAccesses().getKeys());
+            return;
+        }
+        scheduler.recordFailure(
+                call.key,
+                "function " + call.function + " still needs further lendable rows after "
+                        + MAX_DISCARDED_EXECUTION_COUNT + " executions; their keys must not change between executions");
         scheduler.endCall(call);
         parkedCalls.removeCall(call);
     }

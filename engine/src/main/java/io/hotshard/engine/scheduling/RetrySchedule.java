@@ -12,21 +12,23 @@ import org.jspecify.annotations.Nullable;
 final class RetrySchedule {
     private static final long MIN_BACKOFF_MS = 1_000;
     private static final long MAX_BACKOFF_MS = 60_000;
+    private static final long CALLS_PER_MIN_BACKOFF = 1_000;
 
     private @Nullable DueCallCursor pass;
     private long nextPassMs = Long.MAX_VALUE;
     private long backoffMs = MIN_BACKOFF_MS;
-    private long lastFailureMs;
     /** Counts from the start of the latest pass, in which each call runs once. */
     private long failureCount;
 
     private long previousFailureCount;
 
-    void recordFailure(long shardTimeMs) {
-        if (failureCount++ == 0 && shardTimeMs - lastFailureMs > 2 * MAX_BACKOFF_MS) {
-            backoffMs = MIN_BACKOFF_MS;
+    void recordFailure(long shardTimeMs, boolean isRetry) {
+        if (!isRetry) {
+            // A pass repeats every failing call, so a new failure shortens the backoff less if there are many.
+            backoffMs =
+                    Math.clamp(countFailingCalls() * MIN_BACKOFF_MS / CALLS_PER_MIN_BACKOFF, MIN_BACKOFF_MS, backoffMs);
         }
-        lastFailureMs = shardTimeMs;
+        failureCount++;
         nextPassMs = Math.min(nextPassMs, shardTimeMs + backoffMs);
     }
 

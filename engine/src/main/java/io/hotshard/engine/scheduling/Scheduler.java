@@ -134,11 +134,14 @@ public final class Scheduler implements ScheduledCallEncoder {
         int callCount = pacer.countStartableCalls(maxCallCount, nowNs);
         ScheduledCall firstUnreadKey = cursor.getPosition();
         Map<ScheduledCall, Long> dueRows = cursor.readDueRows(effects.getRows(), timeMs, callCount);
-        dueRows.putAll(retries.readDueRows(effects.getRows(), firstUnreadKey, timeMs, callCount - dueRows.size()));
+        Map<ScheduledCall, Long> retriedRows =
+                retries.readDueRows(effects.getRows(), firstUnreadKey, timeMs, callCount - dueRows.size());
+        dueRows.putAll(retriedRows);
         List<DueCall> calls = new ArrayList<>();
         dueRows.forEach((key, homeHash) -> {
             if (isServed.test(homeHash) && !startedCalls.containsKey(key)) {
                 DueCall call = new DueCall(key, pacer.chargeStart(nowNs), homeHash);
+                call.isRetry = retriedRows.containsKey(key);
                 startedCalls.put(key, call);
                 calls.add(call);
             }
@@ -208,7 +211,8 @@ public final class Scheduler implements ScheduledCallEncoder {
     }
 
     public void recordFailure(ScheduledCall key, String message) {
-        retries.recordFailure(metadata.getTimeMs());
+        DueCall call = startedCalls.get(key);
+        retries.recordFailure(metadata.getTimeMs(), call != null && call.isRetry);
         lastFailure = LogText.escapeControlCharacters(message);
         // Logs at powers of two, so that a mass failure does not stall the executor.
         long failureCount = statistics.countFailedScheduledCall();
@@ -223,7 +227,7 @@ public final class Scheduler implements ScheduledCallEncoder {
     }
 
     private static void decodeCall(DueCall call, Catalog catalog, ByteReader row) {
-        row.skipBytes(Long.BYTES);
+        long homeHash = row.readLong();
         int functionId = row.readInt();
         TransactionFunction<?, ?> function = catalog.findFunction(functionId);
         if (function == null) {
@@ -232,5 +236,7 @@ public final class Scheduler implements ScheduledCallEncoder {
         catalog.getMonitor().beginExecution(function, Phase.ARGUMENTS);
         int argumentBytes = row.getRemainingBytes();
         call.bindArguments(catalog, function, function.getArgumentCodec().decode(row), argumentBytes);
+        // The row belongs to the partition that scheduled it, whatever a later version selects.
+        call.partitionHash = homeHash;
     }
 }

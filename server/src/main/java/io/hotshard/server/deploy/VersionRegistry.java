@@ -40,7 +40,8 @@ final class VersionRegistry implements AutoCloseable {
     private static final long MAX_FETCH_DELAY_NS = TimeUnit.SECONDS.toNanos(1);
 
     /** What the node runs. applications holds the deployment's releases and the configured application. */
-    private record Usage(Deployment deployment, Map<Version, LoadedApplication> applications, Catalog frontEnd) {}
+    private record Usage(
+            Deployment deployment, Map<Version, LoadedApplication> applications, Catalog frontEnd, Catalog staged) {}
 
     private record OtherCatalogs(VersionCache cache, VersionCache.Slot slot, long getLastUnknownIdMs)
             implements FrontEndCatalogs.OtherVersions {
@@ -173,7 +174,10 @@ final class VersionRegistry implements AutoCloseable {
         applications.put(configuredVersion, configured.application);
         deployment.listReleases().forEach(release -> applications.put(identifyVersion(release), loader.apply(release)));
         Usage next = new Usage(
-                deployment, applications, loader.apply(deployment.frontEnds()).catalog());
+                deployment,
+                applications,
+                loader.apply(deployment.frontEnds()).catalog(),
+                loader.apply(deployment.staged()).catalog());
         publishHistory(usage == null ? history : getHistory(), next);
     }
 
@@ -325,6 +329,7 @@ final class VersionRegistry implements AutoCloseable {
         VersionCache.Slot frontEndSlot = cache.getSlot(identifyVersion(deployment.frontEnds()));
         catalogs = new FrontEndCatalogs(
                 newUsage.frontEnd(),
+                newUsage.staged(),
                 new OtherCatalogs(cache, frontEndSlot, findLastUnknownIdMs()),
                 () -> probe.confirmVersion(deployment.engines().version()));
         storeFiles();

@@ -1,5 +1,6 @@
 package io.hotshard.server.http;
 
+import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
@@ -36,10 +37,21 @@ record ForwardedWrite(
     }
 
     private CompletableFuture<byte[]> executeCall(EncodedCall call) {
-        return caller.forwardCall(call, requestId)
+        return caller.forwardCall(call.withMaxCatalogVersion(findMaxCatalogVersion(call)), requestId)
                 .exceptionallyCompose(failure -> hasCode(failure, ErrorCode.REQUEST_ID_CONFLICT)
                         ? lookUpOtherCalls(call, () -> CompletableFuture.failedFuture(describeRefusal(failure)))
                         : CompletableFuture.failedFuture(FrontEndCatalogs.translateShardFailure(failure)));
+    }
+
+    /**
+     * Returns the newest version that is known to select no other home partition for the request. The front ends of a later
+     * one look the request up here once this shard runs their version, so call must not execute after that.
+     */
+    private long findMaxCatalogVersion(EncodedCall call) {
+        Catalog staged = catalogs.staged();
+        EncodedCall stagedCall = staged == catalogs.current() ? null : json.tryEncodeWrite(staged);
+        boolean hasOtherHome = stagedCall != null && stagedCall.getPartitionHash() != call.getPartitionHash();
+        return (hasOtherHome ? catalogs.current() : staged).getVersion();
     }
 
     /** Looks up the distinct encodings of the other versions, except that of currentCall. */

@@ -18,10 +18,12 @@ import org.jspecify.annotations.Nullable;
  * The versions of the application that an HTTP front end knows.
  *
  * @param current encodes new requests
+ * @param staged the newest version, which is current except during a deploy
  * @param others can have encoded or executed the first attempt of a retry
  * @param versionCheck returns a future that fails unless the cluster runs no version that this node lacks
  */
-public record FrontEndCatalogs(Catalog current, OtherVersions others, Supplier<CompletableFuture<Void>> versionCheck) {
+public record FrontEndCatalogs(
+        Catalog current, Catalog staged, OtherVersions others, Supplier<CompletableFuture<Void>> versionCheck) {
     /** The defaults describe an application that has no other version. Thread-safe. */
     public interface OtherVersions {
         /** Returns the greatest request ID timestamp that one of the versions can have executed. */
@@ -41,7 +43,7 @@ public record FrontEndCatalogs(Catalog current, OtherVersions others, Supplier<C
     }
 
     public FrontEndCatalogs(Catalog current) {
-        this(current, new OtherVersions() {}, () -> CompletableFuture.completedFuture(null));
+        this(current, current, new OtherVersions() {}, () -> CompletableFuture.completedFuture(null));
     }
 
     /** Fails with refusal, unless a deploy that this node has missed can have made the call valid. */

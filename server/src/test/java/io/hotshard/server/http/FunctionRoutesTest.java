@@ -135,8 +135,10 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
     @Test
     void limitsAllStepsOfWriteAfterDeployToOneTimeout() {
         CompletableFuture<Void> versionsLoaded = new CompletableFuture<>();
+        Catalog catalog = new Catalog(this);
         FrontEndCatalogs catalogs = new FrontEndCatalogs(
-                new Catalog(this),
+                catalog,
+                catalog,
                 new FrontEndCatalogs.OtherVersions() {
                     @Override
                     public long getLastIdMs() {
