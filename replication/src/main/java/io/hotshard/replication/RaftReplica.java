@@ -47,6 +47,7 @@ public final class RaftReplica implements Replica {
     private final Voter voter;
     private final PeerValidator peerValidator;
     private final RemovalCheck removalCheck;
+    private final CommitRecorder commitRecorder;
 
     private Role role;
     private boolean started;
@@ -76,6 +77,7 @@ public final class RaftReplica implements Replica {
         voter = new Voter(context);
         peerValidator = new PeerValidator(context);
         removalCheck = new RemovalCheck(context, peerValidator);
+        commitRecorder = new CommitRecorder(context);
         Follower follower = new Follower(context);
         if (context.membership.getOwnRank() == 0) {
             follower.expireElectionTimer();
@@ -191,10 +193,11 @@ public final class RaftReplica implements Replica {
             leader.getRegistrar().poll();
             leader.getMembershipChange().poll();
         }
+        long recordDeadlineNs = commitRecorder.poll();
         if (log.getDurableIndex() < log.getLastIndex()) {
             log.flush();
         }
-        long deadlineNs = role.poll();
+        long deadlineNs = Math.min(role.poll(), recordDeadlineNs);
         context.applyRegistration();
         if (applier.applySlice()) {
             deadlineNs = context.getNowNs();

@@ -96,6 +96,7 @@ final class ReplicaContext {
         // A log that lacks its prefix is kept until a leader or an operator supersedes it: it may be the only copy.
         if (!hasLogGap()) {
             alignLogWithCheckpoint();
+            applier.advanceCommitIndex(log.getCommitIndex());
         }
     }
 

@@ -2,6 +2,7 @@ package io.hotshard.replication;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.replication.Message.CheckpointChunk;
 import io.hotshard.replication.TestCluster.Packet;
@@ -38,11 +39,12 @@ final class CatchUpTest {
     @Test
     void retainsLogForStoppedFollowerWithinLimit() {
         startCluster(1, 1 << 20);
+        long followerIndex = follower.log.getLastIndex();
         restartFollowerBehindCheckpoint();
-        assertEquals(0, leader.log.getStartPosition().index());
+        assertTrue(leader.log.getStartPosition().index() <= followerIndex);
         cluster.waitUntilConverged();
         assertEquals(0, follower.store.installCount);
-        cluster.waitUntil(200, () -> leader.log.getStartPosition().index() > 0);
+        cluster.waitUntil(200, () -> leader.log.getStartPosition().index() > followerIndex);
     }
 
     @ParameterizedTest(name = "seed={0}")

@@ -76,16 +76,22 @@ final class ReplicationTest {
     void commitsEarlierTermOnlyWithEntryOfCurrentTerm() {
         cluster.dropFilter = packet -> packet.receiverNodeId() == 0;
         long index = leader.appendBatch(10);
-        cluster.runForMs(5);
+        cluster.waitUntil(
+                20, () -> follower.log.getDurableIndex() == index && otherFollower.log.getDurableIndex() == index);
         leader.crashProcess();
-        cluster.waitUntil(20, () -> follower.getRole() == ReplicaStatus.Role.LEADER);
-        // The follower's heartbeat responses now acknowledge index, but not the entry that starts the term.
-        otherFollower.setLogStalled(true);
+        cluster.waitUntil(
+                20,
+                () -> follower.getRole() == ReplicaStatus.Role.LEADER
+                        || otherFollower.getRole() == ReplicaStatus.Role.LEADER);
+        TestNode winner = follower.getRole() == ReplicaStatus.Role.LEADER ? follower : otherFollower;
+        TestNode voter = winner == follower ? otherFollower : follower;
+        // The voter's heartbeat responses now acknowledge index, but not the entry that starts the term.
+        voter.setLogStalled(true);
         cluster.runForMs(100);
-        assertEquals(index - 1, follower.replica.getCommitIndex());
-        assertFalse(follower.isServing());
-        otherFollower.setLogStalled(false);
-        cluster.waitUntil(5, follower::isServing);
+        assertEquals(index - 1, winner.replica.getCommitIndex());
+        assertFalse(winner.isServing());
+        voter.setLogStalled(false);
+        cluster.waitUntil(5, winner::isServing);
     }
 
     @Test
@@ -230,6 +236,8 @@ final class ReplicationTest {
         leader.replica.setExpiryFloorMs(1234);
         follower.replica.setDiskState(DiskState.EXHAUSTED);
         cluster.waitUntil(1000, () -> follower.replica.getLeaderExpiryFloorMs() == 1234);
+        // A pause lasts as long as the timeout of waitUntilConverged, so the two must not start together.
+        cluster.runForMs(100);
         follower.replica.setDiskState(DiskState.AVAILABLE);
         cluster.commitBatches(1);
         cluster.waitUntilConverged();

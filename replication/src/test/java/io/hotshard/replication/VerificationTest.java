@@ -73,14 +73,33 @@ final class VerificationTest {
         cluster.commitBatches(1);
         assertEquals(1, cluster.findLeader().log.getTerm(lostIndex - 1));
         cluster.healNetwork();
-        leader.startProcess();
+        leader.restartFrom(TestNode.Backup.EMPTY);
         cluster.waitUntilConverged();
     }
 
     @Test
-    void refusesReplicaWhoseCheckpointHoldsEntriesThatRecoveryLost() {
+    void replacesUncommittedSuffixAfterForcedVerification() {
+        cluster.isolateNode(leader);
+        long index = leader.appendBatch(10);
+        cluster.runForMs(10);
+        cluster.nodes.forEach(TestNode::losePower);
+        follower.startProcess();
+        otherFollower.startProcess();
+        forceBothFollowers();
+        cluster.commitBatches(1);
+        cluster.healNetwork();
+        leader.startProcess();
+        assertEquals(1, leader.log.getTerm(index));
+        cluster.waitUntilConverged();
+    }
+
+    @ParameterizedTest(name = "hasCheckpoint={0}")
+    @ValueSource(booleans = {false, true})
+    void refusesReplicaWithCommitsThatRecoveryLost(boolean hasCheckpoint) {
         long lostIndex = loseSecondCopyOfBatch(false);
-        leader.writeCheckpoint();
+        if (hasCheckpoint) {
+            leader.writeCheckpoint();
+        }
         leader.losePower();
         cluster.checker.forgetCommitsAfter(lostIndex - 1);
         follower.runInput(follower.replica::forceVerification);

@@ -11,8 +11,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A replica returns with acknowledged commits that the rest of its shard has lost. HOME borrows the rows of OWNER. */
 final class LostCommitReportTest {
@@ -28,9 +26,6 @@ final class LostCommitReportTest {
     private final List<ReplicaHost> hosts = scenario.getHosts(HOME);
 
     @Test
-    @ExpectedToFail(
-            value = "the last copy of half a transaction is overwritten",
-            withExceptions = AssertionFailedError.class)
     void reportsReturningReplicaWithTransactionThatRecoveryLeftHalfApplied() {
         scenario.completePayment(HOME, OWNER, 0);
         hosts.get(2).closeReplica();
@@ -55,9 +50,6 @@ final class LostCommitReportTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a restarted replica does not know its commit index",
-            withExceptions = AssertionFailedError.class)
     void reportsReturningReplicaWithCommitsOfAnotherHistory() {
         scenario.completePayment(HOME, HOME, 0);
         List<Backup> snapshots = scenario.copyShard(HOME);

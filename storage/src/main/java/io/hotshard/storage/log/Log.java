@@ -26,6 +26,12 @@ public interface Log {
     /** Adds the entry after the last index. It is written by the next {@link #flush}. */
     void append(LogEntry entry);
 
+    /** Returns the highest index that {@link #appendCommitIndex} has recorded, and at least that of the start position. */
+    long getCommitIndex();
+
+    /** Records that the entries through index are committed. It is written by the next {@link #flush}. */
+    void appendCommitIndex(long index);
+
     /** Starts writing appended entries. Entries appended during a write share the next fsync. */
     void flush();
 

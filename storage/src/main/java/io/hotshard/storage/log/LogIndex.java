@@ -12,6 +12,8 @@ final class LogIndex {
 
     private final List<LogEntry> pinnedEntries = new ArrayList<>();
 
+    private long commitIndex;
+
     LogIndex(LogPosition startPosition) {
         termStarts.add(startPosition);
     }
@@ -24,6 +26,10 @@ final class LogIndex {
         return segments.isEmpty()
                 ? getStartPosition().index()
                 : segments.getLast().getLastIndex();
+    }
+
+    long getCommitIndex() {
+        return Math.max(commitIndex, getStartPosition().index());
     }
 
     LogPosition getLastPosition() {
@@ -98,9 +104,13 @@ final class LogIndex {
         return header;
     }
 
-    /** Applies an entry or a truncation, which is the next record of the last segment. */
+    /** Applies the next record of the last segment. */
     void addRecord(LogRecord record) {
         segments.getLast().addRecord(record);
+        if (record.kind() == LogRecord.Kind.COMMIT) {
+            commitIndex = record.position().index();
+            return;
+        }
         if (record.kind() == LogRecord.Kind.TRUNCATION) {
             removeEntriesAfter(record.position());
             return;
@@ -137,6 +147,7 @@ final class LogIndex {
     }
 
     private void removeEntriesAfter(LogPosition position) {
+        commitIndex = Math.min(commitIndex, position.index());
         segments.forEach(segment -> segment.removeEntriesAfter(position.index()));
         pinnedEntries.removeIf(entry -> entry.index() > position.index());
         termStarts.removeIf(termStart -> termStart.index() > position.index());

@@ -30,7 +30,9 @@ record LogRecord(
         SEGMENT_HEADER,
         ENTRY,
         /** Removes the entries after the record's term and index. */
-        TRUNCATION
+        TRUNCATION,
+        /** States that the entries through the record's index are committed. Since format version 2. */
+        COMMIT
     }
 
     private static final Kind[] KINDS = Kind.values();

@@ -125,6 +125,7 @@ final class LogRecovery {
         return switch (record.kind()) {
             case ENTRY -> record.position().index() == index.getLastIndex() + 1;
             case TRUNCATION -> record.position().index() < index.getLastIndex();
+            case COMMIT -> record.position().index() <= index.getLastIndex();
             case SEGMENT_HEADER -> false;
         };
     }

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param previousEndOffset where the records of the preceding segment end
  */
 record SegmentHeader(long sequence, long firstSequence, LogPosition previousPosition, int previousEndOffset) {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
+    private static final int VERSION_WITHOUT_COMMIT_RECORDS = 1;
     private static final int PAYLOAD_BYTES = Integer.BYTES + Long.BYTES + Integer.BYTES;
     static final int RECORD_BYTES = LogRecord.HEADER_BYTES + PAYLOAD_BYTES;
 
@@ -50,7 +51,8 @@ record SegmentHeader(long sequence, long firstSequence, LogPosition previousPosi
             return null;
         }
         ByteBuffer payload = record.payload().duplicate();
-        UnsupportedFormatException.checkVersion(fileName, payload.getInt(), FORMAT_VERSION, FORMAT_VERSION);
+        UnsupportedFormatException.checkVersion(
+                fileName, payload.getInt(), VERSION_WITHOUT_COMMIT_RECORDS, FORMAT_VERSION);
         return new SegmentHeader(record.sequence(), payload.getLong(), record.position(), payload.getInt());
     }
 }

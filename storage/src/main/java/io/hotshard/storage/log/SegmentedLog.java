@@ -167,6 +167,16 @@ public final class SegmentedLog implements Log, AutoCloseable {
     }
 
     @Override
+    public long getCommitIndex() {
+        return index.getCommitIndex();
+    }
+
+    @Override
+    public void appendCommitIndex(long entryIndex) {
+        queueRecord(LogRecord.Kind.COMMIT, new LogEntry(getTerm(entryIndex), entryIndex, 0, NO_PAYLOAD));
+    }
+
+    @Override
     public void flush() {
         flushRequested = !queuedWrites.isEmpty();
         if (flushRequested && !taskRunning) {

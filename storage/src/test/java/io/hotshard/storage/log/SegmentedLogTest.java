@@ -126,7 +126,7 @@ class SegmentedLogTest {
         Exception error =
                 assertThrows(UnsupportedFormatException.class, () -> SegmentedLog.open(disk, SEGMENT_BYTES, SECRET));
         assertEquals(
-                "log-1 has format version=9, but this build reads version 1; run the release that wrote it",
+                "log-1 has format version=9, but this build reads versions 1 to 2; run the release that wrote it",
                 error.getMessage());
     }
 
