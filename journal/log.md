@@ -81,3 +81,4 @@ because the kernel visits every block of a large folio. The effect of the larger
 ## Limits
 
 - Damage inside the very last group looks like a torn write. That is safe only because a restarted replica is unverified.
+  On an idle shard the last group is now a [commit record](bug-lost-commits-overwritten.md), so damage to any entry is recognized.

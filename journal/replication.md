@@ -56,7 +56,13 @@ An entry that registers a process without a verified majority starts a *timeline
 
 Branches with no common voter exchange no replication message. The independent review showed that the side with the older directory then deleted its replicas, evidence included, and that this could be the true side. Now a replica that has not logged its own removal is deleted only after the listed leader has compared the histories (`RemovalCheck`), and stops serving if they differ. Letting the agents trigger a comparison too was built and removed: the two directories merge, so no test needed it.
 
-The limit of detection: a restarted replica knows as committed only its checkpoint and its last verification. Later entries of a lost branch look like an uncommitted suffix, and are truncated unless their positions collide with the leader's.
+The limit of detection: entries of a lost branch above the replica's stored commit index look like an uncommitted suffix, and are truncated.
+
+### The stored commit index
+A replica appends its commit index to its log, at most once in a heartbeat interval (`CommitRecorder`), and starts with the last one that it reads. This does not affect the argument above:
+- **A record is true.** It is written after the entries that it covers, and recovery keeps only a prefix of the records. So the log holds the entries that the process knew to be committed, also in a copy or after damage. A reset discards both, and a log that does not continue its checkpoint gives no commit index.
+- **No quorum reads it.** Trust, votes and acknowledgements are as before. Rule 3 needs a registration of the current incarnation, which no earlier process can have recorded as committed. A leader still serves only after an entry of its own term has committed.
+- **It raises no false alarm.** Within the fault model every later leader holds all committed entries. A restarted replica thus knows at most what it would know had it only been paused, and a conflict proves a forced verification or a fork.
 
 ## Options for the identity
 These were reasoned about, not built.
@@ -84,15 +90,15 @@ A checkpoint has a position P, after which the log is replayed, and an end E. Bo
 A follower never installs a checkpoint whose P its log holds, because the reset would discard acknowledged entries. For the same reason it accepts no entries during an installation.
 
 ## Forced verification
-It moves the term to a later recovery epoch ([shard-history.md](shard-history.md#recovery)), so that the survivors reuse no term of the lost replicas. A lost replica that returns has its log truncated as usual. If it knows a lost entry to be committed, it is refused as another timeline, and `status` says to empty its directory. Forcing exactly the intact replicas loses nothing.
+It moves the term to a later recovery epoch ([shard-history.md](shard-history.md#recovery)), so that the survivors reuse no term of the lost replicas. A lost replica that returns has its uncommitted entries truncated as usual. If it knows a lost entry to be committed, it is refused as another timeline, and `status` says to empty its directory. Forcing exactly the intact replicas loses nothing.
 
 A forced vote counts as verified only for a candidate whose log ends before that recovery, and the winner registers the forced voters as confirmed. So a forced process can be superseded like any other. The first version compared with the term in which the voter was forced; an empty replica had not yet learned the shard's term, and a second recovery failed.
 
 `recover` first forced every replica that looked intact. With five voters, one restored and one empty, three of those four elected a leader without the only copy of a commit, in 27 of the reviewer's 50 seeds. It now forces a bare majority that includes the most recent log (`Survivor`).
 
-One more case needs an operator although the data exists. A survivor has the longest log of a forced majority but lacks its E. Its rows can never become consistent, so it cannot lead, and it refuses shorter logs. Its directory has to be emptied.
+A survivor can have the longest log of a forced majority but lack its E. Its rows can never become consistent, so it cannot lead, and it refuses shorter logs. `recover` reopens it empty first ([bug-leaderless-after-recover.md](bug-leaderless-after-recover.md)).
 
-A shard whose directories are all empty has no configuration, and forcing does not revive it.
+A survivor whose log names no voters, or former ones, is forced among the directory's voters. They replace the logged ones only in memory and have no registrations, so only forced votes count. The winner's first entry logs them and starts a timeline.
 
 ## Membership
 A change has a version, so that a leader with a stale directory cannot undo a later change. Its steps:

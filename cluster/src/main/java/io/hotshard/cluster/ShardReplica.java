@@ -303,6 +303,11 @@ public final class ShardReplica implements AutoCloseable {
         replica.forceVerification();
     }
 
+    /** See {@link Replica#cancelForcedVerification}. */
+    public void cancelForcedVerification() {
+        replica.cancelForcedVerification();
+    }
+
     /** See {@link Replica#adoptInitialVoters}. */
     public void adoptInitialVoters(List<Integer> voterNodeIds) {
         replica.adoptInitialVoters(voterNodeIds);

@@ -71,6 +71,18 @@ record Configuration(
                 newRegistry);
     }
 
+    /** Registers no replica, so only forced votes count, and the winner's first entry logs newVoterNodeIds. */
+    Configuration withForcedVoters(List<Integer> newVoterNodeIds) {
+        long knownVersion = Math.max(version, 0);
+        return new Configuration(
+                0,
+                knownVersion,
+                knownVersion,
+                copyValidVoters(newVoterNodeIds),
+                List.of(),
+                registry.retainNodes(List.of()));
+    }
+
     long getEntryIndex() {
         return Math.max(index, registry.index());
     }

@@ -15,7 +15,11 @@ final class Membership {
     private final int nodeId;
     private final Log log;
     private final CheckpointTransfer checkpoints;
-    private Configuration initialConfiguration;
+    private final Configuration initialConfiguration;
+
+    private Configuration loggedConfiguration = Configuration.NONE;
+    /** Replace the voters of loggedConfiguration until that changes. */
+    private List<Integer> forcedVoterNodeIds = List.of();
 
     private Configuration configuration = Configuration.NONE;
     private List<Integer> memberNodeIds = List.of();
@@ -31,15 +35,23 @@ final class Membership {
         reloadConfiguration();
     }
 
-    /** Not stored: like a forced verification, it ends with the process unless a leader has logged the voters. */
-    void setInitialConfiguration(Configuration newConfiguration) {
-        initialConfiguration = newConfiguration;
+    /**
+     * Not stored: like a forced verification, it ends with the process unless a leader has logged the voters. An empty
+     * list restores the logged ones.
+     */
+    void setForcedVoters(List<Integer> voterNodeIds) {
+        forcedVoterNodeIds = voterNodeIds;
         reloadConfiguration();
     }
 
     /** Call this after appending a configuration entry, and after truncating or resetting the log. */
     void reloadConfiguration() {
-        configuration = readConfigurationAt(Long.MAX_VALUE);
+        Configuration latest = readConfigurationAt(Long.MAX_VALUE);
+        if (!latest.equals(loggedConfiguration)) {
+            loggedConfiguration = latest;
+            forcedVoterNodeIds = List.of();
+        }
+        configuration = forcedVoterNodeIds.isEmpty() ? latest : latest.withForcedVoters(forcedVoterNodeIds);
         memberNodeIds = configuration.listMemberNodeIds();
         quorum = new Quorum(configuration);
         ownRank = getRank(nodeId);
@@ -47,7 +59,7 @@ final class Membership {
 
     /** Returns the configuration in effect at index, which must not precede the checkpoint. */
     Configuration findConfigurationAt(long index) {
-        return configuration.getEntryIndex() <= index ? configuration : readConfigurationAt(index);
+        return loggedConfiguration.getEntryIndex() <= index ? loggedConfiguration : readConfigurationAt(index);
     }
 
     private Configuration readConfigurationAt(long index) {

@@ -1,6 +1,7 @@
 package io.hotshard.replication;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The latest configuration that a replica holds. Of two committed ones, that with the higher index is the later.
@@ -21,4 +22,11 @@ public record MembershipStatus(
         long index,
         boolean committed,
         long committedVersion,
-        boolean removed) {}
+        boolean removed) {
+    /** Returns one set, two during a joint change, or none if the replica has no configuration. */
+    public List<List<Integer>> listVoterSets() {
+        return Stream.of(voterNodeIds, outgoingVoterNodeIds)
+                .filter(nodeIds -> !nodeIds.isEmpty())
+                .toList();
+    }
+}

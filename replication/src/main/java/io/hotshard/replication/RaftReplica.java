@@ -497,8 +497,21 @@ public final class RaftReplica implements Replica {
 
     @Override
     public void adoptInitialVoters(List<Integer> voterNodeIds) {
+        List<Integer> validNodeIds = Configuration.copyValidVoters(voterNodeIds);
         prepareForInput();
-        context.adoptInitialVoters(voterNodeIds);
+        if (!role.hasLiveLeader()) {
+            forceVerification();
+            context.membership.setForcedVoters(validNodeIds);
+        }
+    }
+
+    @Override
+    public void cancelForcedVerification() {
+        prepareForInput();
+        if (context.isForced() && !role.hasLiveLeader()) {
+            transitionToFollower(context.getTerm());
+            context.cancelForcedVerification();
+        }
     }
 
     @Override
@@ -520,8 +533,9 @@ public final class RaftReplica implements Replica {
                 getTerm(),
                 getLeaderNodeId(),
                 context.isVerified(),
-                RaftLog.getLastPosition(log).term(),
-                log.getLastIndex(),
+                context.getUsableLastPosition().term(),
+                context.getUsableLastPosition().index(),
+                context.findMissingPosition(),
                 getCommitIndex(),
                 getAppliedPosition().index(),
                 role instanceof Leader leader ? leader.getFollowerStatuses() : List.of(),

@@ -177,7 +177,13 @@ public interface Replica {
     /** Lets this replica count as verified without proof. Acknowledged batches can be lost. */
     void forceVerification();
 
-    /** Gives a replica without a configuration these voters, so that a shard that has lost all its data can be forced. */
+    /** Undoes {@link #forceVerification} and {@link #adoptInitialVoters}, unless the replica has a leader. */
+    void cancelForcedVerification();
+
+    /**
+     * Like {@link #forceVerification}, for a replica whose log names no voters, or former ones. It stands among
+     * voterNodeIds instead. A replica with a leader ignores this.
+     */
     void adoptInitialVoters(List<Integer> voterNodeIds);
 
     /** Causes an election in a recovery epoch above this replica's and that of lostTerm. See {@link Terms}. */

@@ -12,6 +12,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** The state and services that outlive a role. */
 final class ReplicaContext {
@@ -202,10 +203,28 @@ final class ReplicaContext {
         }
     }
 
-    void adoptInitialVoters(List<Integer> voterNodeIds) {
-        if (membership.getMemberNodeIds().isEmpty()) {
-            membership.setInitialConfiguration(Configuration.createInitial(voterNodeIds));
-        }
+    boolean isForced() {
+        return forced;
+    }
+
+    void cancelForcedVerification() {
+        forced = false;
+        membership.setForcedVoters(List.of());
+    }
+
+    /** Returns the position through which a forced verification would leave this replica's log. */
+    LogPosition getUsableLastPosition() {
+        return hasLogGap() ? applier.getAppliedPosition() : RaftLog.getLastPosition(log);
+    }
+
+    /** Returns the end of the checkpoint if this replica needs a leader's entries to reach it, and otherwise null. */
+    @Nullable
+    LogPosition findMissingPosition() {
+        LogPosition endPosition = applier.getCheckpointEndPosition();
+        boolean isMissing = hasLogGap()
+                ? endPosition.index() > applier.getAppliedPosition().index()
+                : !RaftLog.containsPosition(log, endPosition);
+        return isMissing ? endPosition : null;
     }
 
     void forceVerification() {

@@ -1,12 +1,15 @@
 package io.hotshard.replication;
 
+import io.hotshard.storage.log.LogPosition;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A replica's view of its shard.
  *
  * @param leaderNodeId -1 if unknown
  * @param verified whether the replica holds the committed entry that registers its process
+ * @param missingPosition the entry through which the checkpoint needs the log, if the log lacks it
  * @param followers the other voters and the learners; empty unless the replica leads
  * @param outdatedNodeIds the voters whose votes do not count, because the log registers a later directory or process;
  *     empty unless the replica is a candidate
@@ -19,6 +22,7 @@ public record ReplicaStatus(
         boolean verified,
         long lastTerm,
         long lastIndex,
+        @Nullable LogPosition missingPosition,
         long commitIndex,
         long appliedIndex,
         List<FollowerStatus> followers,

@@ -61,6 +61,9 @@ final class OperatorRoutes {
         router.addRoute(HttpMethod.POST, AdminPaths.SLOW_DISK, Access.ADMIN, this::slowDisk);
         router.addRoute(HttpMethod.POST, AdminPaths.FORCE_VERIFICATION, Access.ADMIN, this::forceVerification);
         router.addRoute(HttpMethod.POST, AdminPaths.ADOPT_VOTERS, Access.ADMIN, this::adoptVoters);
+        router.addRoute(
+                HttpMethod.POST, AdminPaths.CANCEL_FORCED_VERIFICATION, Access.ADMIN, this::cancelForcedVerification);
+        router.addRoute(HttpMethod.POST, AdminPaths.ABANDON_REPLICA, Access.ADMIN, this::abandonReplica);
         router.addRoute(HttpMethod.POST, AdminPaths.ACCEPT_DATA_LOSS, Access.ADMIN, this::acceptDataLoss);
     }
 
@@ -105,6 +108,16 @@ final class OperatorRoutes {
 
     private CompletionStage<ApiResponse> forceVerification(ApiRequest request) {
         return runCommand(request, "force verification", ShardReplica::forceVerification);
+    }
+
+    private CompletionStage<ApiResponse> cancelForcedVerification(ApiRequest request) {
+        return runCommand(request, "cancel any forced verification", ShardReplica::cancelForcedVerification);
+    }
+
+    private CompletionStage<ApiResponse> abandonReplica(ApiRequest request) {
+        int shardId = getIntParameter(request, "shardId", Integer.MAX_VALUE);
+        LOGGER.warn("An administrator asked shardId={} to abandon its incomplete replica", shardId);
+        return node.abandonIncompleteReplica(shardId).thenApply(_ -> createOkResponse());
     }
 
     private CompletionStage<ApiResponse> adoptVoters(ApiRequest request) {

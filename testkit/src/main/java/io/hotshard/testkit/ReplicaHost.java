@@ -1,5 +1,6 @@
 package io.hotshard.testkit;
 
+import io.hotshard.cluster.AbandonedFiles;
 import io.hotshard.cluster.DiskBudget;
 import io.hotshard.cluster.ShardEnvironment;
 import io.hotshard.cluster.ShardReplica;
@@ -146,6 +147,16 @@ final class ReplicaHost {
         } catch (IOException e) {
             handleDiskError(e);
         }
+    }
+
+    void abandonReplica() {
+        closeReplica();
+        try {
+            AbandonedFiles.abandonFiles(files);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        openReplica();
     }
 
     void closeReplica() {

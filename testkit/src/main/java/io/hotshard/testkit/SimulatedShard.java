@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -130,13 +131,21 @@ final class SimulatedShard {
 
     /** Does what 'recover --accept-data-loss' does. */
     void forceRecovery() {
+        Map<Integer, ReplicaStatus> statusesByNodeId =
+                collectStatuses().stream().collect(Collectors.toMap(ShardStatus::nodeId, ShardStatus::replica));
+        List<Integer> unusableNodeIds = Survivor.selectUnusableNodeIds(statusesByNodeId);
+        hosts.stream()
+                .filter(host -> unusableNodeIds.contains(host.getNode().getNodeId()))
+                .forEach(ReplicaHost::abandonReplica);
         List<ShardStatus> statuses = collectStatuses();
         if (statuses.size() == hosts.size()
                 && statuses.stream()
                         .allMatch(status ->
                                 status.replica().membership().voterNodeIds().isEmpty())) {
             List<Integer> nodeIds = statuses.stream().map(ShardStatus::nodeId).toList();
-            hosts.forEach(host -> host.deliverInput(replica -> replica.adoptInitialVoters(nodeIds)));
+            hosts.subList(0, hosts.size() / 2 + 1)
+                    .forEach(host -> host.deliverInput(replica -> replica.adoptInitialVoters(nodeIds)));
+            return;
         }
         List<Survivor> survivors = statuses.stream()
                 .map(status -> new Survivor(

@@ -29,9 +29,6 @@ final class LostLogRecoveryTest {
     private final List<ReplicaHost> hosts = scenario.getHosts(HOME);
 
     @Test
-    @ExpectedToFail(
-            value = "a replica that cannot lead refuses its vote to an older one",
-            withExceptions = AssertionFailedError.class)
     void electsLaggingReplicaIfTheOtherLacksItsCheckpointEnd() {
         hosts.get(2).closeReplica();
         // Every checkpoint overlaps writes, so its rows are consistent only with later log entries.

@@ -167,7 +167,16 @@ public final class AdminClient {
         postCommand(nodeId, AdminPaths.FORCE_VERIFICATION + "?shardId=" + shardId);
     }
 
-    /** Gives the empty replica of shardId on nodeId the voters that the directory lists. */
+    public void cancelForcedVerification(int nodeId, int shardId) throws IOException {
+        postCommand(nodeId, AdminPaths.CANCEL_FORCED_VERIFICATION + "?shardId=" + shardId);
+    }
+
+    /** Makes the incomplete replica of shardId on nodeId reopen empty. It keeps its files under other names. */
+    public void abandonReplica(int nodeId, int shardId) throws IOException {
+        postCommand(nodeId, AdminPaths.ABANDON_REPLICA + "?shardId=" + shardId);
+    }
+
+    /** Forces the replica of shardId on nodeId among the voters that its node's copy of the directory lists. */
     public void adoptVoters(int nodeId, int shardId) throws IOException {
         postCommand(nodeId, AdminPaths.ADOPT_VOTERS + "?shardId=" + shardId);
     }

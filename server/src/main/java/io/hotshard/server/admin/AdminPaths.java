@@ -13,6 +13,8 @@ public final class AdminPaths {
     public static final String SLOW_DISK = "/v1/admin/slow-disk";
     public static final String FORCE_VERIFICATION = "/v1/admin/force-verification";
     public static final String ADOPT_VOTERS = "/v1/admin/adopt-voters";
+    public static final String CANCEL_FORCED_VERIFICATION = "/v1/admin/cancel-forced-verification";
+    public static final String ABANDON_REPLICA = "/v1/admin/abandon-replica";
     public static final String ACCEPT_DATA_LOSS = "/v1/admin/accept-data-loss";
 
     /** Followed by a shard ID. */

@@ -67,7 +67,13 @@ public record ClusterStatus(
             @Nullable Long applicationVersion,
             @Nullable String error,
             boolean restartSafe,
-            List<Integer> dependentShardIds) {}
+            List<Integer> dependentShardIds) {
+        static final String OLDER_RELEASE = "runs an older release";
+
+        public boolean runsOlderRelease() {
+            return error != null && error.contains(OLDER_RELEASE);
+        }
+    }
 
     /**
      * One shard.

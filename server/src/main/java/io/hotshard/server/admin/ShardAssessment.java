@@ -334,9 +334,19 @@ final class ShardAssessment {
                 .map(status -> status.replica().membership())
                 .filter(membership -> !membership.voterNodeIds().isEmpty())
                 .max(Comparator.comparingLong(MembershipStatus::index))
-                .map(membership -> Stream.of(membership.voterNodeIds(), membership.outgoingVoterNodeIds())
-                        .filter(voters -> !voters.isEmpty())
-                        .toList())
+                .filter(membership -> !isObsolete(membership, replicaSet))
+                .map(MembershipStatus::listVoterSets)
                 .orElse(List.of(replicaSet.voterNodeIds()));
+    }
+
+    /** Returns whether the directory has completed a later change, and too few of the former voters still run a replica. */
+    private boolean isObsolete(MembershipStatus membership, ReplicaSet replicaSet) {
+        List<Integer> openNodeIds = membership.listVoterSets().stream()
+                .flatMap(List::stream)
+                .filter(nodeId -> findReplicaReport(nodeId).isPresent())
+                .toList();
+        return replicaSet.isStable()
+                && membership.committedVersion() < replicaSet.version()
+                && !ShardSummary.isMajority(membership.listVoterSets(), openNodeIds);
     }
 }

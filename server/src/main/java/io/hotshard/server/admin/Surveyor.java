@@ -133,7 +133,8 @@ final class Surveyor {
         NodeStatus status = MAPPER.readValue(fetchBody(nodeId, AdminPaths.STATUS), NodeStatus.class);
         // Jackson leaves an absent field null. This is the newest field that the assessment needs.
         if (status.connectedNodeIds() == null) {
-            throw new IOException("nodeId=" + nodeId + " runs an older release; use that release's hotshard command");
+            throw new IOException(
+                    "nodeId=" + nodeId + " " + NodeSummary.OLDER_RELEASE + "; use that release's hotshard command");
         }
         return status;
     }

@@ -3,7 +3,6 @@ package io.hotshard.server.cli;
 import static java.util.stream.Collectors.partitioningBy;
 
 import io.hotshard.cluster.directory.DirectoryShard;
-import io.hotshard.replication.Survivor;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.ClusterStatus;
 import io.hotshard.server.admin.ClusterStatus.ReplicaState;
@@ -17,7 +16,6 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -90,13 +88,10 @@ final class RecoverCommand extends ClusterCommand {
                         selectedShards.stream())
                 .distinct()
                 .toList();
-        shards.forEach(shard -> requireOpenReplicas(shard, survey));
-        for (ShardSummary shard : shards) {
-            getErrorOutput().print(describeRisk(shard));
-            if (hasOnlyEmptyReplicas(shard, survey) && shard.shardId() != DirectoryShard.SHARD_ID) {
-                getErrorOutput().println("No replica has data, so the shard resumes WITHOUT ANY ROWS.");
-            }
-        }
+        shards.stream()
+                .filter(shard -> shard.leaderNodeId() == null)
+                .forEach(shard -> new ForcedElection(shard, survey).checkObstacles());
+        shards.forEach(shard -> getErrorOutput().print(describeRisk(shard, survey)));
         if (!dataLossAccepted) {
             getErrorOutput().println("Nothing was changed. To proceed, repeat the command with --accept-data-loss.");
             return false;
@@ -106,27 +101,10 @@ final class RecoverCommand extends ClusterCommand {
                 shards.stream().collect(partitioningBy(shard -> shard.shardId() == DirectoryShard.SHARD_ID));
         electLeaders(admin, survey, shardsByIsDirectory.getOrDefault(true, List.of()));
         List<ShardSummary> dataShards = shardsByIsDirectory.getOrDefault(false, List.of());
-        admin.waitForSurvey(
+        ClusterSurvey latestSurvey = admin.waitForSurvey(
                 current -> dataShards.stream().allMatch(shard -> hasLatestDirectory(shard, current)), ELECTION_TIMEOUT);
-        electLeaders(admin, survey, dataShards);
+        electLeaders(admin, latestSurvey, dataShards);
         return true;
-    }
-
-    /** A replica that is loading or being reopened can have the only copy of commits, which a recovery overwrites. */
-    private static void requireOpenReplicas(ShardSummary shard, ClusterSurvey survey) {
-        if (shard.leaderNodeId() != null) {
-            return;
-        }
-        for (int nodeId : shard.selectNodeIds(replica -> replica.state() == ReplicaState.CLOSED)) {
-            Optional.ofNullable(survey.reportsByNodeId().get(nodeId))
-                    .flatMap(report -> report.findClosedReason(shard.shardId()))
-                    .ifPresent(reason -> {
-                        throw new ConfigurationException("nothing was changed, because the replica of shardId="
-                                + shard.shardId() + " on node " + nodeId + " is not open (" + reason
-                                + ") and may have the latest transactions; repeat the command once it is open, or"
-                                + " stop that node if its data is lost");
-                    });
-        }
     }
 
     /** Omits a shard that is only electing a leader. */
@@ -176,7 +154,11 @@ final class RecoverCommand extends ClusterCommand {
             return;
         }
         for (ShardSummary shard : shards) {
-            recoverShard(admin, shard, hasOnlyEmptyReplicas(shard, survey));
+            if (shard.leaderNodeId() != null) {
+                admin.acceptDataLoss(shard.leaderNodeId(), shard.shardId());
+            } else {
+                forceElection(admin, survey, shard.shardId());
+            }
         }
         List<Integer> shardIds = shards.stream().map(ShardSummary::shardId).toList();
         admin.waitForStatus(
@@ -188,28 +170,25 @@ final class RecoverCommand extends ClusterCommand {
                 ELECTION_TIMEOUT);
     }
 
-    private static void recoverShard(AdminClient admin, ShardSummary shard, boolean isEmpty) throws IOException {
+    /** Does nothing if the shard has elected a leader by itself, since the risks were printed. */
+    private static void forceElection(AdminClient admin, ClusterSurvey survey, int shardId) throws IOException {
+        ShardSummary shard = getShard(survey.status(), shardId);
         if (shard.leaderNodeId() != null) {
-            admin.acceptDataLoss(shard.leaderNodeId(), shard.shardId());
-        } else {
-            for (int nodeId : selectTrustedNodeIds(shard)) {
-                if (isEmpty) {
-                    admin.adoptVoters(nodeId, shard.shardId());
-                }
-                admin.forceVerification(nodeId, shard.shardId());
-            }
+            return;
         }
-    }
-
-    /** Every replica must be running, since a stopped one could have the shard's only data. */
-    private static boolean hasOnlyEmptyReplicas(ShardSummary shard, ClusterSurvey survey) {
-        return shard.replicas().stream()
-                .allMatch(replica -> Optional.ofNullable(
-                                survey.reportsByNodeId().get(replica.nodeId()))
-                        .flatMap(report -> report.findShard(shard.shardId()))
-                        .filter(status ->
-                                status.replica().membership().voterNodeIds().isEmpty())
-                        .isPresent());
+        ForcedElection election = new ForcedElection(shard, survey);
+        election.checkObstacles();
+        List<Integer> abandonedNodeIds = election.abandonUnusableReplicas(admin);
+        if (abandonedNodeIds.isEmpty()) {
+            election.forceReplicas(admin);
+            return;
+        }
+        ClusterSurvey reopened = admin.waitForSurvey(
+                current -> getShard(current.status(), shardId)
+                        .selectNodeIds(ReplicaSummary::hasOpenState)
+                        .containsAll(abandonedNodeIds),
+                ELECTION_TIMEOUT);
+        new ForcedElection(getShard(reopened.status(), shardId), reopened).forceReplicas(admin);
     }
 
     /** The event that stops a data shard often stops the directory too, whose content the nodes' caches restore. */
@@ -219,63 +198,27 @@ final class RecoverCommand extends ClusterCommand {
                 && shard.hasMajority(ReplicaSummary::hasOpenState);
     }
 
-    static List<Integer> selectTrustedNodeIds(ShardSummary shard) {
-        List<Integer> runningNodeIds = shard.selectNodeIds(ReplicaSummary::hasOpenState);
-        if (!shard.hasMajority(ReplicaSummary::hasOpenState)) {
-            throw new ConfigurationException("shardId=" + shard.shardId() + " has running replicas on nodes "
-                    + runningNodeIds + "; start a majority of voterSets=" + shard.voterSets()
-                    + ", with an empty data directory where the disk is lost");
-        }
-        List<Survivor> survivors = shard.replicas().stream()
-                .filter(ReplicaSummary::hasOpenState)
-                .map(replica -> new Survivor(
-                        replica.nodeId(),
-                        replica.verified(),
-                        replica.state() == ReplicaState.REJOINING,
-                        replica.lastTerm(),
-                        replica.lastIndex()))
-                .toList();
-        return Survivor.selectForcedNodeIds(shard.voterSets(), survivors);
-    }
-
-    private static String describeRisk(ShardSummary shard) {
-        if (shard.shardId() == DirectoryShard.SHARD_ID) {
-            return "The directory is " + shard.problem() + ". Recovery restores it from the nodes' cached copies.\n";
-        }
-        if (shard.leaderNodeId() != null) {
-            return """
-                Shard %d is %s.
-                Recovery continues without that history. Its ACKNOWLEDGED TRANSACTIONS ARE LOST for good, a retry can take
-                effect twice, and a transaction that involved another shard can remain applied there only.
-                """.formatted(shard.shardId(), shard.problem());
+    private static String describeRisk(ShardSummary shard, ClusterSurvey survey) {
+        if (shard.leaderNodeId() == null) {
+            return new ForcedElection(shard, survey).describeRisk();
         }
         return """
             Shard %d is %s.
-            Recovery trusts the replicas on nodes %s as they are. If one of their disks was emptied, damaged or
-            restored from a copy, ACKNOWLEDGED TRANSACTIONS CAN BE LOST for good, a retry can take effect twice, and
-            rows that were lent between shards can disagree. Bringing a missing node back with its data has no such risk.
-            """.formatted(shard.shardId(), shard.problem(), selectTrustedNodeIds(shard))
-                + describeMissingData(shard);
+            Recovery continues without that history. Its ACKNOWLEDGED TRANSACTIONS ARE LOST for good, a retry can take
+            effect twice, and a transaction that involved another shard can remain applied there only.
+            """.formatted(shard.shardId(), shard.problem());
     }
 
-    /** A majority that needs a rejoining replica can lack commits that a stopped node has. */
-    private static String describeMissingData(ShardSummary shard) {
-        List<Integer> trustedNodeIds = selectTrustedNodeIds(shard);
-        List<Integer> rejoiningNodeIds = shard.selectNodeIds(
-                replica -> replica.state() == ReplicaState.REJOINING && trustedNodeIds.contains(replica.nodeId()));
-        List<Integer> stoppedNodeIds = shard.selectNodeIds(replica -> replica.state() == ReplicaState.UNREACHABLE);
-        return rejoiningNodeIds.isEmpty() || stoppedNodeIds.isEmpty()
-                ? ""
-                : "The replicas on nodes " + rejoiningNodeIds + " are empty, damaged or outdated, so the unreachable"
-                        + " nodes " + stoppedNodeIds + " MAY HAVE THE ONLY COPY of the latest transactions.\n";
-    }
-
-    private static ShardSummary getRecoverableShard(ClusterStatus status, int shardId) {
-        ShardSummary shard = status.listAllShards().stream()
+    private static ShardSummary getShard(ClusterStatus status, int shardId) {
+        return status.listAllShards().stream()
                 .filter(candidate -> candidate.shardId() == shardId)
                 .findFirst()
                 .orElseThrow(() -> new ConfigurationException(
                         "shardId=" + shardId + " is not one of the shards that 'hotshard status' lists"));
+    }
+
+    private static ShardSummary getRecoverableShard(ClusterStatus status, int shardId) {
+        ShardSummary shard = getShard(status, shardId);
         if (shard.leaderNodeId() != null && !status.hasHistoryConflict(shardId)) {
             throw new ConfigurationException(
                     "shardId=" + shardId + " has leader node " + shard.leaderNodeId() + " and needs no recovery");

@@ -187,14 +187,23 @@ public final class Node implements AutoCloseable {
 
     /** Runs command on the thread of a replica. The future fails with UNAVAILABLE if the replica is not open. */
     public CompletableFuture<?> submitCommand(int shardId, Consumer<ShardReplica> command) {
+        return getReplica(shardId).submitAction(replica -> {
+            command.accept(replica);
+            return replica;
+        });
+    }
+
+    /** See {@link ReplicaHost#abandonIncompleteReplica}. */
+    public CompletableFuture<?> abandonIncompleteReplica(int shardId) {
+        return getReplica(shardId).abandonIncompleteReplica();
+    }
+
+    private ReplicaHost getReplica(int shardId) {
         ReplicaHost host = router.findReplica(shardId);
         if (host == null) {
             throw new InvalidArgumentException("nodeId=" + config.nodeId() + " has no replica of shardId=" + shardId);
         }
-        return host.submitAction(replica -> {
-            command.accept(replica);
-            return replica;
-        });
+        return host;
     }
 
     /** Hands over all leaderships within drainTimeoutMs. Then refuses new HTTP calls, and answers the others. */

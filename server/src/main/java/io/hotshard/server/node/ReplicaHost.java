@@ -7,6 +7,7 @@ import io.hotshard.api.Outcome;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.client.net.SystemClock;
+import io.hotshard.cluster.AbandonedFiles;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.replication.ReplicaSupersededException;
 import io.hotshard.storage.disk.Disk;
@@ -57,6 +58,7 @@ final class ReplicaHost {
     private String closedReason = "loading";
     private long pollDeadlineNs = POLL_NEVER;
     private boolean stopping;
+    private boolean abandoningFiles;
 
     ReplicaHost(
             int shardId,
@@ -111,6 +113,17 @@ final class ReplicaHost {
             }
         });
         return stopFuture;
+    }
+
+    /** Reopens the replica empty, if it still lacks the end of its checkpoint. See {@link AbandonedFiles}. Any thread. */
+    CompletableFuture<?> abandonIncompleteReplica() {
+        return submitAction(replica -> {
+            if (open != null && replica.getStatus().replica().missingPosition() != null) {
+                abandoningFiles = true;
+                beginClose(open, "abandoning its files");
+            }
+            return replica;
+        });
     }
 
     /** Any thread. */
@@ -247,8 +260,13 @@ final class ReplicaHost {
         reopenTimer = null;
         ThreadDisk disk = new ThreadDisk(
                 files, threadPrefix, callback -> loop.execute(() -> runInput(callback)), this::handleFailure);
+        boolean abandonsFiles = abandoningFiles;
+        abandoningFiles = false;
         startThread("open", () -> {
             try {
+                if (abandonsFiles) {
+                    AbandonedFiles.abandonFiles(files);
+                }
                 ShardReplica replica = opener.openReplica(disk);
                 loop.execute(() -> finishOpen(new OpenReplica(replica, disk, SystemClock.INSTANCE.getMonotonicNs())));
             } catch (UnsupportedFormatException e) {

@@ -1,0 +1,41 @@
+# A returning replica's commits were overwritten without a report
+
+**Found by** independent testing of the operator's tools, by a model. The manual listed it as a limit.
+
+## How it showed
+One disk was lost, one replica lagged and the third was stopped. After `recover`, a wallet was charged for a seat that was
+not sold. The stopped node returned with the purchase in its log, which was truncated while `status` was healthy. The same
+happened to an original disk after a majority had restarted from snapshots.
+
+## Cause
+A restarted replica knew as committed only its checkpoint and its last verification. Later entries looked like an
+uncommitted suffix.
+
+## Fix
+The log has a record for the commit index (`CommitRecorder`), and a replica starts with the last one. The existing comparison
+of timelines then refuses the other history on both sides, and `status` names the nodes. The argument is in
+[replication.md](replication.md#the-stored-commit-index). `recover` names every stopped node that may be newer.
+
+| Option (reasoned, not built) | Why not |
+|---|---|
+| Report every truncation across a recovery | A leader that stops under load has an uncommitted suffix, so a recovery that loses nothing would raise an alarm |
+| Store the index before the reply | A second fsync in each commit |
+| The index in the vote file | Two fsyncs and a rename, and the file can be newer than the log |
+
+## What remains
+- A follower learns of a commit within one heartbeat interval, 40 ms, and records it within another. A replica that stops
+  earlier still cannot tell that entry from an uncommitted one.
+- The purchase stays half applied while the recovered history serves. The shard that has its other half keeps no undo record,
+  and the operator has accepted the loss. To get it back, empty the two recovered replicas and run `recover` again.
+
+## Cost
+Log segments have format version 2; version 1 is still read. A record has 43 bytes. There are at most 25 a second, and each can
+take an fsync of its own, for which no commit waits unless it arrives during that fsync. Throughput and latency were not measured.
+
+The records shifted the simulators' random numbers, which showed four tests to depend on their seed or on a segment boundary.
+`RelayScenarioTest.relaysOnlyHottestShardWhenEveryShardHasCrowd` failed for 4 of 16 seeds without the records, and for 6 with them:
+it sampled the relays while the loads were still settling.
+
+## Tests
+`LostCommitReportTest` and `VerificationTest.refusesReplicaWithCommitsThatRecoveryLost` fail without the records.
+`replacesUncommittedSuffixAfterForcedVerification` checks that there is no false alarm.
