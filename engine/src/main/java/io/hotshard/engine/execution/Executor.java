@@ -435,7 +435,8 @@ public final class Executor {
         if (status == Status.INTERRUPTED) {
             refuseCall(
                     call,
-                    "function " + call.function + " exceeded its time limit on a cold start, or is blocking a node");
+                    "function " + call.function
+                            + " exceeded its time limit too often or on a cold start, or is blocking a node");
             return;
         }
         if (status == Status.REFUSED) {

@@ -1,6 +1,9 @@
 package io.hotshard.server.application;
 
+import io.hotshard.api.ErrorCode;
 import io.hotshard.api.FunctionMonitor.Phase;
+import io.hotshard.api.FunctionRefusedException;
+import io.hotshard.api.Outcome;
 
 /**
  * Identifies application code on every node, and across restarts.
@@ -19,6 +22,12 @@ record EntryPoint(long releaseId, String functionName, Phase phase) {
      */
     boolean coversRelease(long otherReleaseId) {
         return (int) otherReleaseId == (int) releaseId && otherReleaseId <= releaseId;
+    }
+
+    FunctionRefusedException createRefusal(ErrorCode code, String message) {
+        // Arguments are constructed before the request's stored result is looked up.
+        return new FunctionRefusedException(
+                code, phase == Phase.ARGUMENTS ? Outcome.UNKNOWN : Outcome.NOT_APPLIED, message);
     }
 
     @Override

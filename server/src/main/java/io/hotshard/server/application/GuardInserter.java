@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.objectweb.asm.Handle;
 import org.objectweb.asm.Label;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
@@ -95,6 +96,11 @@ final class GuardInserter extends MethodVisitor {
 
     @Override
     public void visitMethodInsn(int opcode, String owner, String name, String descriptor, boolean isInterface) {
+        Handle replacement = CallReplacements.findReplacement(opcode, owner, name, descriptor);
+        if (replacement != null) {
+            super.visitMethodInsn(Opcodes.INVOKESTATIC, replacement.getOwner(), name, replacement.getDesc(), false);
+            return;
+        }
         String method = owner + "." + name + descriptor;
         if (SIZED_ALLOCATION.matcher(method).matches()) {
             chargeArray(getAllocatedElementBytes(owner, descriptor));

@@ -2,8 +2,6 @@ package io.hotshard.server.application;
 
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.FunctionMonitor.Phase;
-import io.hotshard.api.FunctionRefusedException;
-import io.hotshard.api.Outcome;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -59,9 +57,7 @@ final class Quarantines {
             if (entryPoint.coversRelease(releaseId)
                     && entryPoint.phase() == phase
                     && entryPoint.functionName().equals(functionName)) {
-                // Arguments are constructed before the request's stored result is looked up.
-                Outcome outcome = phase == Phase.ARGUMENTS ? Outcome.UNKNOWN : Outcome.NOT_APPLIED;
-                throw new FunctionRefusedException(refusal.code(), outcome, refusal.message());
+                throw entryPoint.createRefusal(refusal.code(), refusal.message());
             }
         }
     }

@@ -39,6 +39,10 @@ final class ThreadBudget {
     /** Another thread's reading races with the refill of the allocation buffer, and can be gigabytes too high. */
     private final LongSupplier estimatedAllocatedBytes;
 
+    private final LongSupplier clockNs;
+    /** Used by the thread alone. */
+    private final RunawayThrottle throttle = new RunawayThrottle();
+
     // Written by the thread, without fences.
     /** Identifies the current execution, and is odd while one runs. */
     private final AtomicLong sequence = new AtomicLong();
@@ -72,10 +76,11 @@ final class ThreadBudget {
     private @Nullable StallDetector stallDetector;
 
     ThreadBudget(Thread thread) {
-        this(thread, () -> THREADS.getThreadAllocatedBytes(thread.threadId()));
+        this(thread, () -> THREADS.getThreadAllocatedBytes(thread.threadId()), System::nanoTime);
     }
 
-    ThreadBudget(Thread thread, LongSupplier estimatedAllocatedBytes) {
+    ThreadBudget(Thread thread, LongSupplier estimatedAllocatedBytes, LongSupplier clockNs) {
+        this.clockNs = clockNs;
         this.thread = thread;
         this.scratchGroup = thread.getThreadGroup() instanceof ScratchThreadGroup group ? group : null;
         this.estimatedAllocatedBytes = estimatedAllocatedBytes;
@@ -89,7 +94,11 @@ final class ThreadBudget {
         limits = newLimits;
     }
 
+    /** Throws FunctionRefusedException for an entry point that has timed out too often. */
     void beginExecution(long newReleaseId, @Nullable String newFunctionName, Phase newPhase) {
+        if (throttle.isActive() && newFunctionName != null) {
+            throttle.checkEntryPoint(new EntryPoint(newReleaseId, newFunctionName, newPhase), clockNs.getAsLong());
+        }
         releaseId = newReleaseId;
         functionName = newFunctionName;
         phase = newPhase;
@@ -99,6 +108,9 @@ final class ThreadBudget {
 
     /** Returns whether a tick fell into the execution. That bounds a series of slow executions to about one tick. */
     boolean endExecution() {
+        if (tickObserved && hasTimedOut() && functionName != null && scratchGroup == null) {
+            throttle.recordTimeout(new EntryPoint(releaseId, functionName, phase), clockNs.getAsLong());
+        }
         sequence.setOpaque((sequence.getPlain() + 1) & ~1L);
         if (!tickObserved) {
             return false;

@@ -9,6 +9,7 @@ import io.hotshard.api.Result;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.protocol.json.RecordJson;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -22,8 +23,11 @@ final class JdkLoopTest {
     private static final CounterJar JAR = CounterJar.BASE
             .replaceCode(
                     "import java.util.*;",
-                    "import java.util.*; import java.util.function.*; import java.util.stream.*;")
+                    "import java.util.*; import java.util.function.*; import java.util.stream.*;"
+                            + " import java.util.regex.*; import java.math.*;")
             .replaceCode("public enum Color", """
+                    static final String TEXT = "a".repeat(80);
+                    static final String REGEX = "(.*a){20}b";
                     static long negate(long value) { return -value; }
                     static class Constant { public long getAsLong() { return 1; } }
                     static class InheritingSupplier extends Constant implements LongSupplier {}
@@ -55,7 +59,26 @@ final class JdkLoopTest {
                 "StreamSupport.stream(Spliterators.spliteratorUnknownSize(new EndlessIterator(), 0), false).count();",
                 "Collections.max(Collections.nCopies(Integer.MAX_VALUE, id), new EqualOrder());",
                 "Collections.max(Collections.nCopies(Integer.MAX_VALUE, id), Long::compare);",
-                "Collections.nCopies(Integer.MAX_VALUE, id).forEach(Selection::new);"
+                "Collections.nCopies(Integer.MAX_VALUE, id).forEach(Selection::new);",
+                "TEXT.matches(REGEX);",
+                "TEXT.replaceAll(REGEX, TEXT);",
+                "TEXT.replaceFirst(REGEX, TEXT);",
+                "TEXT.split(REGEX);",
+                "TEXT.split(REGEX, 2);",
+                "TEXT.splitWithDelimiters(REGEX, 2);",
+                "Stream.of(REGEX).anyMatch(TEXT::matches);",
+                "Pattern.matches(REGEX, TEXT);",
+                "Pattern.compile(REGEX).matcher(TEXT).results().count();",
+                "Pattern.compile(REGEX).matcher(REGEX).reset(TEXT).find();",
+                "Pattern.compile(REGEX).split(TEXT);",
+                "Pattern.compile(REGEX).split(TEXT, 2);",
+                "Pattern.compile(REGEX).splitWithDelimiters(TEXT, 2);",
+                "Pattern.compile(REGEX).splitAsStream(TEXT).count();",
+                "Pattern.compile(REGEX).asPredicate().test(TEXT);",
+                "Pattern.compile(REGEX).asMatchPredicate().test(TEXT);",
+                "BigInteger.valueOf(7).pow(200_000_000);",
+                "BigInteger.TWO.pow(2_000_000_000);",
+                "BigDecimal.valueOf(1.05).pow(100_000_000);"
             })
     void interruptsLoop(String statements) throws IOException {
         Catalog catalog = JAR.addFunction("run", statements).loadCatalog(directory);
@@ -80,6 +103,32 @@ final class JdkLoopTest {
                         checkEqual(2L, LongStream.generate(new InheritingSupplier()).limit(2).sum());
                         """).loadCatalog(directory);
         assertEquals(Result.ok(), executeBody(catalog, catalog.findFunction("run")));
+    }
+
+    @Test
+    void preservesResultsOfPatternsAndPowers() throws IOException {
+        Catalog catalog = JAR.addFunction("run", """
+                        checkEqual(true, "ab".matches("a+b") && !Pattern.matches("a", "ab"));
+                        checkEqual("<1>x<2>", "1x2".replaceAll("([0-9])", "<$1>"));
+                        checkEqual("-x2", "1x2".replaceFirst("[0-9]", "-"));
+                        checkEqual(List.of("a", "b"), List.of("a, b, ".split(", *")));
+                        checkEqual(List.of("a", "b,c"), List.of("a,b,c".split(",", 2)));
+                        checkEqual(List.of("a", "12", "b"), List.of("a12b".splitWithDelimiters("[0-9]+", 0)));
+                        Pattern digits = Pattern.compile("[0-9]+");
+                        checkEqual(List.of("1", "23"), digits.matcher("1x23").results().map(MatchResult::group).toList());
+                        checkEqual(List.of("a", "b"), digits.splitAsStream("a1b").toList());
+                        checkEqual(true, digits.asPredicate().test("a1") && !digits.asMatchPredicate().test("a1"));
+                        """).loadCatalog(directory);
+
+        assertEquals(Result.ok(), executeBody(catalog, catalog.findFunction("run")));
+        for (long base : new long[] {0, 1, -1, 2, -3, 12, -1000}) {
+            for (int exponent : new int[] {0, 3, 70_000, 70_001}) {
+                BigDecimal decimal = BigDecimal.valueOf(base, 2);
+                assertEquals(decimal.pow(exponent), GuardedPowers.pow(decimal, exponent));
+                assertEquals(
+                        decimal.unscaledValue().pow(exponent), GuardedPowers.pow(decimal.unscaledValue(), exponent));
+            }
+        }
     }
 
     /** Omits the final checkLimits, so that only a check inside the loop can throw. */

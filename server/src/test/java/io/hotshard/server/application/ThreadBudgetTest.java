@@ -19,8 +19,8 @@ final class ThreadBudgetTest {
 
     private final List<byte[]> arrays = new ArrayList<>();
     private long errorBytes;
-    private final ThreadBudget budget =
-            new ThreadBudget(Thread.currentThread(), () -> THREADS.getCurrentThreadAllocatedBytes() + errorBytes);
+    private final ThreadBudget budget = new ThreadBudget(
+            Thread.currentThread(), () -> THREADS.getCurrentThreadAllocatedBytes() + errorBytes, System::nanoTime);
 
     @Test
     void ignoresWatchdogReadingsThatAreTooHigh() {

@@ -28,11 +28,11 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A regular expression that backtracks for years blocks one of three real nodes, and never a second. */
+/** A search for a prime of 30,000 bits blocks one of three real nodes, and never a second. */
 final class UninterruptibleFunctionTest {
     record Selection(long id) {}
 
-    private static final String MATCH = "\"a\".repeat(80).matches(\"(.*a){20}b\");";
+    static final String BLOCKING_CALL = "java.math.BigInteger.ONE.shiftLeft(30_000).nextProbablePrime();";
     private static final long BLOCKING_BODY_ID = -1;
     /** No sample of HomeComparison has this value, so the deploy leaves no busy thread in the test's process. */
     private static final long BLOCKING_CONSTRUCTOR_ID = 123_456_789;
@@ -41,11 +41,11 @@ final class UninterruptibleFunctionTest {
             .replaceCode(
                     "Selection(long id) {}",
                     "Selection(long id) { public Selection { if (id == %d) %s } }"
-                            .formatted(BLOCKING_CONSTRUCTOR_ID, MATCH))
+                            .formatted(BLOCKING_CONSTRUCTOR_ID, BLOCKING_CALL))
             .addFunction(
                     "match",
                     "if (id == %d) %s context.put(COUNTERS, new Counter(id, 1, Color.RED));"
-                            .formatted(BLOCKING_BODY_ID, MATCH))
+                            .formatted(BLOCKING_BODY_ID, BLOCKING_CALL))
             .addFunction(
                     "scheduleMatch",
                     "context.schedule(context.getTimeMs() + 300,"
@@ -90,7 +90,7 @@ final class UninterruptibleFunctionTest {
             assertTrue(Files.readString(cluster.processes.getLogFile(nodeId)).contains("is quarantined"));
         }
 
-        Path fixedJar = JAR.replaceCode(MATCH, "{}").buildJar(directory);
+        Path fixedJar = JAR.replaceCode(BLOCKING_CALL, "{}").buildJar(directory);
         new Deployer(cluster.file, _ -> {}).deployJar(Files.readAllBytes(fixedJar), false);
         assertEquals(List.of(), admin.getClusterStatus().quarantines());
         assertEquals(Result.ok(), callFunction("match", BLOCKING_CONSTRUCTOR_ID, RequestId.generate()));
@@ -101,7 +101,7 @@ final class UninterruptibleFunctionTest {
         ClusterStatus status = admin.waitForStatus(
                 current -> StatusReport.formatStatus(current).contains(expectedText), CounterCluster.TIMEOUT);
         String report = StatusReport.formatStatus(status);
-        assertTrue(report.contains("in java.lang.String.matches, called at Counters.java"), report);
+        assertTrue(report.contains("in java.math.BigInteger.nextProbablePrime, called at Counters.java"), report);
         assertEquals(
                 1, status.nodes().stream().filter(node -> !node.reachable()).count(), report);
     }

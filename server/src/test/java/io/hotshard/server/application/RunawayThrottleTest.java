@@ -1,0 +1,52 @@
+package io.hotshard.server.application;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.ErrorCode;
+import io.hotshard.api.FunctionMonitor.Phase;
+import io.hotshard.api.FunctionRefusedException;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+/** Drives a thread's budget with a simulated clock. */
+final class RunawayThrottleTest {
+    private static final long EXECUTION_NS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private long nowNs;
+    private final ThreadBudget budget = new ThreadBudget(Thread.currentThread(), () -> 0, () -> nowNs);
+
+    @Test
+    void leavesHalfOfTheThreadToOtherFunctions() {
+        budget.setLimits(new ThreadBudget.Limits(0, 0, Long.MAX_VALUE));
+        int executionCount = 0;
+        for (int step = 0; step < 1000; step++) {
+            executionCount += tryExecute("runaway", true) ? 1 : 0;
+            assertTrue(tryExecute("other", false));
+            nowNs += EXECUTION_NS;
+        }
+
+        assertEquals(500 + RunawayThrottle.BURST_COUNT, executionCount, 1);
+        nowNs += RunawayThrottle.INTERVAL_NS;
+        for (int step = 0; step < 100; step++) {
+            assertTrue(tryExecute("runaway", false));
+        }
+    }
+
+    /** Returns false if the execution is refused. */
+    private boolean tryExecute(String functionName, boolean timesOut) {
+        try {
+            budget.beginExecution(1, functionName, Phase.BODY);
+            if (timesOut) {
+                budget.inspectExecution(false, null);
+                budget.inspectExecution(false, null);
+            }
+            return true;
+        } catch (FunctionRefusedException refusal) {
+            assertEquals(ErrorCode.OVERLOADED, refusal.getErrorCode());
+            return false;
+        } finally {
+            budget.endExecution();
+        }
+    }
+}
