@@ -39,7 +39,8 @@ could not be recovered, and would have blocked all others, so `recover` now foun
 ## A restore without `recover`
 
 To a shard, a restore of all its replicas is a power loss. Holding every shard after a power loss until all others have
-answered would let one dead node stop the whole cluster. So the loss is detected at first contact instead: a leader
+answered would let one dead node stop the whole cluster. So a shard waits only for its
+[witnesses](shard-history.md#witnesses), and for a bounded time. What they miss is detected at first contact: a leader
 reports to all former move partners when elected, and then to one per second. The stale owner stops serving the range,
 and keeps its rows until `recover`. Reports first went through the check of histories, which drops frames between exactly
 these shards. They now bypass it, since a claim holds in any history.

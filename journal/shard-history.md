@@ -39,6 +39,36 @@ speak, so each leader also probes one peer in turn every 500 ms.
 The cost is 20 to 30 bytes per frame (computed from the encoding), one row per batch and active peer, and after an election
 one commit and at most one round trip before loans resume.
 
+## Witnesses
+Peers detect only a loss on which they depend, and only after the restored shard has begun to serve. So each data shard also has
+up to 8 **witnesses**: the active nodes that rank first by a hash of shard and node ID. A replica with an old directory
+therefore asks mostly the same nodes as its lost leader. The leader reports its committed position, and a witness keeps the latest.
+
+- **No false alarm.** A witness holds only committed positions, so the argument above applies unchanged: a committed
+  conflict is a real loss. A witness file that is lost, damaged or restored only has less evidence. A shard ID is not used
+  again while a node knows it.
+- **Evidence survives.** A witness replaces a record of another term only if the report echoes it as checked. A leader echoes
+  it only if its log contains it, or a recovery has accepted its loss and the ID counter has passed it.
+- **The check cannot be skipped.** Only a quorum without a verified majority can lose commits, and it starts a
+  [timeline](replication.md). The log names the last timeline in which the wait ended, so every leader of a later one waits,
+  and no other does. A timeline that starts within a term is logged as checked, because that leader has every commit. A
+  recovery waits for no witness, since it accepts every earlier loss.
+- **Ranges.** A lost move is a lost position. In case no witness recorded it, the leader also waits for the newest directory
+  among the replies, and for the claims of each shard to which that assigns one of its ranges. It reports no ranges
+  meanwhile, or the controller would assign them back to it.
+
+| Witnesses that do not answer | Wait | Check |
+|---|---|---|
+| None | One round trip | Complete |
+| Any number, but one that answered has recorded a checked position since its own start | 2 s | Complete: that witness was not restored with the shard |
+| One | 2 s | Open. One node is no majority of a range's new owner. |
+| Two or more | 30 s | Open |
+
+An open check is logged, keeps `status` unhealthy, and ends with the last answer. A conflict stops the shard whenever it
+arrives, with one exception. If the wait has ended, and the position's ID is later than the shard's last resumption, copies of the
+shard have committed it in a second history. The shard then reports that and keeps serving. IDs follow the clocks, so a wrong clock can only
+exchange these two outcomes. The first leader of a new shard waits at most 2 s, which catches a shard that was founded again.
+
 ## Recovery
 A recovery moves the shard's term to a later epoch of 10^7 terms (`Terms`). A lost position of an earlier epoch counts as
 accepted. A logged recovery record would need a second step after the forced election, which a crash can separate from it;

@@ -10,6 +10,7 @@ import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.context.EngineContext;
 import io.hotshard.engine.heap.HeapAccounts;
+import io.hotshard.engine.history.WitnessReply;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.Directory;
@@ -53,6 +54,7 @@ public final class ShardReplica implements AutoCloseable {
     private final ShardStore store;
     private final DiskMonitor disk;
     private final ResourceMonitor resources;
+    private final WitnessLink witnesses;
     private final ShardEngine engine;
     private final Replica replica;
     private final CheckpointScheduler checkpoints;
@@ -103,8 +105,10 @@ public final class ShardReplica implements AutoCloseable {
                 RETAINED_CHECKPOINT_INTERVALS * options.minCheckpointIntervalBytes(),
                 LEARNER_BYTES_PER_SECOND,
                 store.wasDamaged());
+        this.witnesses = new WitnessLink(environment.network());
         this.engine = new ShardEngine(
                 context,
+                witnesses,
                 stateMachine -> new RaftReplica(
                         replicaOptions,
                         log,
@@ -207,6 +211,15 @@ public final class ShardReplica implements AutoCloseable {
     /** Handles a request of a backup or a restore. onReply runs on the replica's thread, unless the replica closes. */
     public void receiveBackupRequest(BackupMessage request, Consumer<BackupMessage> onReply) {
         backups.submitRequest(request, onReply);
+    }
+
+    /** Sets the nodes whose agents record this shard's committed position. Call it first before the first poll. */
+    public void setWitnessNodeIds(List<Integer> nodeIds) {
+        witnesses.setNodeIds(nodeIds);
+    }
+
+    public void receiveWitnessReply(int nodeId, WitnessReply reply) {
+        engine.receiveWitnessReply(nodeId, reply);
     }
 
     /** Reports that the connection to nodeId closed. */

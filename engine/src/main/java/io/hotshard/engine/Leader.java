@@ -12,6 +12,9 @@ import io.hotshard.engine.context.EngineContext;
 import io.hotshard.engine.execution.Executor;
 import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.engine.history.Histories;
+import io.hotshard.engine.history.WitnessCheck;
+import io.hotshard.engine.history.WitnessReply;
+import io.hotshard.engine.history.Witnesses;
 import io.hotshard.engine.link.LinkUser;
 import io.hotshard.engine.link.ShardLinks;
 import io.hotshard.engine.loan.Loans;
@@ -57,6 +60,8 @@ final class Leader {
     private final ShardMetadata metadata;
     private final CommitPipeline pipeline;
     private final Histories histories;
+    private final WitnessCheck witnessCheck;
+    private final Supplier<Directory> directory;
     private final ShardLinks links;
     private final Ownership ownership;
     private final Loans loans;
@@ -79,12 +84,14 @@ final class Leader {
             Supplier<Directory> directory,
             long term,
             Replica replica,
+            Witnesses witnesses,
             StreamReceiver<ClientConnection> queue,
             CallStatistics callStatistics,
             PipelineStatistics pipelineStatistics) {
         this.shardId = context.shardId();
         this.clock = context.clock();
         this.replica = replica;
+        this.directory = directory;
         this.queue = queue;
         this.metadata = new ShardMetadata(
                 context.store().getRows(),
@@ -104,7 +111,16 @@ final class Leader {
         EffectWriter effects = pipeline.getEffects();
         MoveTable moveTable = new MoveTable(effects);
 
-        this.histories = new Histories(shardId, term, context.random().nextInt(), pipeline, metadata);
+        this.histories = new Histories(
+                shardId,
+                term,
+                context.random().nextInt(),
+                pipeline,
+                metadata,
+                witnesses,
+                replica.getTimelineId(),
+                clock.getMonotonicNs());
+        this.witnessCheck = histories.getWitnessCheck();
         this.links = new ShardLinks(shardId, term, directory, context.network(), pipeline, histories, context.heap());
         this.ownership = new Ownership(shardId, term, moveTable, context.initialDirectory(), directory.get());
         this.loans = new Loans(context, ownership, links, pipeline, metadata);
@@ -121,6 +137,7 @@ final class Leader {
                 context.writeLimits()));
         this.executor = new Executor(context, directory, pipeline, metadata, ownership, loans, callStatistics);
         this.linkUser = new LinkDispatcher(loans, moves, executor);
+        applySuspension();
     }
 
     void updateCatalog(Catalog catalog) {
@@ -196,6 +213,24 @@ final class Leader {
         links.receiveFrame(senderNodeId, decoded.header(), decoded.messages(), decoded.heapBytes(), linkUser, nowNs);
     }
 
+    void receiveWitnessReply(int nodeId, WitnessReply reply) {
+        witnessCheck.handleReply(nodeId, reply, directory.get().getVersion());
+        continueWitnessCheck(clock.getMonotonicNs());
+    }
+
+    private void continueWitnessCheck(long nowNs) {
+        witnessCheck.continueCheck(
+                replica.getTimelineId(), directory.get().getVersion(), moves::areRangesConfirmed, nowNs);
+        applySuspension();
+    }
+
+    private void applySuspension() {
+        if (witnessCheck.isSuspended() != ownership.isSuspended()) {
+            executor.flushWrites();
+            moves.setSuspended(witnessCheck.isSuspended());
+        }
+    }
+
     void decodeAhead(ClientConnection connection, CallFrame frame, long arrivalNs) {
         executor.decodeAhead(connection, frame, arrivalNs);
     }
@@ -215,6 +250,7 @@ final class Leader {
         metadata.advanceTime(quorumTimeMs, nowNs);
         if (nowNs >= nextTimerNs) {
             nextTimerNs = nowNs + TIMER_INTERVAL_NS;
+            continueWitnessCheck(nowNs);
             loans.runTimers();
             links.runTimers(linkUser, nowNs);
         }
@@ -256,6 +292,7 @@ final class Leader {
     long finishSlice(boolean canExecute) {
         long nowNs = clock.getMonotonicNs();
         pipeline.releaseBatches(replica.getCommitIndex(), replica.getConfirmedRound(), nowNs);
+        witnessCheck.sendDueReports(directory.get().getVersion(), nowNs);
         long deadlineNs = Math.min(links.flushLinks(canExecute && hasWork(nowNs), nowNs), nextTimerNs);
         if (canExecute) {
             deadlineNs = Math.min(deadlineNs, hasWork(nowNs) ? nowNs : getNextPacedWorkNs());

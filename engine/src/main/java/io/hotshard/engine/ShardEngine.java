@@ -15,6 +15,8 @@ import io.hotshard.engine.batch.SystemSchema;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.context.EngineContext;
 import io.hotshard.engine.history.HistoryStatus;
+import io.hotshard.engine.history.WitnessReply;
+import io.hotshard.engine.history.Witnesses;
 import io.hotshard.engine.loan.EarlyGrantStatus;
 import io.hotshard.engine.move.RangeStatus;
 import io.hotshard.engine.scheduling.FailingCalls;
@@ -58,6 +60,7 @@ public final class ShardEngine implements StateMachine {
     private final PipelineStatistics pipelineStatistics = new PipelineStatistics();
     private final ByteWriter scratch = new ByteWriter();
     private final StoreWriter storeWriter = new StoreWriter();
+    private final Witnesses witnesses;
     private final Replica replica;
     private Directory directory;
     private Catalog catalog;
@@ -65,9 +68,10 @@ public final class ShardEngine implements StateMachine {
     private LongConsumer stepDownListener = _ -> {};
     private long stalledUntilNs;
 
-    public ShardEngine(EngineContext context, Function<StateMachine, Replica> replicaFactory) {
+    public ShardEngine(EngineContext context, Witnesses witnesses, Function<StateMachine, Replica> replicaFactory) {
         SystemSchema.checkVersion(context.store().getRows(), scratch);
         this.context = context;
+        this.witnesses = witnesses;
         this.catalog = context.catalog();
         this.directory = context.initialDirectory();
         this.queue = new StreamReceiver<>(context.shardId(), context.maxQueuedBytes(), this::isHighPriority);
@@ -150,6 +154,12 @@ public final class ShardEngine implements StateMachine {
         if (leader != null) {
             Leader receiver = leader;
             changeState(() -> receiver.receiveLinkFrame(senderNodeId, decoded));
+        }
+    }
+
+    public void receiveWitnessReply(int nodeId, WitnessReply reply) {
+        if (leader != null) {
+            leader.receiveWitnessReply(nodeId, reply);
         }
     }
 
@@ -271,7 +281,8 @@ public final class ShardEngine implements StateMachine {
             LOGGER.info("shardId={} is led by this node in term={}", context.shardId(), term);
         }
         changeState(() -> {
-            leader = new Leader(context, () -> directory, term, replica, queue, callStatistics, pipelineStatistics);
+            leader = new Leader(
+                    context, () -> directory, term, replica, witnesses, queue, callStatistics, pipelineStatistics);
             leader.updateCatalog(catalog);
         });
     }

@@ -378,6 +378,16 @@ public final class RaftReplica implements Replica {
     }
 
     @Override
+    public long getTimelineId() {
+        return context.membership
+                .getConfiguration()
+                .registry()
+                .timelines()
+                .getLast()
+                .id();
+    }
+
+    @Override
     public byte[] createCheckpointMetadata(long index) {
         return context.membership.findConfigurationAt(index).encodeBytes();
     }

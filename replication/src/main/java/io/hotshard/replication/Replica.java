@@ -109,6 +109,9 @@ public interface Replica {
     /** Returns the first voter of the latest configuration, or -1 if this replica has none. */
     int getPreferredLeaderNodeId();
 
+    /** Returns the ID of the latest {@link Timeline}, which changes when the shard resumes without a verified majority. */
+    long getTimelineId();
+
     /** Returns what a checkpoint that starts at index must store for replication. */
     byte[] createCheckpointMetadata(long index);
 

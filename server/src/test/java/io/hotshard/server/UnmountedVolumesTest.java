@@ -15,8 +15,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Nodes start without their data volumes, and with a read-only configuration that still has its first-start marker. */
 final class UnmountedVolumesTest {
@@ -26,9 +24,6 @@ final class UnmountedVolumesTest {
     private Path directory;
 
     @Test
-    @ExpectedToFail(
-            value = "first-start markers create an existing shard again",
-            withExceptions = AssertionFailedError.class)
     void createsNoShardAgainThatOtherNodesHaveSeen() throws IOException {
         try (TestCluster cluster =
                 new TestCluster(directory, 7, 3, Transport.LOOPBACK, Map.of(), null).startAllNodes()) {

@@ -14,6 +14,7 @@ import io.hotshard.storage.disk.MemoryFileSystem;
 import io.hotshard.testkit.DiskImage.ReplicaImage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -141,6 +142,10 @@ final class ReplicaHost {
                             cluster.getCatalog(),
                             cluster.getOptions().shardOptions())
                     .openReplica(shardId, node.getState(), environment);
+            if (cluster.getOptions().controlPlane() == null) {
+                // Witnesses are agents.
+                replica.setWitnessNodeIds(List.of());
+            }
             replica.joinLeaderThread(node.getLeaderThread());
             openCount++;
             pollTimer.requestPoll();

@@ -220,8 +220,9 @@ final class RestorableCluster implements AutoCloseable {
                 && getState().getShards().stream().noneMatch(ShardRecord::hasOperation)
                 && getState().getShards().stream().map(this::createView).allMatch(SimulatedShard::isIdle)
                 && getDataLeaders().stream()
-                        .noneMatch(leader ->
-                                needsRecovery(leader) || leader.ranges().recovering());
+                        .noneMatch(leader -> needsRecovery(leader)
+                                || leader.ranges().recovering()
+                                || leader.history().witnesses().suspended());
     }
 
     private boolean isStateSpread() {
@@ -231,7 +232,8 @@ final class RestorableCluster implements AutoCloseable {
 
     private static boolean needsRecovery(ShardStatus leader) {
         return !leader.ranges().conflictingShardIds().isEmpty()
-                || !leader.history().conflictingShardIds().isEmpty();
+                || !leader.history().conflictingShardIds().isEmpty()
+                || !leader.history().witnesses().conflictingNodeIds().isEmpty();
     }
 
     private List<SimulatedNode> getRunningNodes() {

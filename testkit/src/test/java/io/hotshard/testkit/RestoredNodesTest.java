@@ -34,9 +34,6 @@ final class RestoredNodesTest {
     private RestorableCluster test;
 
     @Test
-    @ExpectedToFail(
-            value = "a restored shard serves a range that it gave away",
-            withExceptions = AssertionFailedError.class)
     void servesNoMovedPartitionWhileItsNewOwnerIsStopped() {
         startWithReservedNodes();
         List<DiskImage> copies = test.copyDisks();
@@ -66,7 +63,6 @@ final class RestoredNodesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "no other node records a shard's commit index", withExceptions = AssertionFailedError.class)
     void reportsLossOfSingleShardTransaction() {
         test = new RestorableCluster(1, 7, 0, 1, false);
         long copiedCount = incrementCounter();

@@ -161,6 +161,10 @@ final class ReturningVotersScenarioTest {
             initialVoter.startProcess();
         }
         cluster.runFor(SETTLE_TIME_MS);
+        // The copies first wait for the witnesses on the other side of the partition.
+        waitUntil(() -> initialVoters.stream()
+                .map(node -> node.getHost(SplitBrainProbe.SHARD_ID).findStatus())
+                .noneMatch(status -> status.history().witnesses().suspended()));
         SplitBrainProbe secondHistory = new SplitBrainProbe(cluster);
         secondHistory.assertServing(initialVoters);
         secondHistory.assertServing(initialVoters);

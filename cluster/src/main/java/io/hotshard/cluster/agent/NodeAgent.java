@@ -18,6 +18,8 @@ import io.hotshard.cluster.tree.ControlMessage.CommandRequest;
 import io.hotshard.cluster.tree.ControlMessage.HotPartitions;
 import io.hotshard.cluster.tree.ControlMessage.LostRecords;
 import io.hotshard.cluster.tree.ControlMessage.Poll;
+import io.hotshard.cluster.tree.ControlMessage.PositionReply;
+import io.hotshard.cluster.tree.ControlMessage.PositionReport;
 import io.hotshard.cluster.tree.ControlMessage.RemovalConfirmation;
 import io.hotshard.cluster.tree.ControlMessage.RemovalQuery;
 import io.hotshard.cluster.tree.ControlMessage.Report;
@@ -27,6 +29,8 @@ import io.hotshard.cluster.tree.Subtree;
 import io.hotshard.cluster.tree.Summary;
 import io.hotshard.cluster.tree.Uplink;
 import io.hotshard.engine.context.ClientConnection;
+import io.hotshard.engine.history.WitnessReply;
+import io.hotshard.engine.history.WitnessReport;
 import io.hotshard.protocol.Directory;
 import java.io.IOException;
 import java.util.HashMap;
@@ -67,10 +71,12 @@ public final class NodeAgent {
     private final Uplink uplink;
     private final CommandSender commands;
     private final HotPartitionCopies hotPartitions;
+    private final WitnessRecords witnessRecords;
     private final DirectoryConnection directoryConnection = new DirectoryConnection();
     private final Map<String, Long> announcedSettingVersions = new HashMap<>();
     private final SortedMap<String, Long> pendingSettingVersions = new TreeMap<>();
     private ClusterState state;
+    private WitnessSelector witnessSelector;
     private @Nullable Controller controller;
     private boolean started;
 
@@ -99,6 +105,8 @@ public final class NodeAgent {
         commands = new CommandSender(environment.network(), options, incarnation >> 1);
         state = Objects.requireNonNullElse(files.readState(initialState), initialState);
         cachedVersion = state.getVersion();
+        witnessRecords = new WitnessRecords(files, fileTasks);
+        witnessSelector = new WitnessSelector(state);
         subtree.putReport(reports.buildReport(replicas.getStoredShardIds(), 0));
     }
 
@@ -151,6 +159,11 @@ public final class NodeAgent {
             }
             case CommandReply reply -> commands.handleReply(reply);
             case HotPartitions copy -> hotPartitions.putCopy(copy);
+            case PositionReport position -> handleWitnessReport(senderNodeId, position.report());
+            case PositionReply position ->
+                host.submitToReplica(
+                        position.reply().shardId(),
+                        replica -> replica.receiveWitnessReply(senderNodeId, position.reply()));
         }
     }
 
@@ -167,6 +180,7 @@ public final class NodeAgent {
             replicas.resumeDeletions();
             announceState();
         }
+        witnessRecords.writeChanges(nowMs);
         if (nowMs >= nextSampleMs) {
             runPeriodicWork(nowMs);
         }
@@ -201,9 +215,10 @@ public final class NodeAgent {
         for (int shardId : replicas.getOpenShardIds()) {
             ShardRecord shard = state.findShard(shardId);
             Directory directory = state.getDirectory();
+            List<Integer> witnessNodeIds = witnessSelector.selectNodeIds(shardId);
             operationInProgress |= shard != null && (shard.hasOperation() || isMoveDestination(shardId));
             host.submitToReplica(shardId, replica -> {
-                directReplica(replica, shard, directory);
+                directReplica(replica, shard, directory, witnessNodeIds);
                 ShardStatus status = replica.getStatus();
                 host.executeTask(() -> {
                     reports.addStatus(status, getTimeMs());
@@ -215,12 +230,14 @@ public final class NodeAgent {
     }
 
     /** Runs on the replica's thread. Only a leader acts, and repeating an order has no further effect. */
-    private static void directReplica(ShardReplica replica, @Nullable ShardRecord shard, Directory directory) {
+    private static void directReplica(
+            ShardReplica replica, @Nullable ShardRecord shard, Directory directory, List<Integer> witnessNodeIds) {
         if (shard == null) {
             return;
         }
         if (!shard.isDirectory()) {
             replica.updateDirectory(directory);
+            replica.setWitnessNodeIds(witnessNodeIds);
         }
         // A finished change is repeated too, since a restored shard can have lost it.
         if (shard.replicas().version() > 0) {
@@ -233,6 +250,14 @@ public final class NodeAgent {
         return state.getShards().stream()
                 .anyMatch(shard ->
                         shard.outgoingMove() != null && shard.outgoingMove().shardId() == shardId);
+    }
+
+    private void handleWitnessReport(int senderNodeId, WitnessReport report) {
+        WitnessReply reply = witnessRecords.handleReport(report, state.getVersion());
+        if (reply != null) {
+            sendUpdateIfBehind(senderNodeId, report.directoryVersion());
+            environment.network().sendFrame(senderNodeId, new PositionReply(reply).encodeFrame());
+        }
     }
 
     private void handleLostRecords(LostRecords lost) {
@@ -285,6 +310,7 @@ public final class NodeAgent {
     private void adoptState(ClusterState newState) {
         long previousVersion = state.getVersion();
         state = newState;
+        witnessSelector = new WitnessSelector(state);
         announceState();
         subtree.spreadState(state, previousVersion, getTimeMs());
         if (controller != null) {

@@ -2,16 +2,20 @@ package io.hotshard.cluster.agent;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.Codecs;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.StateDelta;
+import io.hotshard.engine.history.HistoryPosition;
 import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.files.BlockChecksum;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +23,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The agent's files: a cache of the cluster state, and an empty marker file for each replica that the node has or had.
- * A marker's name holds the state version that caused it, so an older state, as after the loss of the cache, neither
+ * The agent's files: a cache of the cluster state, the positions that the node has witnessed, and an empty marker file
+ * for each replica that the node has or had. A marker's name holds the state version that caused it, so an older state, as after the loss of the cache, neither
  * deletes a replica nor revives a deleted one. Methods block.
  */
 final class NodeFiles {
@@ -31,9 +35,16 @@ final class NodeFiles {
         }
     }
 
+    /** A committed position that the node has recorded as a witness. */
+    record ShardPosition(int shardId, HistoryPosition position) {}
+
+    record ShardPositions(List<ShardPosition> positions) {}
+
     private static final Logger LOGGER = LoggerFactory.getLogger(NodeFiles.class);
     private static final String STATE_FILE_NAME = "cluster-state";
-    private static final String TEMPORARY_FILE_NAME = "cluster-state.tmp";
+    private static final String POSITIONS_FILE_NAME = "shard-positions";
+    private static final int POSITIONS_FORMAT_VERSION = 1;
+    private static final String TEMPORARY_SUFFIX = ".tmp";
     private static final Pattern MARKER_NAME = Pattern.compile("(tombstone|replica)-([0-9]{1,9})-([0-9]{1,18})");
 
     private final FileSystem files;
@@ -47,37 +58,64 @@ final class NodeFiles {
     /** Returns the cached state, or null if the cache is absent or damaged. */
     @Nullable
     ClusterState readState(ClusterState initialState) throws IOException {
-        if (!files.listFiles().contains(STATE_FILE_NAME)) {
+        return readFile(STATE_FILE_NAME, delta -> initialState.applyDelta(StateDelta.decodeBytes(delta)));
+    }
+
+    void writeState(ClusterState state) throws IOException {
+        replaceFile(
+                STATE_FILE_NAME, state.createDelta(ClusterState.INITIAL_VERSION).encodeBytes());
+    }
+
+    /** Returns none if the file is absent or damaged. */
+    List<ShardPosition> readPositions() throws IOException {
+        ShardPositions stored = readFile(POSITIONS_FILE_NAME, content -> {
+            ByteReader reader = new ByteReader(content);
+            UnsupportedFormatException.checkVersion(
+                    POSITIONS_FILE_NAME, reader.readByte(), POSITIONS_FORMAT_VERSION, POSITIONS_FORMAT_VERSION);
+            return Codecs.getCodec(ShardPositions.class).decode(reader);
+        });
+        return stored == null ? List.of() : stored.positions();
+    }
+
+    void writePositions(List<ShardPosition> positions) throws IOException {
+        ByteWriter writer = new ByteWriter();
+        writer.writeByte(POSITIONS_FORMAT_VERSION);
+        Codecs.getCodec(ShardPositions.class).encode(new ShardPositions(positions), writer);
+        replaceFile(POSITIONS_FILE_NAME, writer.toByteArray());
+    }
+
+    /** Returns null if the file is absent or damaged. */
+    private <T> @Nullable T readFile(String name, Function<byte[], T> decoder) throws IOException {
+        if (!files.listFiles().contains(name)) {
             return null;
         }
-        try (FileSystem.OpenFile file = files.openFile(STATE_FILE_NAME)) {
-            ByteBuffer content = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
-            file.read(0, content);
-            ByteReader reader = new ByteReader(content.array());
+        try (FileSystem.OpenFile file = files.openFile(name)) {
+            ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
+            file.read(0, buffer);
+            ByteReader reader = new ByteReader(buffer.array());
             int checksum = reader.readInt();
-            byte[] delta = reader.readSizedBytes();
-            if (checksum != BlockChecksum.compute(0, delta, 0, delta.length)) {
+            byte[] content = reader.readSizedBytes();
+            if (checksum != BlockChecksum.compute(0, content, 0, content.length)) {
                 throw new MalformedDataException("the checksum does not match");
             }
-            return initialState.applyDelta(StateDelta.decodeBytes(delta));
+            return decoder.apply(content);
         } catch (UnsupportedFormatException e) {
             throw e;
         } catch (MalformedDataException e) {
-            LOGGER.warn("Ignoring the damaged file {} in {}: {}", STATE_FILE_NAME, files, e.getMessage());
+            LOGGER.warn("Ignoring the damaged file {} in {}: {}", name, files, e.getMessage());
             return null;
         }
     }
 
-    void writeState(ClusterState state) throws IOException {
-        byte[] delta = state.createDelta(ClusterState.INITIAL_VERSION).encodeBytes();
+    private void replaceFile(String name, byte[] content) throws IOException {
         ByteWriter writer = new ByteWriter();
-        writer.writeInt(BlockChecksum.compute(0, delta, 0, delta.length));
-        writer.writeSizedBytes(delta);
-        try (FileSystem.OpenFile file = files.createFile(TEMPORARY_FILE_NAME)) {
+        writer.writeInt(BlockChecksum.compute(0, content, 0, content.length));
+        writer.writeSizedBytes(content);
+        try (FileSystem.OpenFile file = files.createFile(name + TEMPORARY_SUFFIX)) {
             file.write(0, ByteBuffer.wrap(writer.toByteArray()));
             file.sync();
         }
-        files.renameFile(TEMPORARY_FILE_NAME, STATE_FILE_NAME);
+        files.renameFile(name + TEMPORARY_SUFFIX, name);
         files.syncDirectory();
     }
 

@@ -4,6 +4,8 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.Codec;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.StateDelta;
+import io.hotshard.engine.history.WitnessReply;
+import io.hotshard.engine.history.WitnessReport;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.replication.CommitPoint;
@@ -22,7 +24,9 @@ public sealed interface ControlMessage {
             LostRecords.class,
             RemovalQuery.class,
             RemovalConfirmation.class,
-            HotPartitions.class));
+            HotPartitions.class,
+            PositionReport.class,
+            PositionReply.class));
 
     /** Parent to child. The parent has the child's reports through sequence of the child's process incarnation. */
     record Poll(boolean fromRoot, long version, long incarnation, long sequence) implements ControlMessage {}
@@ -66,6 +70,11 @@ public sealed interface ControlMessage {
         /** A partition such as event:42. */
         public record Rate(String partition, long callsPerSecond) {}
     }
+
+    /** From a shard's leader to each of its witnesses. */
+    record PositionReport(WitnessReport report) implements ControlMessage {}
+
+    record PositionReply(WitnessReply reply) implements ControlMessage {}
 
     default byte[] encodeFrame() {
         ByteWriter writer = new ByteWriter();

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * A leader's record of its shard's history, and of how far the shard depends on those of its peers: the shards with
@@ -22,15 +23,25 @@ public final class Histories {
     private final HistoryTable table;
     private final DependencyLog dependencyLog;
     private final LocalHistory localHistory;
+    private final WitnessCheck witnessCheck;
     private final SortedMap<Integer, PeerHistory> peersByShardId = new TreeMap<>();
     private final List<PeerHistory> unloggedPeers = new ArrayList<>();
 
     /** Must precede the term's first change to the ID counter of metadata. nonce is random. */
-    public Histories(int shardId, long term, int nonce, CommitPipeline pipeline, ShardMetadata metadata) {
+    public Histories(
+            int shardId,
+            long term,
+            int nonce,
+            CommitPipeline pipeline,
+            ShardMetadata metadata,
+            Witnesses witnesses,
+            long timelineId,
+            long nowNs) {
         this.shardId = shardId;
         this.pipeline = pipeline;
         this.table = new HistoryTable(pipeline.getEffects());
         this.localHistory = new LocalHistory(new HistoryPosition(term, nonce, 0), table, pipeline, metadata);
+        this.witnessCheck = new WitnessCheck(shardId, localHistory, table, pipeline, witnesses, timelineId, nowNs);
         this.dependencyLog = new DependencyLog(pipeline.getEffects());
         readDependencies(pipeline.getEffects().getRows()).forEach(this::ensurePeer);
         table.listShardIds(RowKind.CONFLICT).forEach(this::getPeer);
@@ -44,6 +55,10 @@ public final class Histories {
     /** Returns whether this term has a committed position and can allocate IDs. Until then, it exchanges no frames. */
     public boolean isTermStarted() {
         return localHistory.isTermStarted();
+    }
+
+    public WitnessCheck getWitnessCheck() {
+        return witnessCheck;
     }
 
     public PeerHistory getPeer(int peerShardId) {
@@ -69,11 +84,11 @@ public final class Histories {
         }
     }
 
-    /** Returns the highest lost term on which a peer is known to depend, or 0. */
+    /** Returns the highest lost term on which a peer is known to depend, or that a witness has recorded, or 0. */
     public long findHighestLostTerm() {
-        return table.listShardIds(RowKind.CONFLICT).stream()
-                .mapToLong(peerShardId ->
-                        table.readPosition(RowKind.CONFLICT, peerShardId).term())
+        return Stream.of(RowKind.CONFLICT, RowKind.WITNESS_CONFLICT)
+                .flatMap(kind -> table.listShardIds(kind).stream().map(key -> table.readPosition(kind, key)))
+                .mapToLong(HistoryPosition::term)
                 .max()
                 .orElse(0);
     }
@@ -85,7 +100,8 @@ public final class Histories {
     public HistoryStatus getStatus() {
         return new HistoryStatus(
                 selectShardIds(PeerHistory::isConflictCommitted),
-                selectShardIds(peer -> !peer.isConsistent() && !peer.isConflictCommitted()));
+                selectShardIds(peer -> !peer.isConsistent() && !peer.isConflictCommitted()),
+                witnessCheck.getStatus());
     }
 
     private List<Integer> selectShardIds(Predicate<PeerHistory> condition) {

@@ -3,12 +3,14 @@ package io.hotshard.engine.history;
 import java.util.List;
 
 /**
- * How a leader's history compares with those of the shards with which its shard has exchanged frames.
+ * How a leader's history compares with those of the shards with which its shard has exchanged frames, and with its
+ * witnesses' records.
  *
  * @param conflictingShardIds the shards that depend on history that this one has lost
  * @param uncheckedShardIds the shards for which this leader has no result yet
  */
-public record HistoryStatus(List<Integer> conflictingShardIds, List<Integer> uncheckedShardIds) {
+public record HistoryStatus(
+        List<Integer> conflictingShardIds, List<Integer> uncheckedShardIds, WitnessStatus witnesses) {
     /** The status of a replica that is not serving. */
-    public static final HistoryStatus NONE = new HistoryStatus(List.of(), List.of());
+    public static final HistoryStatus NONE = new HistoryStatus(List.of(), List.of(), WitnessStatus.NONE);
 }

@@ -2,13 +2,15 @@ package io.hotshard.engine.history;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.api.codec.Codecs;
 import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.SystemTables;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The HISTORY system table. Each row holds one {@link HistoryPosition}. */
+/** The HISTORY system table. Each row but that of {@link CheckedTimeline} holds one {@link HistoryPosition}. */
 final class HistoryTable {
     /** A row's first key is the ordinal of its kind. */
     enum RowKind {
@@ -17,8 +19,20 @@ final class HistoryTable {
         /** By term: the end of each earlier one. */
         TERM_END,
         /** By shard ID: this shard's lost history on which that one depends. */
-        CONFLICT
+        CONFLICT,
+        /** By node ID: this shard's lost history that this witness has recorded. */
+        WITNESS_CONFLICT,
+        /** At key 0. */
+        CHECKED_TIMELINE
     }
+
+    /**
+     * The latest timeline in which the shard has stopped waiting for its witnesses.
+     *
+     * @param isOpen whether answers are missing
+     * @param resumeLastId the ID counter when the shard last resumed in a way that can lose commits
+     */
+    record CheckedTimeline(long timelineId, boolean isOpen, long resumeLastId) {}
 
     private final EffectWriter effects;
     private final ByteWriter scratch = new ByteWriter();
@@ -29,12 +43,27 @@ final class HistoryTable {
 
     /** Returns NONE if the row is absent. */
     HistoryPosition readPosition(RowKind kind, long key) {
+        ByteReader row = readRow(kind, key);
+        return row == null ? HistoryPosition.NONE : HistoryPosition.decode(row);
+    }
+
+    @Nullable
+    CheckedTimeline readCheckedTimeline() {
+        ByteReader row = readRow(RowKind.CHECKED_TIMELINE, 0);
+        return row == null ? null : Codecs.getCodec(CheckedTimeline.class).decode(row);
+    }
+
+    void writeCheckedTimeline(CheckedTimeline timeline) {
+        scratch.clear();
+        Codecs.getCodec(CheckedTimeline.class).encode(timeline, scratch);
+        effects.putSystemRow(SystemTables.HISTORY, RowKind.CHECKED_TIMELINE.ordinal(), 0, scratch);
+    }
+
+    private @Nullable ByteReader readRow(RowKind kind, long key) {
         scratch.clear();
         int length =
                 effects.getRows().get(SystemTables.PARTITION_HASH, SystemTables.HISTORY, kind.ordinal(), key, scratch);
-        return length == RowStore.ABSENT
-                ? HistoryPosition.NONE
-                : HistoryPosition.decode(new ByteReader(scratch.getArray(), 0, length));
+        return length == RowStore.ABSENT ? null : new ByteReader(scratch.getArray(), 0, length);
     }
 
     void writePosition(RowKind kind, long key, HistoryPosition position) {
@@ -47,6 +76,7 @@ final class HistoryTable {
         effects.deleteSystemRow(SystemTables.HISTORY, kind.ordinal(), key);
     }
 
+    /** Returns the keys of kind, which for WITNESS_CONFLICT are node IDs. */
     List<Integer> listShardIds(RowKind kind) {
         List<Integer> shardIds = new ArrayList<>();
         effects.getRows()

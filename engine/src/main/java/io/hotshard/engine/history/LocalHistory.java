@@ -11,6 +11,7 @@ final class LocalHistory {
     private final CommitPipeline pipeline;
     private final ShardMetadata metadata;
     private final HistoryPosition termStart;
+    private final HistoryPosition previousStart;
 
     /** Logs the end of the previous term. metadata must still have the last logged ID. */
     LocalHistory(HistoryPosition termStart, HistoryTable table, CommitPipeline pipeline, ShardMetadata metadata) {
@@ -18,7 +19,7 @@ final class LocalHistory {
         this.pipeline = pipeline;
         this.metadata = metadata;
         this.termStart = termStart;
-        HistoryPosition previousStart = table.readPosition(RowKind.LATEST_TERM, 0);
+        previousStart = table.readPosition(RowKind.LATEST_TERM, 0);
         if (!previousStart.equals(HistoryPosition.NONE)) {
             table.writePosition(RowKind.TERM_END, previousStart.term(), previousStart.withLastId(metadata.getLastId()));
         }
@@ -27,6 +28,23 @@ final class LocalHistory {
 
     boolean isTermStarted() {
         return pipeline.getCommittedLastId() > 0 && metadata.canAllocateIds();
+    }
+
+    boolean isFirstTerm() {
+        return previousStart.equals(HistoryPosition.NONE);
+    }
+
+    /** Returns whether an operator has recovered this shard since its previous term. */
+    boolean startsRecoveryEpoch() {
+        return isLossAccepted(previousStart);
+    }
+
+    long getLastId() {
+        return metadata.getLastId();
+    }
+
+    long getCommittedLastId() {
+        return pipeline.getCommittedLastId();
     }
 
     HistoryPosition getCommittedPosition() {

@@ -2,7 +2,9 @@ package io.hotshard.engine.move;
 
 import io.hotshard.engine.move.MoveMessage.ClaimReport;
 import io.hotshard.engine.move.MoveTable.Conflicts;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.slf4j.Logger;
@@ -25,6 +27,7 @@ final class ConflictDetector {
     private final MoveSource source;
     private final MoveDestination destination;
     private final SortedSet<Integer> conflictingShardIds = new TreeSet<>();
+    private final Set<Integer> answeredShardIds = new HashSet<>();
     private long nextCheckNs;
     private int partnerIndex;
 
@@ -55,6 +58,14 @@ final class ConflictDetector {
         return List.copyOf(shardIds);
     }
 
+    /** Returns whether this leader has the claims of every shard to which the directory assigns one of its ranges. */
+    boolean areRangesConfirmed() {
+        return ownership.findPublishedOwnerShardIds().stream()
+                .filter(ownerShardId ->
+                        ownerShardId != shardId && ownerShardId >= 0 && ownership.isKnownShard(ownerShardId))
+                .allMatch(answeredShardIds::contains);
+    }
+
     long getNextCheckNs() {
         return nextCheckNs;
     }
@@ -73,6 +84,7 @@ final class ConflictDetector {
     }
 
     void handleReport(int senderShardId, ClaimReport report) {
+        answeredShardIds.add(senderShardId);
         ownership.visitSupersededClaims(report.claims(), (local, remote) -> {
             if (local.getShardId() == shardId && remote.getShardId() != shardId) {
                 source.abortCopy();

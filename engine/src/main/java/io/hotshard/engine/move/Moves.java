@@ -70,6 +70,17 @@ public final class Moves {
         }
     }
 
+    /** Stops or resumes serving all ranges. */
+    public void setSuspended(boolean suspended) {
+        source.abortCopy();
+        ownership.setSuspended(suspended);
+    }
+
+    /** See {@link ConflictDetector#areRangesConfirmed}. A recovery compares all claims itself. */
+    public boolean areRangesConfirmed() {
+        return ownership.isRecovering() || conflicts.areRangesConfirmed();
+    }
+
     public void rebuildStream(ShardLink link) {
         source.rebuildStream(link);
         destination.rebuildStream(link);
@@ -133,7 +144,7 @@ public final class Moves {
     public RangeStatus getStatus() {
         boolean recovering = ownership.isRecovering();
         return new RangeStatus(
-                recovering ? List.of() : ownership.getOwnedRanges(),
+                recovering || ownership.isSuspended() ? List.of() : ownership.getOwnedRanges(),
                 source.getRange(),
                 destination.getRange(),
                 source.getRefusal(),
@@ -145,6 +156,9 @@ public final class Moves {
     }
 
     private boolean canStartMove() {
-        return !ownership.isRestoring() && !ownership.isRecovering() && !conflicts.hasConflict();
+        return !ownership.isRestoring()
+                && !ownership.isRecovering()
+                && !ownership.isSuspended()
+                && !conflicts.hasConflict();
     }
 }

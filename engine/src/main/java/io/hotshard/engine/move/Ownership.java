@@ -34,6 +34,7 @@ public final class Ownership {
     private final long recoveryEpoch;
     private boolean recovering;
     private boolean restoring;
+    private boolean suspended;
     private Directory directory;
 
     /** The shards of the claims. */
@@ -107,7 +108,7 @@ public final class Ownership {
      * one, to this one again while it is frozen or recovering, or to NO_SHARD if this shard never owned it.
      */
     public ShardRange findRedirect(long partitionHash) {
-        if (recovering || restoring) {
+        if (recovering || restoring || suspended) {
             // A wider range would overwrite the sender's routes to other shards.
             return new ShardRange(partitionHash, partitionHash, shardId);
         }
@@ -137,7 +138,7 @@ public final class Ownership {
 
     /** Stops serving range for the last step of its move, or with null, resumes. */
     void setFrozenRange(@Nullable ShardRange range) {
-        frozenRange = restoring ? ALL_HASHES : range;
+        frozenRange = restoring || suspended ? ALL_HASHES : range;
         epoch++;
     }
 
@@ -149,6 +150,17 @@ public final class Ownership {
     /** Stops or resumes serving, after a change of the {@link Restore} record. */
     void observeRestore() {
         restoring = hasUnfinishedRestore();
+        setFrozenRange(recovering ? ALL_HASHES : null);
+    }
+
+    /** Returns whether the shard serves nothing, because it may have lost commits. */
+    public boolean isSuspended() {
+        return suspended;
+    }
+
+    /** No range may be frozen for a move. */
+    void setSuspended(boolean value) {
+        suspended = value;
         setFrozenRange(recovering ? ALL_HASHES : null);
     }
 

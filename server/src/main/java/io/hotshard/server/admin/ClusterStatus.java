@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param shards indexed by shard ID; empty if no node is reachable
  * @param directory the shard that stores the placement; null if no node is reachable
- * @param historyConflicts the shards that serve, but need a recovery
+ * @param historyConflicts the shards that have a leader, but need a recovery
  * @param isolations the partitions that have a shard of their own
  * @param operations the changes of placement that are in progress
  * @param hotPartitions the busiest partitions of the cluster, in descending order
@@ -153,7 +153,7 @@ public record ClusterStatus(
             @Nullable Integer leaderNodeId,
             HotPartition.@Nullable Replies replies) {}
 
-    /** shardId has lost committed history on which dependentShardIds depend. */
+    /** shardId has lost committed history on which dependentShardIds depend, or that a witness has recorded. */
     public record HistoryConflict(int shardId, List<Integer> dependentShardIds) {}
 
     /** An isolated partition. automatic tells whether the controller, and not an operator, isolated it. */

@@ -1,6 +1,7 @@
 package io.hotshard.server.admin;
 
 import io.hotshard.cluster.ShardStatus;
+import io.hotshard.engine.history.WitnessStatus;
 import io.hotshard.engine.move.RangeStatus;
 import io.hotshard.server.admin.ClusterStatus.HistoryConflict;
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;
@@ -20,8 +21,9 @@ final class HistoryAssessment {
 
     List<HistoryConflict> listConflicts() {
         return leadersByShardId.values().stream()
+                .filter(leader -> !listDependentShardIds(leader).isEmpty()
+                        || !leader.history().witnesses().conflictingNodeIds().isEmpty())
                 .map(leader -> new HistoryConflict(leader.shardId(), listDependentShardIds(leader)))
-                .filter(conflict -> !conflict.dependentShardIds().isEmpty())
                 .toList();
     }
 
@@ -31,6 +33,37 @@ final class HistoryAssessment {
         if (leader == null) {
             return shard;
         }
+        return addPeerProblem(addWitnessProblem(shard, leader.history().witnesses()), leader);
+    }
+
+    private static ShardSummary addWitnessProblem(ShardSummary shard, WitnessStatus witnesses) {
+        if (!witnesses.conflictingNodeIds().isEmpty() && !witnesses.suspended()) {
+            return shard.withProblem(
+                    Health.DEGRADED,
+                    "missing the commits of a second history that nodes " + witnesses.conflictingNodeIds()
+                            + " have witnessed; to discard it, see 'hotshard recover --shard "
+                            + shard.shardId() + "'");
+        }
+        if (!witnesses.conflictingNodeIds().isEmpty()) {
+            return shard.withProblem(
+                    Health.UNAVAILABLE,
+                    "missing commits that nodes " + witnesses.conflictingNodeIds()
+                            + " have witnessed, so it serves nothing; restore later copies, or see 'hotshard recover --shard "
+                            + shard.shardId() + "'");
+        }
+        if (!witnesses.open() && !witnesses.suspended()) {
+            return shard;
+        }
+        return shard.withProblem(
+                witnesses.suspended() ? Health.UNAVAILABLE : Health.DEGRADED,
+                (witnesses.suspended() ? "waiting for" : "serving without")
+                        + " the check for lost commits after a restart"
+                        + (witnesses.awaitedNodeIds().isEmpty()
+                                ? ""
+                                : ", which needs nodes " + witnesses.awaitedNodeIds() + "; start or remove them"));
+    }
+
+    private ShardSummary addPeerProblem(ShardSummary shard, ShardStatus leader) {
         List<Integer> dependentShardIds = listDependentShardIds(leader);
         if (!dependentShardIds.isEmpty()) {
             return shard.withProblem(

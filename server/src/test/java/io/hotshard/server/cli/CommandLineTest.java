@@ -339,7 +339,10 @@ final class CommandLineTest {
                 cluster.startNode(nodeId);
             }
 
-            assertFalse(cluster.waitForStatus(status -> status.healthy() || status.hasHistoryConflict(1))
+            assertFalse(cluster.waitForStatus(status -> status.healthy()
+                            || status.historyConflicts().stream()
+                                    .anyMatch(conflict -> conflict.shardId() == 1
+                                            && !conflict.dependentShardIds().isEmpty()))
                     .healthy());
             assertTrue(runToSuccess("status --cluster FILE")
                     .contains("shard 1: missing history that is required by shard "));

@@ -138,7 +138,8 @@ final class MockCluster implements AutoCloseable {
                 .collect(Collectors.joining(","));
         return """
                 {"shardId": %d, "nodeId": %d, "serving": %b, "rowCount": 1000000, "engine": %s,
-                 "history": {"conflictingShardIds": [], "uncheckedShardIds": []},
+                 "history": {"conflictingShardIds": [], "uncheckedShardIds": [],
+                  "witnesses": {"awaitedNodeIds": [], "conflictingNodeIds": []}},
                  "progress": {"wallTimeMs": %d, "diskFull": %b, "stalledNodeIds": [], "unresponsiveShardIds": []},
                  "replica": {"role": "%s", "leaderNodeId": %d, "term": 1, "verified": true, "followers": [%s],
                   "outdatedNodeIds": [], "conflictingNodeIds": %s,

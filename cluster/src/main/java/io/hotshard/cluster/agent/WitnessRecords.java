@@ -1,0 +1,69 @@
+package io.hotshard.cluster.agent;
+
+import io.hotshard.cluster.agent.NodeFiles.ShardPosition;
+import io.hotshard.engine.history.HistoryPosition;
+import io.hotshard.engine.history.WitnessReply;
+import io.hotshard.engine.history.WitnessReport;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The committed positions of the shards of which this node is a witness. A record that is lost or outdated can only hide
+ * a loss, and never feigns one, so the file is written in the background.
+ */
+final class WitnessRecords {
+    private static final long WRITE_INTERVAL_MS = 2_000;
+
+    /** Limits the warnings of a full disk. */
+    private static final long RETRY_INTERVAL_MS = 30_000;
+
+    private final NodeFiles files;
+    private final FileTasks tasks;
+    private final NavigableMap<Integer, HistoryPosition> positionsByShardId = new TreeMap<>();
+    private final Set<Integer> continuousShardIds = new HashSet<>();
+    private boolean hasChanged;
+    private long nextWriteMs = Long.MIN_VALUE;
+
+    /** Blocks, to read the file. */
+    WitnessRecords(NodeFiles files, FileTasks tasks) throws IOException {
+        this.files = files;
+        this.tasks = tasks;
+        files.readPositions().forEach(stored -> positionsByShardId.put(stored.shardId(), stored.position()));
+    }
+
+    /** Returns null if the report needs no reply. */
+    @Nullable
+    WitnessReply handleReport(WitnessReport report, long directoryVersion) {
+        int shardId = report.shardId();
+        HistoryPosition recorded = report.advanceRecord(positionsByShardId.getOrDefault(shardId, HistoryPosition.NONE));
+        hasChanged |= !recorded.equals(positionsByShardId.put(shardId, recorded));
+        boolean isRecorded = report.matchesRecord(recorded);
+        if (isRecorded && report.isChecked()) {
+            continuousShardIds.add(shardId);
+        }
+        return isRecorded && !report.needsReply()
+                ? null
+                : new WitnessReply(
+                        shardId, report.position(), recorded, continuousShardIds.contains(shardId), directoryVersion);
+    }
+
+    void writeChanges(long nowMs) {
+        if (!hasChanged || nowMs < nextWriteMs) {
+            return;
+        }
+        hasChanged = false;
+        nextWriteMs = Long.MAX_VALUE;
+        List<ShardPosition> positions = positionsByShardId.entrySet().stream()
+                .map(entry -> new ShardPosition(entry.getKey(), entry.getValue()))
+                .toList();
+        tasks.submitWork("store the positions of shards", () -> files.writePositions(positions), succeeded -> {
+            hasChanged |= !succeeded;
+            nextWriteMs = nowMs + (succeeded ? WRITE_INTERVAL_MS : RETRY_INTERVAL_MS);
+        });
+    }
+}

@@ -1,0 +1,14 @@
+package io.hotshard.engine.history;
+
+/**
+ * A witness's answer to the {@link WitnessReport} of reportedPosition.
+ *
+ * @param isContinuous whether the witness's process has recorded a checked position of the shard, so that
+ *     recordedPosition does not come from a restored file
+ */
+public record WitnessReply(
+        int shardId,
+        HistoryPosition reportedPosition,
+        HistoryPosition recordedPosition,
+        boolean isContinuous,
+        long directoryVersion) {}

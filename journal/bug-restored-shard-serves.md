@@ -1,0 +1,40 @@
+# A restored shard served its old state while `status` was healthy
+
+**Found by** independent testing of operations, by a model.
+
+**Symptom.** All three nodes of a shard were restored from copies.
+
+- With the new owner of an isolated event stopped, the former owner sold a seat a second time.
+- With no move, a deposit was gone, although four other nodes had kept running.
+
+**Cause.** To a shard, a restore of all replicas is a power loss. Other shards recorded its position only when they exchanged
+loans or moved ranges, and compared it only at first contact, while the shard already served.
+
+**Fix.** Up to 8 [witnesses](shard-history.md#witnesses) record each shard's committed position. A shard that resumes without a
+verified majority asks them before it serves, and serves nothing until `recover` if it lacks a position.
+
+| Option (reasoned, not built) | Why not |
+|---|---|
+| Store positions in the directory | The same event often restores the directory. After a power loss, one dead node can stop it, and every shard would wait. |
+| Ask all nodes | A million frames and handshakes after a restart of 1,000 nodes |
+| Wait for the witnesses without a limit | Two dead nodes would stop shards that have no replica on them |
+| Reply only after a witness has the position | A further round trip for each commit, and a further dependency |
+
+**A failed attempt.** At first every missing position stopped the shard. Copies that had served a second history behind a partition
+then stopped the first history too, once the partition healed (`ReturningVotersScenarioTest`). A position that is later than the shard's
+last resumption is now only reported.
+
+**Cost.** The wait of an elected leader after a power loss of 7 nodes, in simulated time (`WitnessCheckTest`):
+
+| Nodes without a replica of the shard that stay down | Wait | `status` afterwards |
+|---|---|---|
+| 0 | Under 0.1 s | Healthy |
+| 1 | 2 s | Unhealthy until it is started or removed |
+| 2 or more | 30 s | The same |
+
+A failover waits for nothing. A busy leader sends 32 small frames a second, and a node with changed records syncs one small file every 2 s.
+
+**What remains.** No running node can know of a loss if all witnesses were restored, as in a cluster of three nodes, or stay down for over
+30 s. A busy shard's last 250 ms are not witnessed.
+
+**Tests.** `RestoredNodesTest` (`servesNoMovedPartitionWhileItsNewOwnerIsStopped`, `reportsLossOfSingleShardTransaction`) and `WitnessCheckTest`.

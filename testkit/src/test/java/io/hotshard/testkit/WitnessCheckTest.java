@@ -1,0 +1,288 @@
+package io.hotshard.testkit;
+
+import static io.hotshard.testkit.CounterApplication.READ;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.cluster.ShardReplica;
+import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.tree.ControlMessage;
+import io.hotshard.engine.history.HistoryPosition;
+import io.hotshard.engine.history.WitnessReport;
+import io.hotshard.engine.history.WitnessStatus;
+import io.hotshard.protocol.FrameType;
+import io.hotshard.protocol.Frames;
+import io.hotshard.testkit.CounterApplication.CounterId;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Seven nodes are the witnesses of one shard, which has replicas on three of them. Times are simulated. */
+final class WitnessCheckTest {
+    private static final int SHARD_ID = 0;
+    private static final long PARTITION_ID = 1;
+
+    /** Exceeds an election, the timeout for a witness's reply, and the interval of its file's writes. */
+    private static final int SETTLING_MS = 5_000;
+
+    private static final int START_TIMEOUT_MS = 30_000;
+
+    @AutoClose
+    private final RestorableCluster test = new RestorableCluster(1, 7, 0, 1, false);
+
+    private final List<Integer> shardNodeIds =
+            test.cluster.getInitialState().getShard(SHARD_ID).getVoterNodeIds();
+    private final List<Integer> otherNodeIds = test.cluster.getNodes().stream()
+            .map(SimulatedNode::getNodeId)
+            .filter(nodeId -> !shardNodeIds.contains(nodeId))
+            .toList();
+
+    @Test
+    void servesNothingAfterLossUntilRecovery() {
+        incrementCounter();
+        List<DiskImage> copies = test.copyDisks();
+        incrementCounter();
+
+        restoreShardNodes(copies);
+
+        assertTrue(getStatus().conflictingNodeIds().containsAll(otherNodeIds), getStatus()::toString);
+        assertEquals(List.of(), readCounter());
+        test.recoverUntilSettled();
+        assertEquals(WitnessStatus.NONE, getStatus());
+        assertEquals(List.of(1L), readCounter());
+    }
+
+    @Test
+    void keepsConflictAfterFailoverWithoutWitnesses() {
+        loseIncrement();
+        crashNodes(otherNodeIds);
+
+        getLeader().getNode().crashProcess(false);
+        test.cluster.runFor(START_TIMEOUT_MS + SETTLING_MS);
+
+        assertEquals(List.of(), readCounter());
+    }
+
+    @Test
+    void resumesFromLaterCopiesWithoutRecovery() {
+        List<DiskImage> earlyCopies = test.copyDisks();
+        incrementCounter();
+        List<DiskImage> lateCopies = test.copyDisks();
+        restoreShardNodes(earlyCopies);
+        assertTrue(getStatus().suspended());
+
+        restoreShardNodes(lateCopies);
+
+        assertEquals(WitnessStatus.NONE, getStatus());
+        assertEquals(List.of(1L), readCounter());
+    }
+
+    @Test
+    void detectsSecondLossAfterRecovery() {
+        loseIncrement();
+        test.recoverUntilSettled();
+
+        loseIncrement();
+
+        assertEquals(List.of(), readCounter());
+    }
+
+    @Test
+    void stopsServingWhenWitnessWithLostPositionReturns() {
+        List<DiskImage> copies = test.copyDisks();
+        incrementCounter();
+        test.cluster.runFor(SETTLING_MS);
+        crashNodes(otherNodeIds);
+        restoreShardNodes(copies);
+        test.cluster.runFor(START_TIMEOUT_MS);
+        assertEquals(new WitnessStatus(false, true, otherNodeIds, List.of()), getStatus());
+
+        startNodes(otherNodeIds.subList(0, 1));
+
+        assertEquals(otherNodeIds.subList(0, 1), getStatus().conflictingNodeIds());
+        assertEquals(List.of(), readCounter());
+    }
+
+    @Test
+    void reportsSecondHistoryOfCopiesAndKeepsServing() {
+        List<DiskImage> copies = test.copyDisks();
+        incrementCounter();
+        HistoryPosition forkedPosition = new HistoryPosition(7, 7, Long.MAX_VALUE / 2);
+        int witnessNodeId = otherNodeIds.getFirst();
+        byte[] report = new ControlMessage.PositionReport(
+                        new WitnessReport(SHARD_ID, forkedPosition, HistoryPosition.NONE, true, false, 0))
+                .encodeFrame();
+        test.restoreNode(witnessNodeId, DiskImage.EMPTY);
+        test.cluster
+                .getNodes()
+                .get(witnessNodeId)
+                .getAgent()
+                .deliverInput(agent -> agent.receiveFrame(witnessNodeId, report));
+        test.cluster.runFor(100);
+
+        incrementCounter();
+        test.cluster.runFor(SETTLING_MS);
+
+        assertEquals(new WitnessStatus(false, false, List.of(), List.of(witnessNodeId)), getStatus());
+        assertEquals(List.of(2L), readCounter());
+        test.restoreNode(witnessNodeId, copies.get(witnessNodeId));
+        test.cluster.runFor(SETTLING_MS);
+        assertEquals(WitnessStatus.NONE, getStatus());
+    }
+
+    @Test
+    void servesNoRangeThatDirectoryAssignsToAnotherShard() {
+        // As if an earlier release had made the move, no witness has a record.
+        test.cluster.getNetwork().setFrameFilter((_, _, frame) -> !isPositionReport(frame));
+        List<DiskImage> copies = test.copyDisks();
+        assertEquals("", test.runCommand(new Command.Isolate(RestorableCluster.getPartition(PARTITION_ID))));
+        test.waitUntil(() -> test.getState()
+                .getOwner(CounterApplication.PARTITION.hashPartition(PARTITION_ID))
+                .dedicated());
+        incrementCounter();
+        test.cluster.getNetwork().setFrameFilter((_, _, frame) -> Frames.getType(frame) != FrameType.LOANS);
+
+        restoreShardNodes(copies);
+
+        assertEquals(new WitnessStatus(true, true, List.of(), List.of()), getStatus());
+        assertEquals(List.of(), readCounter());
+    }
+
+    @ParameterizedTest(name = "deadNodeCount={0}")
+    @CsvSource({"0, 0, 100", "1, 1900, 2100", "2, 29900, 30100", "4, 29900, 30100"})
+    void boundsWaitAfterPowerLoss(int deadNodeCount, long minWaitMs, long maxWaitMs) {
+        incrementCounter();
+        List<Integer> deadNodeIds = otherNodeIds.subList(0, deadNodeCount);
+        test.cluster.getNodes().forEach(node -> node.crashProcess(true));
+        test.cluster.getNodes().stream()
+                .filter(node -> !deadNodeIds.contains(node.getNodeId()))
+                .forEach(SimulatedNode::startProcess);
+
+        long waitMs = measureWaitMs();
+
+        assertTrue(waitMs >= minWaitMs && waitMs <= maxWaitMs, "waitMs=" + waitMs);
+        assertEquals(new WitnessStatus(false, deadNodeCount > 0, deadNodeIds, List.of()), getStatus());
+        assertEquals(List.of(1L), readCounter());
+        startNodes(deadNodeIds);
+        assertEquals(WitnessStatus.NONE, getStatus());
+    }
+
+    @Test
+    void waitsNoSecondTimeAfterFailover() {
+        incrementCounter();
+        crashNodes(otherNodeIds);
+        crashNodes(shardNodeIds);
+        startNodes(shardNodeIds);
+        test.cluster.runFor(START_TIMEOUT_MS);
+
+        getLeader().getNode().crashProcess(false);
+
+        assertEquals(0, measureWaitMs());
+        assertTrue(getStatus().open());
+    }
+
+    @Test
+    void closesCheckWithoutDeadNodesIfOneWitnessKeptRunning() {
+        incrementCounter();
+        crashNodes(otherNodeIds.subList(1, otherNodeIds.size()));
+        crashNodes(shardNodeIds);
+
+        startNodes(shardNodeIds);
+
+        assertEquals(WitnessStatus.NONE, getStatus());
+    }
+
+    @Test
+    void closesCheckAfterRecovery() {
+        incrementCounter();
+        crashNodes(otherNodeIds);
+        crashNodes(shardNodeIds);
+        startNodes(shardNodeIds);
+        assertTrue(getStatus().suspended());
+
+        getLeader().deliverInput(ShardReplica::acceptDataLoss);
+        test.cluster.runFor(SETTLING_MS);
+
+        assertEquals(WitnessStatus.NONE, getStatus());
+    }
+
+    @Test
+    void reportsNoLossAfterCopiesOfAllNodesAreRestored() {
+        incrementCounter();
+        test.cluster.runFor(SETTLING_MS);
+        List<DiskImage> copies = test.copyDisks();
+        incrementCounter();
+        test.cluster.runFor(SETTLING_MS);
+
+        Stream.concat(shardNodeIds.stream(), otherNodeIds.stream())
+                .forEach(nodeId -> test.restoreNode(nodeId, copies.get(nodeId)));
+        test.cluster.runFor(SETTLING_MS);
+
+        assertFalse(getStatus().suspended());
+        assertEquals(List.of(1L), readCounter());
+    }
+
+    private static boolean isPositionReport(byte[] frame) {
+        return Frames.getType(frame) == FrameType.CONTROL
+                && ControlMessage.decodeFrame(frame) instanceof ControlMessage.PositionReport;
+    }
+
+    private void loseIncrement() {
+        List<DiskImage> copies = test.copyDisks();
+        incrementCounter();
+        restoreShardNodes(copies);
+    }
+
+    /** Returns the time from the next election until the shard serves. */
+    private long measureWaitMs() {
+        test.waitUntil(() -> getLeader() != null);
+        long startNs = test.cluster.getEvents().getMonotonicNs();
+        test.waitUntil(() -> getLeader() != null && !getStatus().suspended());
+        return (test.cluster.getEvents().getMonotonicNs() - startNs) / EventQueue.MS;
+    }
+
+    private void incrementCounter() {
+        test.incrementCounter(PARTITION_ID, PARTITION_ID);
+    }
+
+    /** Bypasses the clients. Returns no count if the shard gives no result. */
+    private List<Long> readCounter() {
+        var command = new CounterApplication.Command(PARTITION_ID, List.of(new CounterId(PARTITION_ID, 0)), "");
+        DirectCall call = new DirectCall(
+                        test.cluster,
+                        READ,
+                        command,
+                        test.cluster.getRequests().createRequestId(CounterApplication.INCREMENT))
+                .sendTo(getLeader());
+        test.cluster.runFor(100);
+        return call.hasResult() ? call.awaitCounts() : List.of();
+    }
+
+    private void restoreShardNodes(List<DiskImage> copies) {
+        shardNodeIds.forEach(nodeId -> test.restoreNode(nodeId, copies.get(nodeId)));
+        test.cluster.runFor(SETTLING_MS);
+    }
+
+    private void crashNodes(List<Integer> nodeIds) {
+        nodeIds.forEach(nodeId -> test.cluster.getNodes().get(nodeId).crashProcess(true));
+    }
+
+    private void startNodes(List<Integer> nodeIds) {
+        nodeIds.forEach(nodeId -> test.cluster.getNodes().get(nodeId).startProcess());
+        test.cluster.runFor(SETTLING_MS);
+    }
+
+    /** Returns null until a leader has committed an entry of its term. */
+    private ReplicaHost getLeader() {
+        ReplicaHost leader = test.cluster.getShard(SHARD_ID).findLeader();
+        return leader != null && leader.findStatus().serving() ? leader : null;
+    }
+
+    private WitnessStatus getStatus() {
+        return getLeader().findStatus().history().witnesses();
+    }
+}
