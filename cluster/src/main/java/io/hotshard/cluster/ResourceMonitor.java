@@ -62,8 +62,8 @@ final class ResourceMonitor implements WriteLimits {
     /** A follower cannot refuse entries, so it reports an exceeded budget, and its leader stops the growth. */
     void checkNodeBudgets(int ownNodeId, Replica replica) {
         checkFollowerDisks(replica);
-        chargeNodeBudget(store.getRows().getUsedBytes());
-        allowedRowBytes = Math.min(getMaxRowMemoryBytes(), chargedBytes + nodeBudget.getSpareBytes());
+        chargeNodeBudget(RowMemoryBudget.computeCharge(store.getRows()));
+        allowedRowBytes = Math.min(getMaxRowMemoryBytes(), store.getRows().getUsedBytes() + nodeBudget.getSpareBytes());
         boolean nearlyFull =
                 nodeBudget.exceedsFraction(MAX_MOVE_MEMORY_FRACTION) || (disk.isSpaceNeeded() && disk.isLow());
         replica.setNearlyFull(nearlyFull);

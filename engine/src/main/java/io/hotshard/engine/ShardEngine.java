@@ -229,8 +229,9 @@ public final class ShardEngine implements StateMachine {
 
     /** Returns whether the shard has executed a newer version of the application than this replica has. */
     public boolean isCatalogStale() {
-        return catalog.getVersion()
-                < ShardMetadata.readCatalogVersion(context.store().getRows(), scratch);
+        return !context.store().isLoadingRows()
+                && catalog.getVersion()
+                        < ShardMetadata.readCatalogVersion(context.store().getRows(), scratch);
     }
 
     public void stallExecutor(long durationMs) {
@@ -271,7 +272,7 @@ public final class ShardEngine implements StateMachine {
 
     @Override
     public boolean isBacklogged() {
-        return context.store().getResults().isBacklogged();
+        return context.store().isLoadingRows() || context.store().getResults().isBacklogged();
     }
 
     @Override

@@ -45,7 +45,7 @@ public final class Prefaulter {
     }
 
     /** A kernel that lacks the advice refuses it, which costs only speed. */
-    private static void adviseKernel(long address, long byteCount, int advice) {
+    static void adviseKernel(long address, long byteCount, int advice) {
         try {
             int _ = (int) MADVISE.invokeExact(address, byteCount, advice);
         } catch (Throwable e) {

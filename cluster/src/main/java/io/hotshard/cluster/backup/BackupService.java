@@ -83,6 +83,7 @@ public final class BackupService {
             handleRequest(request.message(), request.onReply(), nowNs);
         }
         closeSessions(lease -> lease.expiryNs() <= nowNs, "the session has timed out");
+        closeSessions(_ -> store.isLoadingRows(), "the replica is loading its leader's checkpoint");
         boolean canProgress = false;
         long retainedIndex = Long.MAX_VALUE;
         for (Lease lease : leasesBySessionId.values()) {

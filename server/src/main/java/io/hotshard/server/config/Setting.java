@@ -21,7 +21,7 @@ public enum Setting {
     DRAIN_TIMEOUT_MS("drainTimeoutMs", 0, 600_000, () -> 1_000),
     ROW_MEMORY_BYTES("rowMemoryBytes", 1 << 20, Long.MAX_VALUE, Setting::computeRowMemoryBytes),
     RESULT_RETENTION_MS("resultRetentionMs", 1_000, 1L << 40, fromShard(ShardOptions::resultRetentionMs)),
-    RESULT_MEMORY_BYTES("resultMemoryBytes", 1 << 20, Long.MAX_VALUE, fromShard(ShardOptions::resultMemoryBytes)),
+    RESULT_MEMORY_BYTES("resultMemoryBytes", 1 << 20, Long.MAX_VALUE, Setting::computeResultMemoryBytes),
     MAX_QUEUED_BYTES("maxQueuedBytes", 1 << 20, 1 << 28, fromShard(ShardOptions::maxQueuedBytes)),
     MIN_USABLE_DISK_BYTES("minUsableDiskBytes", 0, Long.MAX_VALUE, fromShard(ShardOptions::minUsableDiskBytes)),
     LOG_SEGMENT_BYTES("logSegmentBytes", 1 << 16, 1 << 30, fromShard(ShardOptions::logSegmentBytes)),
@@ -104,8 +104,21 @@ public enum Setting {
     }
 
     private static long computeRowMemoryBytes() {
-        return computeRowMemoryBytes(
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize());
+        return computeRowMemoryBytes(getMachineMemoryBytes());
+    }
+
+    private static long computeResultMemoryBytes() {
+        return computeResultMemoryBytes(getMachineMemoryBytes());
+    }
+
+    private static long getMachineMemoryBytes() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    }
+
+    /** The results of four replicas must fit in what the rows, a full heap and the JVM leave. */
+    static long computeResultMemoryBytes(long machineMemoryBytes) {
+        long maxBytes = ShardOptions.createDefault(0, Long.MAX_VALUE).resultMemoryBytes();
+        return Math.clamp(machineMemoryBytes / 128, maxBytes / 4, maxBytes);
     }
 
     /**

@@ -30,17 +30,23 @@ final class CheckpointLoader {
             loader.readFile(entry.fileName(), entry.descriptor().digest(), (_, _) -> {});
             ResultFileFormat.checkVersion(files, entry.fileName());
         }
-        Manifest.FileEntry firstEntry = manifest.rowsEntries().getFirst();
-        try (RowsFileDecoder decoder = new RowsFileDecoder(firstEntry.fileName())) {
-            for (Manifest.FileEntry entry : manifest.rowsEntries()) {
-                if (!entry.equals(firstEntry)) {
-                    decoder.startIncrement(entry.fileName());
-                }
-                loader.readFile(entry.fileName(), entry.digest(), decoder::decodeBytes);
-            }
-            decoder.verifyBlocks();
+        try (RowsFileDecoder decoder =
+                new RowsFileDecoder(manifest.rowsEntries().getFirst().fileName(), true)) {
+            decodeRows(files, manifest, decoder);
             return decoder.takeRows();
         }
+    }
+
+    /** Passes the rows files of manifest to a new decoder, and verifies them. */
+    static void decodeRows(FileSystem files, Manifest manifest, RowsFileDecoder decoder) throws IOException {
+        CheckpointLoader loader = new CheckpointLoader(files);
+        for (Manifest.FileEntry entry : manifest.rowsEntries()) {
+            if (!entry.equals(manifest.rowsEntries().getFirst())) {
+                decoder.startIncrement(entry.fileName());
+            }
+            loader.readFile(entry.fileName(), entry.digest(), decoder::decodeBytes);
+        }
+        decoder.verifyBlocks();
     }
 
     private void checkFilesExist(Manifest manifest) throws IOException {

@@ -4,6 +4,7 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.api.codec.UnsupportedFormatException;
+import io.hotshard.storage.NativeAllocator;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.files.DamagedFileException;
@@ -29,14 +30,22 @@ import org.slf4j.LoggerFactory;
  * false and changes nothing. No callback runs after {@link #abort}.
  *
  * <p>The READ queue decodes the rows while the BACKGROUND queue writes them, so little remains after the last chunk.
+ * That takes the memory of both the old and the new rows. So unless the old ones are few, it only verifies the blocks, and
+ * loads the files once they are durable and the old rows are freed.
  */
 final class CheckpointSink implements CheckpointTransfer.Sink {
     private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointSink.class);
+
+    private static final String ROWS_FILE_NAME = "the received rows file";
+    private static final int MIN_STREAMED_BYTES_PER_OLD_BYTE = 8;
 
     /** The store that the sink was opened on. */
     interface Owner {
         /** Takes over rows and the references of checkpoint, which is durable. */
         void installCheckpoint(Checkpoint checkpoint, RowStore rows);
+
+        /** Frees the rows that a durable checkpoint replaces. The replica fails unless installCheckpoint follows. */
+        void freeReplacedRows();
 
         void onSinkClosed();
     }
@@ -75,17 +84,20 @@ final class CheckpointSink implements CheckpointTransfer.Sink {
     private final FileAllocator allocator;
     private final Owner owner;
     private final ByteWriter header = new ByteWriter();
-    private final RowsFileDecoder decoder = new RowsFileDecoder("the received rows file");
+    private final long oldRowBytes;
     /** The rows file is the first. */
     private final List<IncomingFile> incomingFiles = new ArrayList<>();
 
     private final ArrayDeque<IncomingFile> incompleteFiles = new ArrayDeque<>();
     private State state = State.RECEIVING;
+    private RowsFileDecoder decoder = new RowsFileDecoder(ROWS_FILE_NAME, false);
+    private boolean decoderStoresRows;
     private long writtenBytes;
     /** Null until the manifest has arrived. */
     private @Nullable Checkpoint checkpoint;
 
-    CheckpointSink(Disk disk, FileAllocator allocator, Owner owner) {
+    CheckpointSink(Disk disk, FileAllocator allocator, long oldRowBytes, Owner owner) {
+        this.oldRowBytes = oldRowBytes;
         this.disk = disk;
         this.allocator = allocator;
         this.owner = owner;
@@ -119,13 +131,15 @@ final class CheckpointSink implements CheckpointTransfer.Sink {
         state = State.FINISHING;
         Disk.Task<Boolean> publication = files -> received != null && verifyAndPublish(files, received);
         Consumer<Boolean> onPublished = isPublished -> {
-            if (received != null && isPublished) {
-                owner.installCheckpoint(received, decoder.takeRows());
-            } else {
+            if (received == null || !isPublished) {
                 discardReceivedData();
+                owner.onSinkClosed();
+                onFinished.accept(false);
+            } else if (decoderStoresRows) {
+                installCheckpoint(received, onFinished);
+            } else {
+                loadRows(received, onFinished);
             }
-            owner.onSinkClosed();
-            onFinished.accept(isPublished);
         };
         // The empty task completes once all chunks are decoded.
         disk.submit(Disk.Queue.READ, _ -> true, _ -> disk.submit(Disk.Queue.BACKGROUND, publication, onPublished));
@@ -147,6 +161,31 @@ final class CheckpointSink implements CheckpointTransfer.Sink {
 
     void freeDecodedRows() {
         decoder.close();
+    }
+
+    private void loadRows(Checkpoint received, Consumer<Boolean> onFinished) {
+        owner.freeReplacedRows();
+        startStoringRows();
+        Manifest manifest = received.createManifest();
+        Disk.Task<Boolean> loading = files -> {
+            NativeAllocator.trimFreeMemory();
+            CheckpointLoader.decodeRows(files, manifest, decoder);
+            return true;
+        };
+        disk.submit(Disk.Queue.READ, loading, _ -> installCheckpoint(received, onFinished));
+    }
+
+    private void installCheckpoint(Checkpoint received, Consumer<Boolean> onFinished) {
+        owner.installCheckpoint(received, decoder.takeRows());
+        owner.onSinkClosed();
+        onFinished.accept(true);
+    }
+
+    /** No disk task may be using the decoder. */
+    private void startStoringRows() {
+        decoder.close();
+        decoder = new RowsFileDecoder(ROWS_FILE_NAME, true);
+        decoderStoresRows = true;
     }
 
     private void appendChunk(IncomingFile target, byte[] chunk, Consumer<Boolean> onCompleted) {
@@ -218,6 +257,9 @@ final class CheckpointSink implements CheckpointTransfer.Sink {
         }
         incompleteFiles.addAll(incomingFiles);
         checkpoint = Checkpoint.create(manifest, files);
+        if (checkpoint.computeRowsFileBytes() / MIN_STREAMED_BYTES_PER_OLD_BYTE >= oldRowBytes) {
+            startStoringRows();
+        }
     }
 
     private boolean verifyAndPublish(FileSystem files, Checkpoint received) throws IOException {

@@ -48,6 +48,7 @@ public final class CheckpointedShardStore implements ShardStore {
 
     private @Nullable CheckpointWriter writer;
     private boolean isPublishing;
+    private boolean isLoadingRows;
     private @Nullable CheckpointSink sink;
 
     private CheckpointedShardStore(Disk disk, Recovery recovery, long resultMemoryBytes, long hashSeed) {
@@ -132,6 +133,11 @@ public final class CheckpointedShardStore implements ShardStore {
     @Override
     public boolean isReceivingCheckpoint() {
         return sink != null;
+    }
+
+    @Override
+    public boolean isLoadingRows() {
+        return isLoadingRows;
     }
 
     @Override
@@ -271,7 +277,7 @@ public final class CheckpointedShardStore implements ShardStore {
             throw new IllegalStateException("another sink is open");
         }
         discardWriter();
-        sink = new CheckpointSink(disk, allocator, new Installer());
+        sink = new CheckpointSink(disk, allocator, rows.getUsedBytes(), new Installer());
         return sink;
     }
 
@@ -333,10 +339,17 @@ public final class CheckpointedShardStore implements ShardStore {
         public void installCheckpoint(Checkpoint checkpoint, RowStore receivedRows) {
             rows.close();
             rows = receivedRows;
+            isLoadingRows = false;
             checkpointRowBytes = rows.getUsedBytes();
             results.restoreSnapshot(checkpoint.resultFiles());
             results.ignoreBatchesThrough(checkpoint.resultsIndex());
             replaceDurableCheckpoint(checkpoint);
+        }
+
+        @Override
+        public void freeReplacedRows() {
+            rows.close();
+            isLoadingRows = true;
         }
 
         @Override

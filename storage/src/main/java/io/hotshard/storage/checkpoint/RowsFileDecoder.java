@@ -15,7 +15,7 @@ final class RowsFileDecoder implements AutoCloseable {
     private final OffHeapRowStore rows = new OffHeapRowStore();
     private final RowLoader loader = rows.startLoading();
     private final RowBlock block = RowBlock.createForReading();
-    private final RowBlock.RowSink sink = this::storeRow;
+    private final RowBlock.RowSink sink;
     private String fileName;
     private boolean isIncrement;
     private long blockIndex;
@@ -23,8 +23,10 @@ final class RowsFileDecoder implements AutoCloseable {
     private @Nullable UnsupportedFormatException versionError;
     private boolean ownsRows = true;
 
-    RowsFileDecoder(String fileName) {
+    /** Unless storesRows, the decoder only verifies the blocks. */
+    RowsFileDecoder(String fileName, boolean storesRows) {
         this.fileName = fileName;
+        this.sink = storesRows ? this::storeRow : (_, _, _, _, _, _, _, _) -> {};
     }
 
     /** Decodes the first length bytes of source. It ignores them after an invalid block or {@link #close}. */

@@ -29,6 +29,9 @@ public interface ShardStore extends CheckpointTransfer, AutoCloseable {
     /** Returns whether a checkpoint is being received. */
     boolean isReceivingCheckpoint();
 
+    /** Returns whether the rows are closed while a received checkpoint loads. They then report no size, and any access throws. */
+    boolean isLoadingRows();
+
     /** Returns how much the checkpoint that is being written or received has copied, or 0 if there is none. */
     long getCopiedBytes();
 

@@ -17,7 +17,7 @@ import org.agrona.collections.LongArrayList;
  *
  * <p>A small block comes from a slab, an aligned range that holds blocks of one size class. An empty slab can be reused
  * for any class, which matters because partitions tend to grow through the classes together. Slabs come from chunks,
- * which are kept until {@link #close}. A large block comes directly from the C allocator.
+ * which are kept until {@link #close}, but the pages of empty slabs return to the kernel. A large block comes directly from the C allocator.
  */
 final class BlockAllocator implements AutoCloseable {
     static final int MAX_SMALL_BYTES = 8192;
@@ -45,19 +45,30 @@ final class BlockAllocator implements AutoCloseable {
     private static final int SLAB_HEADER_BYTES = 64;
 
     private static final int LARGE_BLOCK_LIST = 0;
-    private static final int EMPTY_SLAB_LIST = MAX_SMALL_BYTES / GRANULE_BYTES + 1;
+    private static final int LIST_COUNT = MAX_SMALL_BYTES / GRANULE_BYTES + 1;
+    /** This many empty slabs keep their pages, so that rows which come and go cause no page faults. */
+    private static final int MIN_SPARE_SLAB_COUNT = 64;
 
-    /** Between the two named lists, index blockBytes / GRANULE_BYTES lists the partly used slabs of that size. */
-    private final long[] listHeads = new long[EMPTY_SLAB_LIST + 1];
+    private static final int USED_SLABS_PER_SPARE_SLAB = 64;
+
+    /** After LARGE_BLOCK_LIST, index blockBytes / GRANULE_BYTES lists the partly used slabs of that size. */
+    private final long[] listHeads = new long[LIST_COUNT];
 
     /**
      * By size class, a stack of freed blocks that their slabs still count as live. Such a block is probably in the
      * processor's cache, unlike a slab's header: aligned addresses all compete for one cache set.
      */
-    private final long[] recentBlocks = new long[EMPTY_SLAB_LIST * MAX_RECENT_COUNT];
+    private final long[] recentBlocks = new long[LIST_COUNT * MAX_RECENT_COUNT];
 
-    private final int[] recentCounts = new int[EMPTY_SLAB_LIST];
+    private final int[] recentCounts = new int[LIST_COUNT];
     private final LongArrayList chunks = new LongArrayList();
+    /** A stack, of which the first releasedSlabCount have no pages. */
+    private final LongArrayList emptySlabs = new LongArrayList();
+
+    private int releasedSlabCount;
+    /** The slabs that are not empty, and the large blocks. */
+    private long residentBytes;
+
     private long nextSlab;
     private long chunkEnd;
     private long spareChunk;
@@ -77,6 +88,10 @@ final class BlockAllocator implements AutoCloseable {
 
     long getUsedBytes() {
         return usedBytes;
+    }
+
+    long getResidentBytes() {
+        return residentBytes;
     }
 
     long allocate(int byteCount) {
@@ -101,6 +116,7 @@ final class BlockAllocator implements AutoCloseable {
             freeSmall(block, blockBytes);
         } else {
             freeLarge(block - LARGE_HEADER_BYTES);
+            residentBytes -= blockBytes;
         }
     }
 
@@ -129,6 +145,7 @@ final class BlockAllocator implements AutoCloseable {
         chunks.forEachOrderedLong(NativeAllocator::free);
         chunks.clear();
         usedBytes = 0;
+        residentBytes = 0;
     }
 
     private long allocateSmall(int blockBytes) {
@@ -200,7 +217,16 @@ final class BlockAllocator implements AutoCloseable {
             addToList(listIndex, slab);
         } else if (liveBytes == blockBytes) {
             removeFromList(listIndex, slab);
-            addToList(EMPTY_SLAB_LIST, slab);
+            freeSlab(slab);
+        }
+    }
+
+    private void freeSlab(long slab) {
+        residentBytes -= SLAB_BYTES;
+        emptySlabs.addLong(slab);
+        long spareSlabCount = MIN_SPARE_SLAB_COUNT + residentBytes / SLAB_BYTES / USED_SLABS_PER_SPARE_SLAB;
+        while (emptySlabs.size() - releasedSlabCount > spareSlabCount) {
+            NativeAllocator.releasePages(emptySlabs.getLong(releasedSlabCount++), SLAB_BYTES);
         }
     }
 
@@ -209,9 +235,11 @@ final class BlockAllocator implements AutoCloseable {
     }
 
     private long allocateSlab() {
-        long slab = listHeads[EMPTY_SLAB_LIST];
-        if (slab != NULL) {
-            removeFromList(EMPTY_SLAB_LIST, slab);
+        residentBytes += SLAB_BYTES;
+        long slab;
+        if (!emptySlabs.isEmpty()) {
+            slab = emptySlabs.removeAt(emptySlabs.size() - 1);
+            releasedSlabCount = Math.min(releasedSlabCount, emptySlabs.size());
         } else {
             if (nextSlab == chunkEnd) {
                 advanceChunk();
@@ -249,6 +277,7 @@ final class BlockAllocator implements AutoCloseable {
     private long allocateLarge(int blockBytes) {
         long header = NativeAllocator.allocate((long) LARGE_HEADER_BYTES + blockBytes, GRANULE_BYTES);
         addToList(LARGE_BLOCK_LIST, header);
+        residentBytes += blockBytes;
         return header + LARGE_HEADER_BYTES;
     }
 

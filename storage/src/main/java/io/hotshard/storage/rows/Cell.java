@@ -52,8 +52,13 @@ final class Cell {
         return lengthCode == EXTERNAL ? getInt(cell + EXTERNAL_LENGTH_OFFSET) : lengthCode;
     }
 
-    static long getValueAddress(long cell, int valueLength) {
-        return valueLength <= MAX_INLINE_LENGTH ? cell + PAYLOAD_OFFSET : getLong(cell + PAYLOAD_OFFSET);
+    /** Returns whether a change passes the value on as a handle. A shorter one is copied, even from its own block. */
+    static boolean isRetainable(long cell) {
+        return getValueLength(cell) > MAX_INLINE_LENGTH;
+    }
+
+    static long getValueAddress(long cell) {
+        return isExternal(cell) ? getLong(cell + PAYLOAD_OFFSET) : cell + PAYLOAD_OFFSET;
     }
 
     /** Appends the value to output, unless that is null, and returns its length. */
@@ -74,13 +79,18 @@ final class Cell {
     private static int readExactValue(long cell, ByteWriter output) {
         int length = getValueLength(cell);
         int offset = output.reserveBytes(length);
-        NativeMemory.readBytes(getValueAddress(cell, length), output.getArray(), offset, length);
+        NativeMemory.readBytes(getValueAddress(cell), output.getArray(), offset, length);
         return length;
     }
 
     /** Initializes a cell of measureBytes(length) bytes except for its value, and returns the address of that. */
     static long initialize(BlockAllocator allocator, long cell, int length) {
-        if (length > MAX_INLINE_LENGTH) {
+        return initialize(allocator, cell, length, MAX_INLINE_LENGTH);
+    }
+
+    /** Does the same for a cell with space for an external value, or for an inline one of maxInlineLength. */
+    static long initialize(BlockAllocator allocator, long cell, int length, int maxInlineLength) {
+        if (length > maxInlineLength) {
             return initializeExternal(allocator, cell, length);
         }
         setUnsignedByte(cell, length);
@@ -103,7 +113,7 @@ final class Cell {
 
     /** Frees the block of an external value. */
     static void freeValue(BlockAllocator allocator, long cell, int valueLength) {
-        if (valueLength > MAX_INLINE_LENGTH) {
+        if (isExternal(cell)) {
             allocator.free(getLong(cell + PAYLOAD_OFFSET), valueLength);
         }
     }

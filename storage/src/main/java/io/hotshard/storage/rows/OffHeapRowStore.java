@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link RowStore} in native memory. The {@link PartitionIndex} has one {@link PartitionEntry} per partition, which holds
- * one short row itself. The partition's other rows are in a radix trie of {@link TrieNode}s, with sparse keys in
+ * one row itself. The partition's other rows are in a radix trie of {@link TrieNode}s, with sparse keys in
  * {@link Leaf} blocks and consecutive keys in {@link DensePage}s. No operation moves more than a few small blocks, so
  * growth causes no pause.
  *
@@ -78,9 +78,7 @@ public final class OffHeapRowStore implements RowStore {
         long address = page == NULL ? NULL : tryReserveInPage(page, partitionHash, key, length, previousValue);
         if (address == NULL) {
             long entry = partitions.findOrInsertEntry(partitionHash);
-            address = key.isZero()
-                    ? reserveKeylessValue(entry, key, length, previousValue)
-                    : reserveKeyedValue(entry, key, length, previousValue);
+            address = dispatchPut(entry, key, length, previousValue);
         }
         NativeMemory.writeBytes(address, value, offset, length);
         return replacedLength;
@@ -112,7 +110,7 @@ public final class OffHeapRowStore implements RowStore {
         checkAccess(tableId);
         TrieKey key = cursor.key.setKey(tableId, firstKey, secondKey);
         long entry = partitions.findOrInsertEntry(partitionHash);
-        reserveValue(entry, key, length, null);
+        dispatchPut(entry, key, length, null);
         Cell.replaceBlock(allocator, findCell(entry, key), handle);
         retainedBytes -= BlockAllocator.roundUpSize(length);
     }
@@ -164,6 +162,11 @@ public final class OffHeapRowStore implements RowStore {
         return allocator.getUsedBytes() - retainedBytes;
     }
 
+    @Override
+    public long getResidentBytes() {
+        return allocator.getResidentBytes() - retainedBytes;
+    }
+
     /** Returns the bytes of the blocks that hold retained values. */
     public long getRetainedBytes() {
         return retainedBytes;
@@ -193,36 +196,42 @@ public final class OffHeapRowStore implements RowStore {
         return initializeInsertedCell(newCell, length);
     }
 
-    /** Does {@link #reserveValue}, and is fastest for the partition's inline row. */
+    private long dispatchPut(long entry, TrieKey key, int length, @Nullable ByteWriter previousValue) {
+        return key.isZero()
+                ? reserveKeylessValue(entry, key, length, previousValue)
+                : reserveKeyedValue(entry, length, previousValue);
+    }
+
+    /** Does {@link #reserveValue} for the key (0, 0), whose row can be in the entry. */
     private long reserveKeylessValue(long entry, TrieKey key, int length, @Nullable ByteWriter previousValue) {
-        if (!PartitionEntry.hasInlineKey(entry, key) || !PartitionEntry.fitsInline(length)) {
-            return reserveValue(entry, key, length, previousValue);
+        if (PartitionEntry.hasInlineKey(entry, key)) {
+            replacedLength = detachValue(PartitionEntry.getInlineCell(entry), previousValue);
+        } else if (PartitionEntry.canInline(entry, key) && cursor.seekRow(entry) == NULL) {
+            rowCount++;
+            replacedLength = ABSENT;
+        } else {
+            return reserveValue(entry, length, previousValue);
         }
-        long cell = PartitionEntry.getInlineCell(entry);
-        replacedLength = Cell.readValue(cell, previousValue);
-        return Cell.initialize(allocator, cell, length);
+        return PartitionEntry.reserveInlineValue(allocator, entry, key.tableId, length);
     }
 
     /** Does {@link #reserveValue}, and is fastest for the new last row of a small partition. */
-    private long reserveKeyedValue(long entry, TrieKey key, int length, @Nullable ByteWriter previousValue) {
+    private long reserveKeyedValue(long entry, int length, @Nullable ByteWriter previousValue) {
         long cell = editor.tryAppendToRootLeaf(entry, Cell.measureBytes(length));
-        return cell == NULL ? reserveValue(entry, key, length, previousValue) : initializeInsertedCell(cell, length);
+        return cell == NULL ? reserveValue(entry, length, previousValue) : initializeInsertedCell(cell, length);
     }
 
-    /** Does all of a put except for copying the value, and returns the address for that. It sets replacedLength. */
-    private long reserveValue(long entry, TrieKey key, int length, @Nullable ByteWriter previousValue) {
-        long cell = findCell(entry, key);
+    /** Does all of a put into the trie except for copying the value, and returns the address for that. It sets replacedLength. */
+    private long reserveValue(long entry, int length, @Nullable ByteWriter previousValue) {
+        long cell = cursor.seekRow(entry);
         if (cell == NULL) {
-            long newCell = PartitionEntry.canInline(entry, key, length)
-                    ? PartitionEntry.insertInlineCell(entry, key.tableId)
-                    : editor.insertCell(Cell.measureBytes(length));
-            return initializeInsertedCell(newCell, length);
+            return initializeInsertedCell(editor.insertCell(Cell.measureBytes(length)), length);
         }
         if (Cell.getValueLength(cell) == length) {
             return reuseCell(cell, previousValue);
         }
         replacedLength = detachValue(cell, previousValue);
-        return Cell.initialize(allocator, resizeCell(entry, cell, length), length);
+        return Cell.initialize(allocator, editor.resizeCell(cell, Cell.measureBytes(length)), length);
     }
 
     private long initializeInsertedCell(long cell, int length) {
@@ -237,7 +246,7 @@ public final class OffHeapRowStore implements RowStore {
             return Cell.initialize(allocator, cell, replacedLength);
         }
         replacedLength = Cell.readValue(cell, previousValue);
-        return Cell.getValueAddress(cell, replacedLength);
+        return Cell.getValueAddress(cell);
     }
 
     private int deleteInPartition(long entry, TrieKey key, @Nullable ByteWriter previousValue) {
@@ -264,7 +273,7 @@ public final class OffHeapRowStore implements RowStore {
 
     /** Saves the cell's value in previousValue, or else frees it, and returns its length. */
     private int detachValue(long cell, @Nullable ByteWriter previousValue) {
-        if (previousValue != null && Cell.isExternal(cell)) {
+        if (previousValue != null && Cell.isRetainable(cell)) {
             return retainValue(cell, previousValue);
         }
         int length = Cell.readValue(cell, previousValue);
@@ -276,7 +285,7 @@ public final class OffHeapRowStore implements RowStore {
     private int retainValue(long cell, ByteWriter previousValue) {
         int length = Cell.getValueLength(cell);
         retainedBytes += BlockAllocator.roundUpSize(length);
-        previousValue.writeLong(Cell.getValueAddress(cell, length));
+        previousValue.writeLong(Cell.getValueAddress(cell));
         return length;
     }
 
@@ -286,19 +295,6 @@ public final class OffHeapRowStore implements RowStore {
             return NULL;
         }
         return PartitionEntry.hasInlineKey(entry, key) ? PartitionEntry.getInlineCell(entry) : cursor.seekRow(entry);
-    }
-
-    /** Returns an uninitialized cell for length bytes, in place of the one that {@link #findCell} returned. */
-    private long resizeCell(long entry, long cell, int length) {
-        if (cell != PartitionEntry.getInlineCell(entry)) {
-            return editor.resizeCell(cell, Cell.measureBytes(length));
-        }
-        if (PartitionEntry.fitsInline(length)) {
-            return cell;
-        }
-        PartitionEntry.removeInlineRow(entry);
-        cursor.seekRow(entry);
-        return editor.insertCell(Cell.measureBytes(length));
     }
 
     private void checkAccess(int tableId) {

@@ -13,8 +13,8 @@ import static io.hotshard.storage.NativeMemory.setUnsignedByte;
  * entry: | root: a {@link Subtree} word | partitionHash i64 | tableId u8 | {@link Cell} or NO_CELL: 15 bytes |
  * </pre>
  *
- * The entry can hold one short row with the key (0, 0), such as a wallet, so that this row costs a single cache miss. The
- * root leads to all other rows. It is NULL only in a vacant entry.
+ * The entry can hold one row with the key (0, 0), which then needs no leaf. A short one, such as a wallet, costs a single
+ * cache miss, and a longer one has an external cell. The root leads to all other rows. It is NULL only in a vacant entry.
  */
 final class PartitionEntry {
     static final int BYTES = 32;
@@ -63,12 +63,12 @@ final class PartitionEntry {
         return getLong(entry + HASH_OFFSET);
     }
 
-    static boolean canInline(long entry, TrieKey key, int length) {
-        return key.isZero() && fitsInline(length) && !hasInlineRow(entry);
+    static boolean canInline(long entry, TrieKey key) {
+        return key.isZero() && !hasInlineRow(entry);
     }
 
-    static boolean fitsInline(int length) {
-        return length <= MAX_VALUE_BYTES;
+    static boolean hasExternalValue(long entry) {
+        return Cell.isExternal(getInlineCell(entry)) && hasInlineRow(entry);
     }
 
     static boolean hasInlineRow(long entry) {
@@ -87,10 +87,10 @@ final class PartitionEntry {
         return entry + CELL_OFFSET;
     }
 
-    /** Returns the uninitialized cell of a new inline row. */
-    static long insertInlineCell(long entry, int tableId) {
+    /** Overwrites the inline row except for its value, and returns the address of that. */
+    static long reserveInlineValue(BlockAllocator allocator, long entry, int tableId, int length) {
         setUnsignedByte(entry + TABLE_ID_OFFSET, tableId);
-        return getInlineCell(entry);
+        return Cell.initialize(allocator, getInlineCell(entry), length, MAX_VALUE_BYTES);
     }
 
     static void removeInlineRow(long entry) {

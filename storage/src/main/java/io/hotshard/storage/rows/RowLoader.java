@@ -37,10 +37,10 @@ public final class RowLoader {
         OffHeapRowStore.checkTableId(tableId);
         OffHeapRowStore.checkValue(value, offset, length);
         seekKey(partitionHash, tableId, firstKey, secondKey);
-        long cell = PartitionEntry.canInline(entry, cursor.key, length)
-                ? PartitionEntry.insertInlineCell(entry, tableId)
-                : editor.insertCell(Cell.measureBytes(length));
-        NativeMemory.writeBytes(Cell.initialize(allocator, cell, length), value, offset, length);
+        long address = PartitionEntry.canInline(entry, cursor.key)
+                ? PartitionEntry.reserveInlineValue(allocator, entry, tableId, length)
+                : Cell.initialize(allocator, editor.insertCell(Cell.measureBytes(length)), length);
+        NativeMemory.writeBytes(address, value, offset, length);
         previousKey.setKey(tableId, firstKey, secondKey);
         rowCount++;
     }

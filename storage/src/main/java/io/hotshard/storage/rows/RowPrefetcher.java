@@ -33,7 +33,7 @@ final class RowPrefetcher {
     private final int[] entryKeyIndexes = new int[MAX_KEY_COUNT];
 
     /** Addresses in the cache lines to load next. */
-    private final long[] lines = new long[2 * MAX_KEY_COUNT];
+    private final long[] lines = new long[3 * MAX_KEY_COUNT];
     /** The subtree that each unfinished search has reached, and the index of its key. */
     private final long[] subtrees = new long[MAX_KEY_COUNT];
 
@@ -106,7 +106,14 @@ final class RowPrefetcher {
         for (int index = 0; index < entryCount; index++) {
             long entry = entries[index];
             TrieKey key = keys[entryKeyIndexes[index]];
-            if (entry == NULL || PartitionEntry.hasInlineKey(entry, key)) {
+            if (entry == NULL) {
+                continue;
+            }
+            boolean isInlineKey = PartitionEntry.hasInlineKey(entry, key);
+            if ((isInlineKey || key.tableId == UNKNOWN_TABLE_ID) && PartitionEntry.hasExternalValue(entry)) {
+                lines[lineCount++] = Cell.getValueAddress(PartitionEntry.getInlineCell(entry));
+            }
+            if (isInlineKey) {
                 continue;
             }
             long root = PartitionEntry.getRoot(entry);
@@ -181,7 +188,7 @@ final class RowPrefetcher {
                     : DensePage.getCell(subtrees[index], keys[searchKeyIndexes[index]]);
             if (cell != NULL) {
                 int length = Cell.getValueLength(cell);
-                long value = Cell.getValueAddress(cell, length);
+                long value = Cell.getValueAddress(cell);
                 sum += getUnsignedByte(value)
                         + getUnsignedByte(value + length / 2)
                         + getUnsignedByte(value + length - 1);

@@ -176,7 +176,7 @@ sealed class RowScan permits RunScan {
         if (length > buffer.length) {
             buffer = new byte[Math.max(length, 2 * buffer.length)];
         }
-        NativeMemory.readBytes(Cell.getValueAddress(cell, length), buffer, 0, length);
+        NativeMemory.readBytes(Cell.getValueAddress(cell), buffer, 0, length);
         return visitor.visitRow(partitionHash, tableId, firstKey, secondKey, buffer, length);
     }
 }

@@ -77,6 +77,9 @@ public interface RowStore extends AutoCloseable {
     /** Returns the off-heap bytes that hold rows and their index, not counting free blocks and retained values. */
     long getUsedBytes();
 
+    /** Returns {@link #getUsedBytes} plus the free blocks between the rows, which only blocks of equal size can reuse. */
+    long getResidentBytes();
+
     /** Frees the memory. */
     @Override
     void close();

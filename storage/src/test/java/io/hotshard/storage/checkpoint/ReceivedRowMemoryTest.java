@@ -5,10 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.hotshard.storage.rows.RowStore;
 import java.io.IOException;
 import java.lang.reflect.Field;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Counts the row bytes of a replica whose rows a received checkpoint replaces with as many others. */
 final class ReceivedRowMemoryTest {
@@ -16,9 +15,6 @@ final class ReceivedRowMemoryTest {
     private static final int ROW_BYTES = 1_000;
 
     @Test
-    @ExpectedToFail(
-            value = "the received rows are decoded before the old rows are freed",
-            withExceptions = AssertionFailedError.class)
     void holdsLittleMoreThanOneCopyOfRowsDuringTransfer() throws IOException, ReflectiveOperationException {
         try (StoreScenario leader = new StoreScenario(1);
                 StoreScenario follower = new StoreScenario(2)) {
@@ -40,33 +36,37 @@ final class ReceivedRowMemoryTest {
                 replica.store.getRows().put(1, 1, key, 0, value, 0, value.length, null);
             }
         }
-        try {
-            replica.writeCheckpoint();
-        } catch (AssertionFailedError e) {
-            throw new IllegalStateException("the setup failed", e);
-        }
+        replica.writeCheckpoint();
     }
 
-    /** Installs the checkpoint of leader on follower, and samples the old and the decoded rows after each chunk. */
+    /** Installs the checkpoint of leader on follower, and samples the old and the decoded rows after each chunk and each step of the installation. */
     private static long measurePeakBytesOfTransfer(StoreScenario leader, StoreScenario follower)
             throws ReflectiveOperationException {
         CheckpointTransfer.Source source = leader.store.openSource();
         CheckpointTransfer.Sink sink = follower.store.openSink();
-        // No method reports the memory of the decoded rows.
-        RowStore decodedRows = (RowStore) readField(readField(sink, "decoder"), "rows");
         long peakBytes = 0;
         for (byte[] chunk = readChunk(leader, source); chunk.length > 0; chunk = readChunk(leader, source)) {
             sink.writeChunk(chunk, () -> {});
             follower.disk.runUntilIdle();
-            peakBytes = Math.max(peakBytes, follower.store.getRows().getUsedBytes() + decodedRows.getUsedBytes());
+            peakBytes = Math.max(peakBytes, measureRowBytes(follower, sink));
         }
         source.close();
         sink.finish(_ -> {});
-        follower.disk.runUntilIdle();
+        for (SplittableRandom random = new SplittableRandom(1); follower.disk.runRandomStep(random); ) {
+            peakBytes = Math.max(peakBytes, measureRowBytes(follower, sink));
+        }
         if (!follower.store.getCheckpointPosition().equals(leader.store.getCheckpointPosition())) {
             throw new IllegalStateException("the follower did not install the checkpoint");
         }
         return peakBytes;
+    }
+
+    /** No method reports the memory of the decoded rows. */
+    private static long measureRowBytes(StoreScenario follower, CheckpointTransfer.Sink sink)
+            throws ReflectiveOperationException {
+        RowStore decodedRows = (RowStore) readField(readField(sink, "decoder"), "rows");
+        RowStore rows = follower.store.getRows();
+        return rows.getUsedBytes() + (decodedRows == rows ? 0 : decodedRows.getUsedBytes());
     }
 
     private static byte[] readChunk(StoreScenario leader, CheckpointTransfer.Source source) {

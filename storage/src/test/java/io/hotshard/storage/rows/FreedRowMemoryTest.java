@@ -19,8 +19,6 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Counts the resident pages of one allocator's blocks, so the rest of the process has no effect. */
 @EnabledOnOs(value = OS.LINUX, architectures = "amd64")
@@ -34,7 +32,6 @@ final class FreedRowMemoryTest {
     private final Set<Long> writtenPages = new HashSet<>();
 
     @Test
-    @ExpectedToFail(value = "empty slabs are neither returned nor counted", withExceptions = AssertionFailedError.class)
     void holdsLittleMoreThanUsedBytesAfterLargeRowsReplaceSmallOnes() throws Throwable {
         try (BlockAllocator allocator = new BlockAllocator()) {
             allocateBlocks(allocator, SMALL_ROW_BYTES).forEach(block -> allocator.free(block, SMALL_ROW_BYTES));

@@ -4,6 +4,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 
@@ -14,25 +16,24 @@ final class SingleRowPartitionMemoryTest {
     /** The documented 50 bytes are approximate, so this includes a tolerance of 20%. */
     private static final int MAX_PARTITION_OVERHEAD_BYTES = 60;
 
-    @Test
-    void staysWithinDocumentedBoundWithShortRows() {
-        assertMemoryWithinBound(9);
+    @ParameterizedTest
+    @ValueSource(ints = {9, 15, 30, 60, 108, 142, 300})
+    void staysWithinDocumentedBoundWithKeylessRows(int valueBytes) {
+        assertMemoryWithinBound(0, valueBytes);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a single long row needs a partition entry, a leaf and a value block",
-            withExceptions = AssertionFailedError.class)
-    void staysWithinDocumentedBoundWithLongRows() {
-        assertMemoryWithinBound(142);
+    @ExpectedToFail(value = "a leaf takes whole cache lines", withExceptions = AssertionFailedError.class)
+    void staysWithinDocumentedBoundWithKeyedRows() {
+        assertMemoryWithinBound(1, 142);
     }
 
-    private static void assertMemoryWithinBound(int valueBytes) {
+    private static void assertMemoryWithinBound(long firstKey, int valueBytes) {
         SplittableRandom random = new SplittableRandom(1);
         byte[] value = new byte[valueBytes];
         try (RowStore store = new OffHeapRowStore()) {
             for (int index = 0; index < PARTITION_COUNT; index++) {
-                store.put(random.nextLong(), 1, 0, 0, value, 0, valueBytes, null);
+                store.put(random.nextLong(), 1, firstKey, 0, value, 0, valueBytes, null);
             }
 
             double bytesPerRow = (double) store.getUsedBytes() / store.getRowCount();
