@@ -395,7 +395,8 @@ final class Lender {
         boolean isEarly = epochs.canGrantEarly(loan);
         byte[] values =
                 GrantedValues.encodeValues(rows, loan.keys, loan.rowMask, links.getMaxCopiedContentBytes(), scratch);
-        long growthBytes = Math.ceilDiv(limits.getSpareRowBytes(), loanCountsByShardId.size());
+        long growthBytes =
+                limits.isDiskFull() ? 0 : Math.ceilDiv(limits.getSpareRowBytes(), loanCountsByShardId.size());
         LinkMessage grant = values != null
                 ? loan.createGrant(isEarly, growthBytes, timestamps.getLatestTimeMs(), values)
                 : new LazyGrant(rows, loan, isEarly, growthBytes, timestamps.getLatestTimeMs());

@@ -59,7 +59,7 @@ public final class WriteApplier {
             }
         }
         return growthBytes > 0
-                ? "shard " + fullShardId + " is out of memory, so the rows that it lends cannot grow"
+                ? "shard " + fullShardId + " is out of memory or disk space, so the rows that it lends cannot grow"
                 : null;
     }
 
