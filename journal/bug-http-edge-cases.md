@@ -14,5 +14,6 @@
 **Cost.** A slow sender can hold a connection for two timeouts instead of one. The path is decoded twice.
 
 **Failed attempt.** After the end of input, Netty's epoll transport removes the socket from its epoll set, and a later
-`setAutoRead(true)` failed with `ENOENT`, which lost pipelined responses. The handler now avoids that call. A response of 8 MB
-after a half-close was still truncated, presumably because waiting for writability fails in the same way.
+`setAutoRead(true)` failed with `ENOENT`, which lost pipelined responses. The handler now avoids that call. Waiting for writability
+failed in the same way and truncated large responses, so `HalfCloseFlusher` registers such a socket again before each flush
+(`HalfCloseLargeResponseTest`).

@@ -69,6 +69,7 @@ final class WarmUp {
     private final long loopCount;
     private final List<Stage> stages = new ArrayList<>();
     private final long timeoutMs;
+    private final long minUsableDiskBytes;
     private final CompletableFuture<Boolean> stopSignal = new CompletableFuture<>();
     /** Completes with true when the scratch clusters have stopped, or with false if the warm-up is abandoned. */
     private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
@@ -88,6 +89,7 @@ final class WarmUp {
         this.minCallCount = config.getSetting(Setting.WARM_UP_CALLS);
         this.loopCount = config.getSetting(Setting.EVENT_LOOP_COUNT);
         this.timeoutMs = config.getSetting(Setting.WARM_UP_MS);
+        this.minUsableDiskBytes = config.getSetting(Setting.MIN_USABLE_DISK_BYTES);
         var _ = stopSignal.thenCompose(
                 _ -> completion.completeOnTimeout(false, STOP_TIMEOUT_MS, TimeUnit.MILLISECONDS));
         int shardCount = Math.clamp(config.cluster().shardCount(), MIN_SHARD_COUNT, MAX_SHARD_COUNT);
@@ -129,6 +131,7 @@ final class WarmUp {
             if (!isPending()) {
                 return 0;
             }
+            enforceSpaceLimit(new ScratchSpaceLimit(directory, minUsableDiskBytes));
             boolean hasDeclaredCalls =
                     !application.application().createWarmUpCalls(0).isEmpty();
             long startNs = System.nanoTime();
@@ -157,6 +160,20 @@ final class WarmUp {
 
     long getBackupRowCount() {
         return backupRowCount;
+    }
+
+    /** Repeats itself until the warm-up ends, because a single burst can exceed the limit. */
+    private void enforceSpaceLimit(ScratchSpaceLimit limit) {
+        if (completion.isDone()) {
+            return;
+        }
+        String excess = limit.describeExcess();
+        if (excess == null) {
+            CompletableFuture.delayedExecutor(IDLE_CHECK_INTERVAL_NS, TimeUnit.NANOSECONDS)
+                    .execute(() -> enforceSpaceLimit(limit));
+        } else if (stopSignal.complete(true)) {
+            LOGGER.info("The warm-up ends early, because {}", excess);
+        }
     }
 
     private void handleThreadFailure(Throwable failure) {

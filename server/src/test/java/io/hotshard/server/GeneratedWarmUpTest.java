@@ -3,6 +3,7 @@ package io.hotshard.server;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
+import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 import static org.junit.jupiter.api.Assertions.fail;
 
@@ -14,7 +15,9 @@ import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.config.Transport;
 import io.hotshard.ticketing.TicketingApplication;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,6 +38,35 @@ public final class GeneratedWarmUpTest {
         while (!released) {
             Thread.onSpinWait();
         }
+    }
+
+    @Test
+    void endsBeforeItsFilesGrowWithoutBound(@TempDir Path directory) throws Exception {
+        Path jarFile = CounterJar.BASE
+                .replaceCode("public record Selection", "public record Text(String text) {} public record Selection")
+                .insertCode("functions", """
+                        , TransactionFunction.define("pad", Selection.class, Text.class)
+                                .homeIn(KIND, Selection::id)
+                                .writes((context, selection) -> Result.ok(new Text("x".repeat(50_000))))""")
+                .buildJar(directory);
+        Map<String, Long> settings = Map.of("warmUpMs", 600_000L, "warmUpCalls", 100_000_000L);
+        try (TestCluster cluster =
+                new TestCluster(directory.resolve("cluster"), 1, Transport.LOOPBACK, settings, jarFile)) {
+            cluster.startAllNodes();
+
+            cluster.admin.waitUntilWarm(Duration.ofMinutes(2));
+
+            assertFalse(Files.exists(cluster.getNodeDirectory(0).path().resolve("data/warm-up")));
+        }
+    }
+
+    @Test
+    void leavesTheRealNodesDiskSpace(@TempDir Path directory) throws IOException {
+        Path scratchDirectory = directory.resolve("warm-up");
+        long usableBytes = Files.getFileStore(directory).getUsableSpace();
+
+        assertNull(new ScratchSpaceLimit(scratchDirectory, 0).describeExcess());
+        assertNotNull(new ScratchSpaceLimit(scratchDirectory, 2 * usableBytes).describeExcess());
     }
 
     @Test

@@ -101,9 +101,11 @@ final class CallDecoder {
             Record arguments = function.getArgumentCodec().decode(argumentReader);
             call.bindArguments(catalog, function, arguments, frame.getArgumentLength());
             call.fingerprint = computeFingerprint(frame);
-            if (call.partitionHash != frame.getPartitionHash() && !function.isReadOnly()) {
-                // The request may have executed in the deployed home partition.
-                requireComparison(call, frame);
+            if (call.partitionHash != frame.getPartitionHash()) {
+                if (!function.isReadOnly()) {
+                    // The request may have executed in the deployed home partition.
+                    requireComparison(call, frame);
+                }
                 // Not final, because the sender can be a front end that a deploy has yet to switch.
                 String message = "the client's declaration of " + function
                         + " selects another home partition than the deployed one";

@@ -73,8 +73,7 @@ final class HistoryAssessment {
         }
         RangeStatus ranges = leader.ranges();
         if (ranges != null && ranges.restoring()) {
-            return shard.withProblem(
-                    Health.UNAVAILABLE, "being restored; if 'hotshard restore' has stopped, run it again");
+            return shard.withProblem(Health.UNAVAILABLE, Verdict.UNFINISHED_RESTORE);
         }
         if (ranges != null && ranges.recovering()) {
             return shard.withProblem(

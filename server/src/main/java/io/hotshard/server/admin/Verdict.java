@@ -20,6 +20,13 @@ public record Verdict(Health health, String summary, List<String> problems) {
     /** Starts a shard's last problem. The number of calls follows, and then the last error in parentheses. */
     static final String FAILING_CALLS = "failed scheduled calls that await a retry: ";
 
+    static final String UNFINISHED_RESTORE = "being restored; if 'hotshard restore' has stopped, run it again";
+
+    /** Returns whether a shard serves nothing until a restore has finished. */
+    public boolean hasUnfinishedRestore() {
+        return problems.stream().anyMatch(problem -> problem.contains(": " + UNFINISHED_RESTORE));
+    }
+
     /** Returns the verdict for the application token. */
     public Verdict omitApplicationErrors() {
         return new Verdict(

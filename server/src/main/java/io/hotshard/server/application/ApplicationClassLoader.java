@@ -2,12 +2,16 @@ package io.hotshard.server.application;
 
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
+import java.net.URL;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.Enumeration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
@@ -79,6 +83,18 @@ final class ApplicationClassLoader extends ClassLoader {
     }
 
     @Override
+    protected @Nullable URL findResource(String name) {
+        byte[] content = entries.findEntry(name);
+        return content == null ? null : MemoryUrlHandler.createUrl(name, content);
+    }
+
+    /** ServiceLoader finds the jar's providers through this. */
+    @Override
+    protected Enumeration<URL> findResources(String name) {
+        return Collections.enumeration(Stream.ofNullable(findResource(name)).toList());
+    }
+
+    @Override
     protected synchronized Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
         Class<?> loadedClass = findLoadedClass(name);
         if (loadedClass != null) {
@@ -111,8 +127,8 @@ final class ApplicationClassLoader extends ClassLoader {
                 boolean countsEntries = (access & Opcodes.ACC_SYNTHETIC) != 0
                         || callbacks.isCallback(name, descriptor)
                         || callGraph.mayRecurse(reader.getClassName(), name, descriptor);
-                return new GuardInserter(
-                        countsEntries, super.visitMethod(access, name, descriptor, signature, exceptions));
+                MethodVisitor output = super.visitMethod(access, name, descriptor, signature, exceptions);
+                return new GuardInserter(countsEntries, new ServiceLoaderRewriter(reader.getClassName(), output));
             }
         };
         reader.accept(new MethodReferenceRewriter(reader, instrumenter), 0);

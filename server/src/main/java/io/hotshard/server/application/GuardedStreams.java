@@ -1,13 +1,15 @@
 package io.hotshard.server.application;
 
+import java.util.Objects;
 import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts a step for each element of a stream that the JDK generates. No collection bounds such a stream, and its
- * pipeline need not call application code. {@link GuardInserter} inserts the calls.
+ * pipeline need not call application code. An application's method of the same name can return null. {@link GuardInserter} inserts the calls.
  */
 public final class GuardedStreams {
     /** A shorter range ends within microseconds, so it is spared the additional pipeline stage. */
@@ -15,30 +17,30 @@ public final class GuardedStreams {
 
     private GuardedStreams() {}
 
-    public static <T> Stream<T> guardStream(Stream<T> stream) {
-        return stream.peek(_ -> ExecutionGuard.countStep());
+    public static <T> @Nullable Stream<T> guardStream(@Nullable Stream<T> stream) {
+        return stream == null ? null : stream.peek(_ -> ExecutionGuard.countStep());
     }
 
-    public static IntStream guardStream(IntStream stream) {
-        return stream.peek(_ -> ExecutionGuard.countStep());
+    public static @Nullable IntStream guardStream(@Nullable IntStream stream) {
+        return stream == null ? null : stream.peek(_ -> ExecutionGuard.countStep());
     }
 
-    public static LongStream guardStream(LongStream stream) {
-        return stream.peek(_ -> ExecutionGuard.countStep());
+    public static @Nullable LongStream guardStream(@Nullable LongStream stream) {
+        return stream == null ? null : stream.peek(_ -> ExecutionGuard.countStep());
     }
 
-    public static DoubleStream guardStream(DoubleStream stream) {
-        return stream.peek(_ -> ExecutionGuard.countStep());
+    public static @Nullable DoubleStream guardStream(@Nullable DoubleStream stream) {
+        return stream == null ? null : stream.peek(_ -> ExecutionGuard.countStep());
     }
 
     public static IntStream createRange(int start, int end, boolean includesEnd) {
         IntStream range = includesEnd ? IntStream.rangeClosed(start, end) : IntStream.range(start, end);
-        return isShortRange(start, end) ? range : guardStream(range);
+        return isShortRange(start, end) ? range : Objects.requireNonNull(guardStream(range));
     }
 
     public static LongStream createRange(long start, long end, boolean includesEnd) {
         LongStream range = includesEnd ? LongStream.rangeClosed(start, end) : LongStream.range(start, end);
-        return isShortRange(start, end) ? range : guardStream(range);
+        return isShortRange(start, end) ? range : Objects.requireNonNull(guardStream(range));
     }
 
     private static boolean isShortRange(long start, long end) {

@@ -43,6 +43,13 @@ public record ClusterInitializer(
             var _ = LoadedApplication.loadFile(applicationJar);
         }
         ConfigFiles.createEmptyDirectory(directory);
+        ClusterDirectoryLock.runLocked(directory, () -> writeFiles(directory, configs, credentials));
+        return ClusterFile.readFile(directory.resolve(CLUSTER_FILE_NAME));
+    }
+
+    private void writeFiles(Path directory, List<NodeConfig> configs, Credentials credentials) throws IOException {
+        // A concurrent command can have filled it.
+        ConfigFiles.createEmptyDirectory(directory);
         for (NodeConfig config : configs) {
             NodeDirectory nodeDirectory = NodeDirectory.locateInCluster(directory, config.nodeId());
             writeNodeDirectory(nodeDirectory, config, applicationJar);
@@ -54,7 +61,6 @@ public record ClusterInitializer(
         new ClusterFile(cluster.id(), clusterFile.token(), null, caCertificate, clusterFile.nodes())
                 .writeFile(directory.resolve(CLIENT_FILE_NAME));
         clusterFile.writeFile(directory.resolve(CLUSTER_FILE_NAME));
-        return clusterFile;
     }
 
     private NodeConfig createNodeConfig(int nodeId, Credentials credentials, String application) {
@@ -81,9 +87,14 @@ public record ClusterInitializer(
         ConfigFiles.writeText(directory.getPrivateKeyFile(), identity.privateKey());
     }
 
-    static void writeNodeDirectory(NodeDirectory directory, NodeConfig config, @Nullable Path applicationJar)
+    private static void writeNodeDirectory(NodeDirectory directory, NodeConfig config, @Nullable Path applicationJar)
             throws IOException {
         ConfigFiles.createEmptyDirectory(directory.path());
+        writeNodeFiles(directory, config, applicationJar);
+    }
+
+    static void writeNodeFiles(NodeDirectory directory, NodeConfig config, @Nullable Path applicationJar)
+            throws IOException {
         if (applicationJar != null) {
             ConfigFiles.writeBytes(directory.path().resolve(APPLICATION_JAR_NAME), Files.readAllBytes(applicationJar));
         }

@@ -75,7 +75,7 @@ public final class ConfigFiles {
     static void createEmptyDirectory(Path directory) throws IOException {
         PrivateFiles.createDirectories(directory);
         try (Stream<Path> entries = Files.list(directory)) {
-            if (entries.findAny().isPresent()) {
+            if (entries.anyMatch(entry -> !entry.endsWith(ClusterDirectoryLock.FILE_NAME))) {
                 throw new ConfigurationException("directory " + directory + " is not empty; give a new or empty one");
             }
         }

@@ -37,7 +37,9 @@ public final class NodeIssuer {
         Path applicationJar = template.applicationJar() == null
                 ? null
                 : templateDirectory.path().resolve(template.applicationJar());
-        ClusterInitializer.writeNodeDirectory(nodeDirectory, template.withAddedNode(nodeId, address), applicationJar);
+        // An interrupted attempt can have left some of the files.
+        PrivateFiles.createDirectories(nodeDirectory.path());
+        ClusterInitializer.writeNodeFiles(nodeDirectory, template.withAddedNode(nodeId, address), applicationJar);
         try {
             if (authority != null) {
                 ClusterInitializer.writeCertificate(nodeDirectory, authority, nodeId, address.host());
@@ -49,9 +51,12 @@ public final class NodeIssuer {
 
     /** Changes clusterFile, and the client.json beside it if there is one. */
     public static void updateClusterFiles(Path clusterFile, UnaryOperator<ClusterFile> change) throws IOException {
-        for (Path file : listClusterFiles(clusterFile)) {
-            change.apply(ClusterFile.readFile(file)).writeFile(file);
-        }
+        ClusterDirectoryLock.runLocked(clusterFile.toAbsolutePath().resolveSibling(""), () -> {
+            // clusterFile comes last, because it tells a repeated command that the change is complete.
+            for (Path file : listClusterFiles(clusterFile).reversed()) {
+                change.apply(ClusterFile.readFile(file)).writeFile(file);
+            }
+        });
     }
 
     static List<Path> listClusterFiles(Path clusterFile) {

@@ -158,7 +158,7 @@ public final class ApplicationArchive {
             nodes.uploadPart(readPart(digest));
         }
         RetainedVersions retained = contents.selectRetainedVersions()
-                .addUnusedVersions(nodes.fetchVersionHistory().listConfiguredVersions());
+                .addUnusedVersions(nodes.fetchVersionHistory().listVersions());
         Deployer deployer = new Deployer(cluster, progress);
         boolean isInstalled = Objects.equals(contents.jar(), running.jar())
                 && contents.schemas().equals(running.schemas())

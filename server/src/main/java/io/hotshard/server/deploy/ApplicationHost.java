@@ -97,8 +97,10 @@ public final class ApplicationHost implements AutoCloseable {
      * application is incompatible with the cluster's data.
      */
     public ApplicationHost(
-            ApplicationCode configured, Path directory, ClusterFile cluster, NodeConfig config, boolean isFirstStart)
+            ApplicationCode configured, Path directory, ClusterFile cluster, NodeConfig config, boolean hasUnusedMarker)
             throws IOException {
+        // The first release left no trace of a used marker.
+        this.isFirstStart = hasUnusedMarker && !Files.exists(directory);
         // Nodes can make their first start at once, and only the application of init is known to be equal on all.
         boolean ownsData = (isFirstStart && config.isInitialApplication(configured.jar))
                 || Files.exists(directory)
@@ -106,7 +108,6 @@ public final class ApplicationHost implements AutoCloseable {
         this.initialApplication = configured.application;
         this.files = ApplicationFiles.openDirectory(directory);
         this.nodeId = config.nodeId();
-        this.isFirstStart = isFirstStart;
         // These can all be gone. The cluster state replaces them as soon as the node runs.
         this.clusterNodes = cluster::nodes;
         this.peers = new ApplicationPeers(cluster, this::listPeers, PEER_TIMEOUT);

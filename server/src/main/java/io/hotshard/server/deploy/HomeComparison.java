@@ -15,7 +15,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Finds the writing functions to which two versions give different home partitions. The shards refuse the calls of
+ * Finds the functions to which two versions give different home partitions. The shards refuse the calls of
  * a Java client that selects another one. Selectors and constructors are arbitrary code, so this runs both versions on
  * the same sample arguments, and can miss a change. Retries do not depend on it; see {@link HomeLookups}.
  */
@@ -38,8 +38,7 @@ final class HomeComparison {
         Catalog oldCatalog = oldCode.application.catalog();
         Catalog newCatalog = newCode.application.catalog();
         for (TransactionFunction<?, ?> function : oldCatalog.getFunctions()) {
-            if (function.isReadOnly()
-                    || newCatalog.findFunction(function.getId()) == null
+            if (newCatalog.findFunction(function.getId()) == null
                     || declaresChange(newCode, function)
                     || declaresChange(oldCode, function)) {
                 continue;

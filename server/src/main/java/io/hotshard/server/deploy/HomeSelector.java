@@ -12,11 +12,11 @@ import org.jspecify.annotations.Nullable;
 final class HomeSelector {
     private HomeSelector() {}
 
-    /** Returns null if the version has no such write or refuses arguments. See {@link ArgumentRunner} for failures. */
+    /** Returns null if the version has no such function or refuses arguments. See {@link ArgumentRunner} for failures. */
     static @Nullable Long findHome(
             Catalog catalog, int functionId, ByteReader arguments, Consumer<FunctionMonitor> endExecution) {
         TransactionFunction<?, ?> function = catalog.findFunction(functionId);
-        return function == null || function.isReadOnly()
+        return function == null
                 ? null
                 : ArgumentRunner.tryRun(catalog, function, () -> hashHome(function, arguments), endExecution);
     }

@@ -21,7 +21,7 @@ record RetainedVersions(List<Entry> entries, long lastExpiredIdMs) {
     static final RetainedVersions EMPTY = new RetainedVersions(List.of(), EXPIRED);
 
     /**
-     * One version. A configured one keeps its entry after it has expired, since the nodes' histories still name it.
+     * One version. It keeps its entry after it has expired, since the nodes' histories still name it.
      *
      * @param lastIdMs the greatest request ID timestamp that the version can have executed
      * @param closed whether lastIdMs comes from the shards, after all had stopped running the version
@@ -33,7 +33,7 @@ record RetainedVersions(List<Entry> entries, long lastExpiredIdMs) {
     }
 
     /**
-     * Returns what deployment retains, and as open entries the versions that it uses and the configured versions of
+     * Returns what deployment retains, and as open entries the versions that it uses and the versions of
      * history that it does not list.
      */
     static RetainedVersions readVersions(Deployment deployment, VersionHistory history, Blob.PartReader parts)
@@ -42,7 +42,7 @@ record RetainedVersions(List<Entry> entries, long lastExpiredIdMs) {
         RetainedVersions stored = blob == null
                 ? convertHistory(history)
                 : Deployment.MAPPER.readValue(blob.readContent(parts), RetainedVersions.class);
-        return stored.addAbsent(history.listConfiguredVersions(), Long.MAX_VALUE, false)
+        return stored.addAbsent(history.listVersions(), Long.MAX_VALUE, false)
                 .openVersions(deployment.listReleases().stream()
                         .filter(release -> release.jar() != null)
                         .map(Release::toVersion)
@@ -117,11 +117,7 @@ record RetainedVersions(List<Entry> entries, long lastExpiredIdMs) {
                 continue;
             }
             newLastExpiredIdMs = Math.max(newLastExpiredIdMs, boundMs);
-            if (version.wasConfigured()) {
-                entriesByVersion.put(version, new Entry(version, EXPIRED, true));
-            } else {
-                entriesByVersion.remove(version);
-            }
+            entriesByVersion.put(version, new Entry(version, EXPIRED, true));
         }
         return new RetainedVersions(List.copyOf(entriesByVersion.values()), newLastExpiredIdMs);
     }

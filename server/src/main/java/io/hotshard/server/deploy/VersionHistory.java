@@ -73,10 +73,6 @@ record VersionHistory(
                 .toList();
     }
 
-    List<Version> listConfiguredVersions() {
-        return listVersions().stream().filter(Version::wasConfigured).toList();
-    }
-
     Version requireConfigured() throws IOException {
         if (configured == null) {
             throw new IOException("no node has reported its configured application");

@@ -144,6 +144,12 @@ final class VersionRegistry implements AutoCloseable {
         VersionHistory merged = history.mergeEntries(peerHistory.entries());
         if (merged.entries().isEmpty()) {
             merged = startHistory(deployment);
+        } else if (history.entries().isEmpty()) {
+            // The node that started the history can have missed deploys of the first release.
+            List<Version> missedVersions = new ArrayList<>(listStoredDeployedVersions());
+            missedVersions.removeIf(merged::containsVersion);
+            merged = recordUse(merged, missedVersions);
+            announcementDue |= !missedVersions.isEmpty();
         }
         if (deployment.usesConfiguredApplication()) {
             Version previous = history.configured();
@@ -275,17 +281,20 @@ final class VersionRegistry implements AutoCloseable {
         if (!mayStartHistory) {
             throw new IOException("no other node has reported the cluster's schema yet");
         }
-        List<Version> versions = new ArrayList<>();
-        for (Deployment earlier : files.listDeployments()) {
-            if (earlier.engines().jar() != null) {
-                versions.add(earlier.engines().toVersion());
-            }
-        }
+        List<Version> versions = new ArrayList<>(listStoredDeployedVersions());
         boolean hasRunPreviousRevision = !isFirstStart && configured.countRevisions() > 0;
         if (hasRunPreviousRevision || deployment.readSchemas(this::readPart).contains(configured.describeSchema())) {
             versions.add(configured.writeVersion(0, files::writePart));
         }
         return recordUse(VersionHistory.EMPTY, versions);
+    }
+
+    private List<Version> listStoredDeployedVersions() throws IOException {
+        return files.listDeployments().stream()
+                .map(Deployment::engines)
+                .filter(release -> release.jar() != null)
+                .map(Release::toVersion)
+                .toList();
     }
 
     private void checkConfiguredApplication(Deployment deployment, VersionHistory known, VersionHistory peerHistory)

@@ -24,6 +24,7 @@ public final class HttpPipeline {
     public static void installHandlers(ChannelPipeline pipeline, HttpRouter router, HttpAdmission admission) {
         admission.addChannel(pipeline.channel());
         HttpConnectionHandler handler = new HttpConnectionHandler(router, admission, pipeline.channel());
+        pipeline.addFirst(new HalfCloseFlusher());
         // HttpServerCodec would fail a connection with a long pipeline, where backpressure is enough.
         pipeline.addLast(
                 new HttpConnectionHandler.ReadGate(),

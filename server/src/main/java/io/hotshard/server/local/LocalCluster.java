@@ -5,6 +5,7 @@ import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.ClusterResizer;
 import io.hotshard.server.admin.ClusterStatus;
 import io.hotshard.server.admin.StatusReport;
+import io.hotshard.server.config.ClusterDirectoryLock;
 import io.hotshard.server.config.ClusterInitializer;
 import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.config.LoopbackPorts;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -116,6 +118,10 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Starts a stopped node, and returns before it serves. */
     public void startNode(int nodeId) throws IOException {
+        ClusterDirectoryLock.runLocked(directory, () -> startProcess(nodeId));
+    }
+
+    private void startProcess(int nodeId) throws IOException {
         NodeProcess node = getNode(nodeId);
         if (!node.waitForExit(EXIT_TIMEOUT)) {
             throw new ConfigurationException("node " + nodeId + " is already running; see " + node.getPidFile());
@@ -145,17 +151,22 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     /**
-     * Starts the stopped nodes and returns when all are healthy and warm. If one exits, stops them again. A history conflict throws too, but leaves them running for the recover command.
+     * Starts the stopped nodes and returns when all are healthy and warm. If one exits, stops them again. A history
+     * conflict or an unfinished restore throws too, but leaves them running for the command that resolves it.
      */
     public void startAllNodes() throws IOException {
-        List<Integer> stoppedNodeIds = findStoppedNodeIds();
+        List<Integer> stoppedNodeIds = new ArrayList<>();
         ClusterStatus settledStatus;
         try {
-            for (int nodeId : stoppedNodeIds) {
-                startNode(nodeId);
-            }
+            ClusterDirectoryLock.runLocked(directory, () -> {
+                stoppedNodeIds.addAll(findStoppedNodeIds());
+                for (int nodeId : stoppedNodeIds) {
+                    startProcess(nodeId);
+                }
+            });
             Predicate<ClusterStatus> hasSettled = status -> status.healthy()
                     || !status.historyConflicts().isEmpty()
+                    || status.verdict().hasUnfinishedRestore()
                     || !findStoppedNodeIds().isEmpty();
             settledStatus = adminClient.waitForStatus(hasSettled, START_TIMEOUT);
             if (findStoppedNodeIds().isEmpty()) {
@@ -175,6 +186,10 @@ public final class LocalCluster implements AutoCloseable {
         if (!settledStatus.historyConflicts().isEmpty()) {
             throw new IOException(
                     "the nodes are running, but a shard needs recovery\n" + StatusReport.formatStatus(settledStatus));
+        }
+        if (settledStatus.verdict().hasUnfinishedRestore()) {
+            throw new IOException(
+                    "the nodes are running, but a restore is unfinished\n" + StatusReport.formatStatus(settledStatus));
         }
     }
 
@@ -206,7 +221,7 @@ public final class LocalCluster implements AutoCloseable {
         return new NodeProcess(NodeDirectory.locateInCluster(directory, nodeId));
     }
 
-    private static void stopNodes(List<NodeProcess> targets) throws IOException {
+    private void stopNodes(List<NodeProcess> targets) throws IOException {
         targets.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroy));
         for (NodeProcess node : targets) {
             if (!node.waitForExit(STOP_TIMEOUT)) {
@@ -216,13 +231,18 @@ public final class LocalCluster implements AutoCloseable {
         killNodes(targets);
     }
 
-    private static void killNodes(List<NodeProcess> targets) throws IOException {
+    private void killNodes(List<NodeProcess> targets) throws IOException {
         targets.forEach(node -> node.findProcess().ifPresent(ProcessHandle::destroyForcibly));
         for (NodeProcess node : targets) {
             if (!node.waitForExit(STOP_TIMEOUT)) {
                 throw new IOException("the process in " + node.getPidFile() + " still runs after SIGKILL");
             }
-            Files.deleteIfExists(node.getPidFile());
+            ClusterDirectoryLock.runLocked(directory, () -> {
+                // A concurrent command can have started the node again.
+                if (node.findProcess().isEmpty()) {
+                    Files.deleteIfExists(node.getPidFile());
+                }
+            });
         }
     }
 }

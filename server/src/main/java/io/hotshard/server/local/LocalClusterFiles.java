@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.hotshard.client.ClusterFile;
 import io.hotshard.server.config.ClusterConfig;
+import io.hotshard.server.config.ClusterDirectoryLock;
 import io.hotshard.server.config.ClusterInitializer;
 import io.hotshard.server.config.ConfigFiles;
 import io.hotshard.server.config.ConfigurationException;
@@ -42,6 +43,10 @@ final class LocalClusterFiles {
         } else {
             createCluster(directory, options);
         }
+        ClusterDirectoryLock.runLocked(directory, () -> applyOptions(directory, clusterFile, options));
+    }
+
+    private static void applyOptions(Path directory, Path clusterFile, LocalClusterOptions options) throws IOException {
         ClusterFile cluster = ClusterFile.readFile(clusterFile);
         updateSettings(NodeDirectory.locateTemplate(directory), options);
         List<ClusterFile.Node> nodes = new ArrayList<>();

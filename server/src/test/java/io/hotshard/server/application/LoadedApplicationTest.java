@@ -13,6 +13,8 @@ import io.hotshard.protocol.json.RecordJson;
 import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.node.FatalFailures;
 import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -42,6 +44,34 @@ final class LoadedApplicationTest {
     }
 
     /** Every node loads a deployed jar at the same time, and again after a restart. */
+    @Test
+    void findsTheJarsOwnServiceProviders() throws IOException {
+        Path jarFile = CounterJar.BASE
+                .replaceCode(
+                        "public enum Color",
+                        "public interface Pricing {} public static class FlatPricing implements Pricing {} public enum Color")
+                .addFunction("run", "java.util.ServiceLoader.load(Pricing.class).findFirst().orElseThrow();")
+                .buildJar(directory);
+        try (FileSystem jar = FileSystems.newFileSystem(jarFile)) {
+            Files.writeString(jar.getPath("META-INF/services/Counters$Pricing"), "Counters$FlatPricing\n");
+        }
+        Catalog catalog = LoadedApplication.loadFile(jarFile).catalog();
+
+        assertEquals(Result.ok(), ExecutionGuard.runInitialization(() -> executeBody(catalog.findFunction("run"))));
+    }
+
+    @Test
+    void letsAMethodNamedGenerateReturnNull() throws IOException {
+        Catalog catalog = CounterJar.BASE
+                .replaceCode(
+                        "public enum Color",
+                        "static java.util.stream.Stream<String> generate() { return null; } public enum Color")
+                .addFunction("run", "if (generate() != null) throw new IllegalStateException();")
+                .loadCatalog(directory);
+
+        assertEquals(Result.ok(), ExecutionGuard.runInitialization(() -> executeBody(catalog.findFunction("run"))));
+    }
+
     @Test
     void doesNotHaltForInitializerThatExhaustsHeap() throws Exception {
         byte[] jar = Files.readAllBytes(CounterJar.BASE

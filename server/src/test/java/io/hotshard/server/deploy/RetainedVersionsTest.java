@@ -41,6 +41,31 @@ final class RetainedVersionsTest {
     private Path directory;
 
     @Test
+    void retainsVersionOfTheFirstReleaseThatOnlyALaterNodeHasStored() throws Exception {
+        ApplicationFiles files = ApplicationFiles.openDirectory(directory.resolve("application"));
+        ApplicationCode running = ApplicationCode.loadFile(CounterJar.BASE.buildJar(directory));
+        Deployment.Release missed = new Deployment.Release(1, Blob.writeContent(new byte[] {1}, files::writePart), 0);
+        files.writeDeployment(new Deployment(1, 3, null, missed, missed, missed, null));
+        // The other nodes have already written the first list.
+        Deployment deployment =
+                Deployment.INITIAL.replaceRetainedVersions(RetainedVersions.EMPTY.writeBlob(files::writePart));
+        VersionHistory peerHistory =
+                VersionHistory.EMPTY.recordUse(List.of(running.writeVersion(0, files::writePart)), 0, 0);
+        ApplicationPeers peers = new ApplicationPeers(
+                new TestCluster(directory.resolve("cluster"), 1, Transport.LOOPBACK, Map.of()).file,
+                List::of,
+                Duration.ofSeconds(1));
+        try (VersionRegistry versions = new VersionRegistry(
+                running, files, peers, new ShardVersionProbe((_, _) -> new CompletableFuture<>()), 1000, true, false)) {
+            versions.admitConfiguredApplication(deployment, peerHistory);
+            versions.activateDeployment(deployment, _ -> running.application);
+
+            assertTrue(versions.findRetainedVersions(deployment).isOpen(missed.toVersion()));
+            assertTrue(versions.isAnnouncementDue());
+        }
+    }
+
+    @Test
     void archivesNoJarThatHadExpiredAndIsOnNoDisk() throws IOException {
         try (TestCluster cluster = startCluster(1)) {
             ApplicationPeers nodes = new ApplicationPeers(cluster.file);
@@ -122,7 +147,7 @@ final class RetainedVersionsTest {
         assertEquals(List.of(running), expired.listUnexpiredEntries());
         assertEquals(500, expired.lastExpiredIdMs());
         assertEquals(
-                List.of(CONFIGURED, RUNNING),
+                List.of(CONFIGURED, DEPLOYED, RUNNING),
                 expired.entries().stream().map(Entry::version).toList());
     }
 

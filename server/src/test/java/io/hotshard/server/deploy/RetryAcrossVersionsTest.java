@@ -15,6 +15,7 @@ import io.hotshard.client.HotshardClient;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.application.CounterJar;
+import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.config.NodeDirectory;
 import io.hotshard.server.config.Transport;
 import java.io.IOException;
@@ -112,6 +113,32 @@ final class RetryAcrossVersionsTest {
             assertEquals(ErrorCode.REQUEST_ID_CONFLICT, error.getErrorCode());
         }
         assertFirstResults();
+    }
+
+    @Test
+    void refusesAnotherHomeForARead() throws IOException {
+        String definition = """
+                , TransactionFunction.define("count", Payment.class, Total.class)
+                        .homeIn(KIND, Payment::%s).reads((context, payment) -> Result.ok(new Total(0)))""";
+        startCluster(
+                3,
+                AT_SENDER
+                        .insertCode("functions", definition.formatted("senderId"))
+                        .buildJar(directory));
+        Path changedJar = AT_SENDER
+                .insertCode("functions", definition.formatted("recipientId"))
+                .buildJar(directory);
+        TransactionFunction<Payment, Total> countAtRecipient = TransactionFunction.define(
+                        "count", Payment.class, Total.class)
+                .homeIn(KIND, Payment::recipientId)
+                .reads((_, _) -> Result.ok(new Total(0)));
+
+        try (HotshardClient client = cluster.connectClient()) {
+            HotshardException error =
+                    assertThrows(HotshardException.class, () -> client.call(countAtRecipient, PAYMENT));
+            assertEquals(ErrorCode.UNKNOWN_FUNCTION, error.getErrorCode());
+        }
+        assertThrows(ConfigurationException.class, () -> deployJar(changedJar));
     }
 
     @Test

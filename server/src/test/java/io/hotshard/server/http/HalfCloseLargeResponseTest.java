@@ -25,8 +25,6 @@ import java.net.Socket;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A response that exceeds the socket buffers starts after the client has ended its output. */
 final class HalfCloseLargeResponseTest {
@@ -36,9 +34,6 @@ final class HalfCloseLargeResponseTest {
     private final CompletableFuture<Void> inputEnded = new CompletableFuture<>();
 
     @Test
-    @ExpectedToFail(
-            value = "after the end of input, a response is truncated once the socket buffer is full",
-            withExceptions = AssertionFailedError.class)
     void sendsWholeResponse() throws Exception {
         assumeTrue(Epoll.isAvailable(), "the bug is known only with epoll");
         CompletableFuture<ApiResponse> response = new CompletableFuture<>();

@@ -14,6 +14,7 @@ import io.hotshard.server.cli.CommandRunner;
 import io.hotshard.server.config.Transport;
 import io.hotshard.server.upgrade.ReleasedCluster.Call;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +24,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,6 +67,27 @@ class ReleasedDataTest {
             assertResponses(writes);
             assertResponses(released.readsAfterWrites());
             waitUntilEqual(List.of(), this::readOpenLoanMetrics);
+        } finally {
+            cluster.close();
+        }
+    }
+
+    /** That release deleted the marker, so a rollout that copies the configuration again leaves an unused one. */
+    @Test
+    void paysOnceAfterUpgradeWithRedeployedMarkers(@TempDir Path directory) throws Exception {
+        ReleasedCluster released = ReleasedCluster.unpackArchive("b3c411d/ticketing", directory);
+        cluster = new TestCluster(directory);
+        http = new NodeHttpClient(cluster.file, cluster.file.token(), TestCluster.TIMEOUT);
+        for (var node : cluster.file.nodes()) {
+            Files.writeString(cluster.getNodeDirectory(node.id()).getFirstStartMarker(), "");
+        }
+        try {
+            cluster.startAllNodes();
+            waitUntilEqual(List.of(), this::readOpenLoanMetrics);
+            for (Call read : released.scheduledReads()) {
+                waitUntilEqual(read.response(), () -> sendCall(read));
+            }
+            assertTransfersPayOnce(released.retries());
         } finally {
             cluster.close();
         }
