@@ -24,7 +24,7 @@ replaced only by a node with room for 2.5 copies, and the balancer uses only suc
 
 Such a repair no longer alternated, but it finished only after [a further fix](bug-no-space-for-two-checkpoints.md).
 
-A spare shard whose nodes have all stopped still cannot be removed; see the README's known issues.
+A spare shard whose nodes have all stopped has [its own fix](bug-spare-shard-blocks-removal.md).
 
 ## Tests
 `PolicyTest`: `redirectsAChangeWhoseDestinationIsBeingRemoved`, `redirectsAChangeWhoseDestinationHasNoDiskSpace`,

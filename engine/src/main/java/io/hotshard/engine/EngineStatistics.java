@@ -10,6 +10,7 @@ import java.util.Map;
 /**
  * A shard executor's gauges, and its counters since the replica opened.
  *
+ * @param borrowerShardIds the shards that hold rows of this one, or that a later leader would ask whether they do
  * @param replyCounts replies by function name, then by result status or error code
  * @param latencies by function name
  * @param hotPartitions the partitions with the most calls in the last second
@@ -20,6 +21,7 @@ public record EngineStatistics(
         int lentRowCount,
         int borrowedRowCount,
         int unacknowledgedReturnCount,
+        List<Integer> borrowerShardIds,
         EarlyGrantStatus earlyGrants,
         long batchCount,
         long batchBytes,

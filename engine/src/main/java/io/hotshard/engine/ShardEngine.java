@@ -315,6 +315,7 @@ public final class ShardEngine implements StateMachine {
                 leader == null ? 0 : leader.getLoans().countLentRows(),
                 leader == null ? 0 : leader.getLoans().countBorrowedRows(),
                 leader == null ? 0 : leader.getLoans().countUnacknowledgedReturns(),
+                leader == null ? List.of() : leader.getLoans().listBorrowerShardIds(),
                 leader == null ? EarlyGrantStatus.NONE : leader.getLoans().getEarlyGrantStatus(),
                 pipelineStatistics.getBatchCount(),
                 pipelineStatistics.getBatchBytes(),

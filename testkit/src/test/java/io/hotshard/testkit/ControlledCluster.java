@@ -1,5 +1,6 @@
 package io.hotshard.testkit;
 
+import io.hotshard.api.Application;
 import io.hotshard.api.HotshardException;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardOptions;
@@ -19,11 +20,16 @@ final class ControlledCluster implements AutoCloseable {
 
     /** Uses the default timing, and a zone per node. */
     ControlledCluster(int nodeCount, int spareNodeCount) {
-        this(1, nodeCount, spareNodeCount, nodeCount, ControlOptions.createDefault(1L << 32));
+        this(new PaddedListApplication(), nodeCount, spareNodeCount);
+    }
+
+    ControlledCluster(Application application, int nodeCount, int spareNodeCount) {
+        this(createCluster(
+                1, application, nodeCount, spareNodeCount, nodeCount, ControlOptions.createDefault(1L << 32)));
     }
 
     ControlledCluster(long seed, int nodeCount, int spareNodeCount, int zoneCount, ControlOptions controlOptions) {
-        this(createCluster(seed, nodeCount, spareNodeCount, zoneCount, controlOptions));
+        this(createCluster(seed, new PaddedListApplication(), nodeCount, spareNodeCount, zoneCount, controlOptions));
     }
 
     ControlledCluster(SimulatedCluster cluster) {
@@ -32,7 +38,12 @@ final class ControlledCluster implements AutoCloseable {
     }
 
     private static SimulatedCluster createCluster(
-            long seed, int nodeCount, int spareNodeCount, int zoneCount, ControlOptions controlOptions) {
+            long seed,
+            Application application,
+            int nodeCount,
+            int spareNodeCount,
+            int zoneCount,
+            ControlOptions controlOptions) {
         int kib = 1024;
         ShardOptions shardOptions = new ShardOptions(
                 EventQueue.START_WALL_TIME_MS,
@@ -47,7 +58,7 @@ final class ControlledCluster implements AutoCloseable {
                 1_000);
         ClusterOptions options = new ClusterOptions(nodeCount, nodeCount, 3, 2, 1, 1, shardOptions)
                 .withControlPlane(controlOptions, spareNodeCount, zoneCount);
-        return new SimulatedCluster(seed, new PaddedListApplication(), options);
+        return new SimulatedCluster(seed, application, options);
     }
 
     ClusterState getState() {

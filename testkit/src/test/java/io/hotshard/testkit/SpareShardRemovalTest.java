@@ -1,55 +1,159 @@
 package io.hotshard.testkit;
 
 import static io.hotshard.testkit.ControlledCluster.TIMEOUT_MS;
+import static io.hotshard.testkit.CounterApplication.INCREMENT;
 import static io.hotshard.testkit.Preconditions.requireState;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.hotshard.api.HotshardException;
+import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.engine.loan.LoanMessage.Return;
+import io.hotshard.engine.move.MoveMessage.Activate;
+import io.hotshard.protocol.ShardRange;
+import io.hotshard.testkit.CounterApplication.CounterId;
+import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The reserved nodes of an ended isolation keep a shard without ranges. */
 final class SpareShardRemovalTest {
-    private static final String PARTITION = "group:1";
+    private static final long PARTITION_ID = 1;
+    private static final String PARTITION = RestorableCluster.getPartition(PARTITION_ID);
     private static final long HASH = Isolation.hashPartition(PARTITION);
     private static final List<Integer> RESERVED_NODE_IDS = List.of(3, 4, 5);
 
     @AutoClose
-    private final ControlledCluster test = new ControlledCluster(3, RESERVED_NODE_IDS.size());
+    private final ControlledCluster test = new ControlledCluster(new CounterApplication(), 3, RESERVED_NODE_IDS.size());
+
+    @ParameterizedTest(name = "stoppedNodeCount={0}")
+    @ValueSource(ints = {2, 3})
+    void removesStoppedNodesOfSpareShard(int stoppedNodeCount) {
+        int shardId = isolateOnReservedNodes();
+        endIsolation(shardId);
+
+        removeStoppedNodes(RESERVED_NODE_IDS.subList(0, stoppedNodeCount));
+
+        assertEquals(RESERVED_NODE_IDS.subList(0, stoppedNodeCount), listRemovedNodeIds());
+        test.waitUntilSettled();
+        assertNotEquals(shardId, isolatePartition());
+    }
 
     @Test
-    @ExpectedToFail(
-            value = "a spare shard needs a leader to give up its nodes",
-            withExceptions = AssertionFailedError.class)
-    void removesStoppedNodesOfSpareShard() {
+    void reportsNoConflictIfPartitionReturnedToAnotherShard() {
+        int formerShardId = test.getState().getOwner(HASH).shardId();
+        int shardId = isolateOnReservedNodes();
+        // The partition has left before the controller could order its return.
+        startMove(shardId, (formerShardId + 1) % 3);
+        runCommand(new Command.EndIsolation(PARTITION));
+        test.waitForState(state -> state.getShard(shardId).isSpare(), TIMEOUT_MS);
+        requireState(test.getState().getOwner(HASH).shardId() != formerShardId, "the partition is on its former shard");
+        test.waitUntilSettled();
+
+        removeStoppedNodes(RESERVED_NODE_IDS);
+
+        assertEquals(RESERVED_NODE_IDS, listRemovedNodeIds());
+        assertEquals(List.of(), getLeaderStatus(formerShardId).ranges().conflictingShardIds());
+    }
+
+    @Test
+    void keepsSpareShardThatHasReceivedAHandoff() {
+        int shardId = isolateOnReservedNodes();
+        endIsolation(shardId);
+        HeldFrames activations = createNetwork().holdMessages(Activate.class);
+        startMove(test.getState().getOwner(HASH).shardId(), shardId);
+        activations.waitForFrames(1);
+
+        removeStoppedNodes(RESERVED_NODE_IDS);
+
+        requireState(test.getState().getShard(shardId).isSpare(), "the directory knows of the handoff");
+        assertEquals(List.of(), listRemovedNodeIds());
+    }
+
+    @Test
+    void keepsSpareShardThatHoldsABorrowedRow() {
+        int shardId = isolateOnReservedNodes();
+        HeldFrames returns = createNetwork().holdMessages(Return.class);
+        int ownerShardId = (test.getState().getOwner(HASH + 1).shardId() + 1) % 3;
+        long ownerId = LongStream.iterate(0, id -> id + 1)
+                .filter(id -> test.getState()
+                                .getOwner(CounterApplication.PARTITION.hashPartition(id))
+                                .shardId()
+                        == ownerShardId)
+                .findFirst()
+                .orElseThrow();
+        test.cluster
+                .getRequests()
+                .executeRequest(
+                        INCREMENT,
+                        new CounterApplication.Command(PARTITION_ID, List.of(new CounterId(ownerId, 0)), ""));
+        returns.waitForFrames(1);
+        runCommand(new Command.EndIsolation(PARTITION));
+        test.waitForState(state -> state.getShard(shardId).isSpare(), TIMEOUT_MS);
+
+        removeStoppedNodes(RESERVED_NODE_IDS);
+
+        assertEquals(List.of(), listRemovedNodeIds());
+    }
+
+    /** Returns the dedicated shard, which is on the reserved nodes. */
+    private int isolateOnReservedNodes() {
         test.cluster.waitUntilHealthy(TIMEOUT_MS);
         RESERVED_NODE_IDS.forEach(
                 nodeId -> runCommand(new Command.AddNode(SimulatedCluster.createNodeRecord(nodeId, nodeId, true))));
         test.waitUntilSettled();
+        int shardId = isolatePartition();
+        ShardRecord shard = test.getState().getShard(shardId);
+        requireState(shard.getVoterNodeIds().containsAll(RESERVED_NODE_IDS), shard + " is not on the reserved nodes");
+        return shardId;
+    }
+
+    private int isolatePartition() {
         runCommand(new Command.Isolate(PARTITION));
         test.waitForState(state -> state.getOwner(HASH).dedicated(), TIMEOUT_MS);
-        ShardRecord shard = test.getState().getOwner(HASH);
-        requireState(shard.getVoterNodeIds().containsAll(RESERVED_NODE_IDS), shard + " is not on the reserved nodes");
+        return test.getState().getOwner(HASH).shardId();
+    }
+
+    private void endIsolation(int shardId) {
         runCommand(new Command.EndIsolation(PARTITION));
-        test.waitForState(state -> state.getShard(shard.shardId()).isSpare(), TIMEOUT_MS);
+        test.waitForState(state -> state.getShard(shardId).isSpare(), TIMEOUT_MS);
         test.waitUntilSettled();
+    }
 
-        RESERVED_NODE_IDS.forEach(nodeId -> test.getNode(nodeId).destroyMachine());
-        RESERVED_NODE_IDS.forEach(nodeId -> runCommand(new Command.RemoveNode(nodeId)));
-        test.events.runFor(2 * TIMEOUT_MS);
+    private void removeStoppedNodes(List<Integer> nodeIds) {
+        nodeIds.forEach(nodeId -> test.getNode(nodeId).destroyMachine());
+        nodeIds.forEach(nodeId -> runCommand(new Command.RemoveNode(nodeId)));
+        test.events.runFor(TIMEOUT_MS);
+    }
 
-        assertEquals(
-                RESERVED_NODE_IDS,
-                RESERVED_NODE_IDS.stream()
-                        .filter(nodeId -> test.getState().getNode(nodeId).isRemoved())
-                        .toList(),
-                "removedNodeIds");
+    private List<Integer> listRemovedNodeIds() {
+        return RESERVED_NODE_IDS.stream()
+                .filter(nodeId -> test.getState().getNode(nodeId).isRemoved())
+                .toList();
+    }
+
+    private void startMove(int sourceShardId, int destinationShardId) {
+        test.cluster
+                .getShard(sourceShardId)
+                .findLeader()
+                .deliverInput(replica -> replica.startMove(new ShardRange(HASH, HASH, destinationShardId)));
+    }
+
+    private ShardStatus getLeaderStatus(int shardId) {
+        return test.cluster.getShard(shardId).findLeader().findStatus();
+    }
+
+    private ScriptedNetwork createNetwork() {
+        ScriptedNetwork network = new ScriptedNetwork(test.cluster);
+        test.cluster.getNetwork().setFrameFilter(network);
+        return network;
     }
 
     private void runCommand(Command command) {

@@ -221,7 +221,7 @@ public final class NodeAgent {
                 directReplica(replica, shard, directory, witnessNodeIds);
                 ShardStatus status = replica.getStatus();
                 host.executeTask(() -> {
-                    reports.addStatus(status, getTimeMs());
+                    reports.addStatus(status, state, getTimeMs());
                     hotPartitions.sendCopies(status, state);
                 });
             });

@@ -2,11 +2,14 @@ package io.hotshard.cluster.agent;
 
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.ShardStatus;
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.tree.LeaderReport;
 import io.hotshard.cluster.tree.LeaderReport.Load;
 import io.hotshard.cluster.tree.NodeReport;
 import io.hotshard.engine.move.MoveRefusal;
+import io.hotshard.engine.move.RangeStatus;
 import io.hotshard.engine.statistics.HotPartition;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.replication.ReplicaStatus.FollowerStatus;
@@ -16,6 +19,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Condenses the replicas' statuses into the node's report. Small changes of load leave the report as it is. */
 final class ReportBuilder {
@@ -50,7 +54,7 @@ final class ReportBuilder {
         usableDiskBytes = suppressNoise(usableDiskBytes, spareBytes, MIN_BYTES_CHANGE);
     }
 
-    void addStatus(ShardStatus status, long nowMs) {
+    void addStatus(ShardStatus status, ClusterState state, long nowMs) {
         Sample previous = samplesByShardId.remove(status.shardId());
         if (status.ranges() == null) {
             return;
@@ -62,7 +66,7 @@ final class ReportBuilder {
         Sample sample;
         if (previous == null || previous.report().term() != status.replica().term()) {
             Load load = new Load(status.rowMemoryBytes(), 0, null, 0);
-            sample = new Sample(createLeaderReport(status, ranges, load), nowMs, nowMs, replyCount);
+            sample = new Sample(createLeaderReport(status, state, ranges, load), nowMs, nowMs, replyCount);
         } else {
             long elapsedMs = nowMs - previous.rateStartMs();
             boolean intervalEnded = elapsedMs >= options.pollIntervalMs();
@@ -71,7 +75,7 @@ final class ReportBuilder {
                     ? (replyCount - previous.rateStartReplyCount()) * 1000 / elapsedMs
                     : previousLoad.callsPerSecond();
             sample = new Sample(
-                    createLeaderReport(status, ranges, updateLoad(previousLoad, status, callsPerSecond)),
+                    createLeaderReport(status, state, ranges, updateLoad(previousLoad, status, callsPerSecond)),
                     nowMs,
                     intervalEnded ? nowMs : previous.rateStartMs(),
                     intervalEnded ? replyCount : previous.rateStartReplyCount());
@@ -129,9 +133,11 @@ final class ReportBuilder {
                 ratesChanged ? hotCallsPerSecond : previous.hotCallsPerSecond());
     }
 
-    private static LeaderReport createLeaderReport(ShardStatus status, List<ShardRange> ranges, Load load) {
+    private static LeaderReport createLeaderReport(
+            ShardStatus status, ClusterState state, List<ShardRange> ranges, Load load) {
         List<FollowerStatus> followers = status.replica().followers();
-        MoveRefusal refusal = Objects.requireNonNull(status.ranges()).refusal();
+        RangeStatus rangeStatus = Objects.requireNonNull(status.ranges());
+        MoveRefusal refusal = rangeStatus.refusal();
         return new LeaderReport(
                 status.shardId(),
                 status.nodeId(),
@@ -147,7 +153,18 @@ final class ReportBuilder {
                         .allMatch(follower -> follower.reachable() && follower.verified() && follower.caughtUp()),
                 ranges,
                 refusal != null && refusal.isOrdered() ? refusal.range() : null,
+                Stream.concat(
+                                Stream.of(rangeStatus.outgoing(), rangeStatus.incoming())
+                                        .filter(Objects::nonNull)
+                                        .map(ShardRange::shardId),
+                                status.engine().borrowerShardIds().stream())
+                        .filter(shardId -> isSpare(state.findShard(shardId)))
+                        .toList(),
                 load);
+    }
+
+    private static boolean isSpare(@Nullable ShardRecord shard) {
+        return shard != null && shard.isSpare();
     }
 
     private static long suppressNoise(long previous, long current, long minChange) {

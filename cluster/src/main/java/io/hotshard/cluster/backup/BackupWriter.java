@@ -182,7 +182,7 @@ public final class BackupWriter implements AutoCloseable {
         }
     }
 
-    /** A shard whose creation was abandoned can have exchanged probes, but has never owned a range. */
+    /** Other shards can depend on an abandoned shard, but it has no range and no loan. */
     private boolean isAbandoned(int shardId) {
         Directory directory = client.getDirectory();
         return shardId < directory.getShardCount()

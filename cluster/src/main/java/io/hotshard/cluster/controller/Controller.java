@@ -105,6 +105,7 @@ public final class Controller {
                 new ProgressPolicy(),
                 new MoveCancellationPolicy(),
                 new RepairPolicy(),
+                new SpareShardPolicy(),
                 new HotPartitionPolicy(),
                 new IsolationPolicy(),
                 new BalancePolicy(initialState));

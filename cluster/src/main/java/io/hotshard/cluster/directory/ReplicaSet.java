@@ -8,7 +8,7 @@ import java.util.stream.Stream;
  * Where a shard's replicas should be.
  *
  * @param version grows with each change; the shard logs it with its membership, and ignores lower ones
- * @param voterNodeIds the intended voters, with the preferred leader first; empty if the creation was abandoned
+ * @param voterNodeIds the intended voters, with the preferred leader first; empty if the shard was abandoned
  * @param leavingNodeIds the nodes that may still vote, and so keep their replicas until the phase is STABLE
  * @param initialIncarnations the only processes that may initialize the shard, so a node that lost its files never does
  */

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param reachableNodeIds the replicas that answer the leader, itself included
  * @param healthy whether all replicas are verified and caught up
  * @param refusedMove the shard's outgoing move, if its destination has refused it
+ * @param referencedSpareShardIds the spare shards with which the shard has an unfinished move, or which can hold its rows
  */
 public record LeaderReport(
         int shardId,
@@ -21,6 +22,7 @@ public record LeaderReport(
         boolean healthy,
         List<ShardRange> ownedRanges,
         @Nullable ShardRange refusedMove,
+        List<Integer> referencedSpareShardIds,
         Load load) {
     /** Approximate figures. hotPartition is the busiest partition if it is hot, and hotCallsPerSecond its rate. */
     public record Load(

@@ -148,6 +148,7 @@ final class PolicyModel {
                 liveNodeIds.size() == shard.getVoterNodeIds().size(),
                 ranges.getRangesOfShard(shard.shardId()),
                 refusesMoves ? shard.outgoingMove() : null,
+                List.of(),
                 load));
     }
 }

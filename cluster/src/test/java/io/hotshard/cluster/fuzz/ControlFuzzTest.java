@@ -69,6 +69,7 @@ final class ControlFuzzTest {
                 true,
                 shard.ranges(),
                 new ShardRange(5, 7, 0),
+                List.of(2),
                 new LeaderReport.Load(1, 2, "event:42", 3));
         var query = new ControlMessage.RemovalQuery(1, new CommitPoint(new Timeline(2, 3), 4));
         return List.of(

@@ -135,6 +135,10 @@ final class Lender {
         return loansById.values().stream().flatMap(Loan::streamLentKeys);
     }
 
+    Stream<Integer> streamBorrowerShardIds() {
+        return loansById.values().stream().map(loan -> loan.borrowerShardId);
+    }
+
     long findOldestLoanId(ShardRange range) {
         return loansById.values().stream()
                 .filter(loan -> loan.streamLentKeys().anyMatch(key -> range.containsHash(key.partitionHash())))

@@ -8,6 +8,7 @@ import io.hotshard.engine.batch.SystemTables;
 import io.hotshard.engine.link.ShardLink;
 import io.hotshard.engine.move.Ownership;
 import java.util.List;
+import java.util.Set;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -58,6 +59,10 @@ final class LendingEpochs {
 
     int getEpochCount() {
         return epochsByShardId.size();
+    }
+
+    Set<Integer> getBorrowerShardIds() {
+        return epochsByShardId.keySet();
     }
 
     /** Opens or prolongs the epoch of the link's shard. No fence may be pending. */

@@ -17,6 +17,8 @@ import io.hotshard.protocol.ShardRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -482,6 +484,14 @@ public final class Loans {
                 epochs.getEpochCount(),
                 lender.getEarlyGrantCount(),
                 lender.getRestoredLoanCount());
+    }
+
+    /** Includes the shards with a lending epoch, which can hold rows whose loans are not logged. */
+    public List<Integer> listBorrowerShardIds() {
+        SortedSet<Integer> shardIds = new TreeSet<>(fences.listAwaitedShardIds());
+        shardIds.addAll(epochs.getBorrowerShardIds());
+        lender.streamBorrowerShardIds().forEach(shardIds::add);
+        return List.copyOf(shardIds);
     }
 
     public int countLentRows() {

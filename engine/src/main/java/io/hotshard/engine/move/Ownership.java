@@ -182,15 +182,20 @@ public final class Ownership {
                 .toList();
     }
 
-    /** Returns the shards that took a range from this one, and that the directory does not have. */
+    /**
+     * Returns the shards that took a range from this one, and that the directory does not have. One that was abandoned
+     * after it had passed the range on is not missing.
+     */
     List<Integer> findUnknownSuccessorShardIds() {
+        List<ShardRange> publishedRanges = directory.getRangeMap().getRangesOfShard(shardId);
         return getUnownedRanges().stream()
+                .filter(range -> range.shardId() >= directory.getShardCount() || range.overlapsAny(publishedRanges))
                 .map(ShardRange::shardId)
                 .filter(successorShardId -> successorShardId != Frames.NO_SHARD && !isKnownShard(successorShardId))
                 .toList();
     }
 
-    /** A shard whose creation was abandoned has no replicas. */
+    /** An abandoned shard has no replicas. */
     boolean isKnownShard(int otherShardId) {
         return otherShardId == shardId
                 || (otherShardId < directory.getShardCount()

@@ -1,0 +1,58 @@
+package io.hotshard.cluster.controller;
+
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.cluster.tree.LeaderReport;
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.RangeMap;
+import io.hotshard.protocol.ShardRange;
+import java.util.List;
+
+/**
+ * Abandons a spare shard that has no leader, and so cannot give up a node that is being removed. The directory's record
+ * does not prove that the shard holds nothing, so the other shards must confirm that throughout a repair delay.
+ */
+final class SpareShardPolicy implements Policy {
+    private final Stopwatches<Integer> unusedTimes = new Stopwatches<>();
+
+    @Override
+    public void planChanges(ClusterView view, Plan plan) {
+        for (ShardRecord shard : plan.getState().getDataShards()) {
+            boolean canAbandon =
+                    blocksRemoval(view, plan.getState(), shard) && isUnused(view, plan.getState(), shard.shardId());
+            if (unusedTimes.observeCondition(shard.shardId(), canAbandon, view.getTimeMs())
+                    >= view.getOptions().repairDelayMs()) {
+                plan.putShard(shard.withReplicas(
+                        shard.replicas().startChange(List.of()).finishChange()));
+            }
+        }
+    }
+
+    private static boolean blocksRemoval(ClusterView view, ClusterState state, ShardRecord shard) {
+        return shard.isSpare()
+                && view.findLeader(shard.shardId()) == null
+                && shard.replicas().getNodeIds().stream()
+                        .anyMatch(nodeId -> !state.getNode(nodeId).isActive());
+    }
+
+    /** Returns whether other leaders own all hashes, and none has a loan or a move with spareShardId. */
+    private static boolean isUnused(ClusterView view, ClusterState state, int spareShardId) {
+        if (view.isRecovering() || !view.isVersionKnown(state.getShardVersion(spareShardId))) {
+            return false;
+        }
+        RangeMap ownedRanges = RangeMap.UNASSIGNED;
+        for (ShardRecord shard : state.getDataShards()) {
+            LeaderReport leader = view.findLeader(shard.shardId());
+            if (leader == null) {
+                continue;
+            }
+            if (leader.referencedSpareShardIds().contains(spareShardId)) {
+                return false;
+            }
+            for (ShardRange range : leader.ownedRanges()) {
+                ownedRanges = ownedRanges.withRange(range);
+            }
+        }
+        return ownedRanges.getRangesOfShard(Frames.NO_SHARD).isEmpty();
+    }
+}
