@@ -85,7 +85,7 @@ of four stack samples were in clients that polled all their backlogged routes af
 
 On 200 nodes (568b15e5) all steps ran, and the audit passed. In the third second after the overload, the p99s were back at 58 and 53 ms.
 **One call was then 1,098 ms old, which misses the test's limit of 500.** The oldest was 536 and 148 ms old in the next two seconds. The
-cause is unknown. On 40 nodes every check passes.
+cause was [found later](bug-detours-lose-frames.md). On 40 nodes every check passes.
 
 **A wrong guess.** A crash of the hot leader cost 200 ms in half of the seeds, which looked like a relay's timeout. It was the
 simulator: the close of a connection bypassed the CPU's queue, overtook the leader's last frame, and that frame revived the leader.

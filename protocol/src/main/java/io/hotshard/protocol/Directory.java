@@ -130,6 +130,7 @@ public final class Directory {
         writeIds(writer, relayCandidates.spareNodeIds());
         writeIds(writer, relayCandidates.generalNodeIds());
         writeIds(writer, relayCandidates.saleShardIds());
+        writer.writeVarLong(relayCandidates.activeNodeCount());
         return writer.toByteArray();
     }
 
@@ -149,7 +150,8 @@ public final class Directory {
         RelayCandidates candidates = new RelayCandidates(
                 readNodeIds(reader, addresses.size()),
                 readNodeIds(reader, addresses.size()),
-                readList(reader, () -> requireBelow("shardId", reader.readVarInt(), shards.size())));
+                readList(reader, () -> requireBelow("shardId", reader.readVarInt(), shards.size())),
+                requireBelow("activeNodeCount", reader.readVarInt(), addresses.size() + 1));
         return new Directory(version, addresses, shards, new RangeMap(ranges), candidates);
     }
 

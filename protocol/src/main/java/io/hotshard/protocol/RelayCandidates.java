@@ -10,8 +10,10 @@ import java.util.List;
  *     by which to decline, so a uniformly busy cluster would saturate them.
  * @param generalNodeIds the nodes that are not reserved
  * @param saleShardIds the shards that an operator has isolated, or if there are none, those isolated automatically
+ * @param activeNodeCount includes the reserved nodes that hold rows, so that an isolation changes no shard's relay count
  */
-public record RelayCandidates(List<Integer> spareNodeIds, List<Integer> generalNodeIds, List<Integer> saleShardIds) {
+public record RelayCandidates(
+        List<Integer> spareNodeIds, List<Integer> generalNodeIds, List<Integer> saleShardIds, int activeNodeCount) {
     private static final int SMALL_CLUSTER_RELAY_COUNT = 8;
     /** A single relay would get all the packets that it saves the leader. */
     private static final int MIN_RELAY_COUNT = 2;
@@ -22,13 +24,18 @@ public record RelayCandidates(List<Integer> spareNodeIds, List<Integer> generalN
         saleShardIds = List.copyOf(saleShardIds);
     }
 
+    /** Describes a cluster in which every active node is a candidate. */
+    public RelayCandidates(List<Integer> spareNodeIds, List<Integer> generalNodeIds, List<Integer> saleShardIds) {
+        this(spareNodeIds, generalNodeIds, saleShardIds, spareNodeIds.size() + generalNodeIds.size());
+    }
+
     /** Returns the most relays of a shard. At the square root, a relay has as many peers as the leader has relays. */
-    public static int countRelays(int candidateCount) {
-        return Math.max(SMALL_CLUSTER_RELAY_COUNT, (int) Math.sqrt(candidateCount));
+    public static int countRelays(int nodeCount) {
+        return Math.max(SMALL_CLUSTER_RELAY_COUNT, (int) Math.sqrt(nodeCount));
     }
 
     public int getMaxRelayCount() {
-        return countRelays(spareNodeIds.size() + generalNodeIds.size());
+        return countRelays(activeNodeCount);
     }
 
     /** Relaying slows a follower's acknowledgements, so replicas are included only if there are too few other nodes. */

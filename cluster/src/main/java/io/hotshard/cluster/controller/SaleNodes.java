@@ -11,7 +11,7 @@ import java.util.Set;
 final class SaleNodes {
     private SaleNodes() {}
 
-    /** Returns the nodes of those partitions' replicas, and as many other reserved nodes as a shard has relays. */
+    /** Returns the nodes of those partitions' replicas, and as many other reserved nodes as their shards have relays. */
     static Set<Integer> selectNodeIds(ClusterState state) {
         Set<Integer> replicaNodeIds = state.collectNodeIds(ShardRecord::isIsolatedByOperator);
         if (replicaNodeIds.isEmpty()) {
@@ -23,7 +23,8 @@ final class SaleNodes {
                 .filter(node -> node.reserved() && node.isActive() && !replicaNodeIds.contains(node.nodeId()))
                 .map(NodeRecord::nodeId)
                 .sorted(Comparator.comparing(occupiedNodeIds::contains))
-                .limit(state.getDirectory().getMaxRelayCount())
+                .limit((long) state.getDirectory().getSaleShardIds().size()
+                        * state.getDirectory().getMaxRelayCount())
                 .forEach(nodeIds::add);
         return nodeIds;
     }

@@ -235,7 +235,8 @@ public final class ClusterState {
         return new RelayCandidates(
                 listNodeIds(node -> node.isActive() && node.reserved() && !occupiedNodeIds.contains(node.nodeId())),
                 listNodeIds(NodeRecord::acceptsGeneralShards),
-                announcedShardIds.isEmpty() ? listShardIds(ShardRecord::isIsolatedAutomatically) : announcedShardIds);
+                announcedShardIds.isEmpty() ? listShardIds(ShardRecord::isIsolatedAutomatically) : announcedShardIds,
+                listNodeIds(NodeRecord::isActive).size());
     }
 
     private List<Integer> listShardIds(Predicate<ShardRecord> filter) {

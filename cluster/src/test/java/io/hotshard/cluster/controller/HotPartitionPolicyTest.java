@@ -67,6 +67,32 @@ final class HotPartitionPolicyTest {
                 countReservedNodes(model, model.state.getDirectory().getRelayNodeIds(sale.shardId())));
     }
 
+    /** With 103 nodes, a sale has 10 relays. The square root of those without an isolated partition falls below that. */
+    @ParameterizedTest(name = "saleCount={0}")
+    @ValueSource(ints = {1, 2})
+    void keepsRelaysOfSales(int saleCount) {
+        PolicyModel model = createCluster(83);
+        model.hotPartition = null;
+        List<String> partitions = List.of(SALE_PARTITION, "event:43").subList(0, saleCount);
+        partitions.forEach(partition -> model.applyCommand(new Command.Isolate(partition)));
+        model.runFor(10);
+        List<List<Integer>> expectedNodeIds = listRelayNodeIds(model, partitions);
+
+        model.hotPartition = PARTITION;
+        model.runFor(10);
+
+        assertTrue(getOwner(model, PARTITION).isIsolatedAutomatically());
+        assertEquals(expectedNodeIds, listRelayNodeIds(model, partitions));
+    }
+
+    private static List<List<Integer>> listRelayNodeIds(PolicyModel model, List<String> partitions) {
+        return partitions.stream()
+                .map(partition -> model.state
+                        .getDirectory()
+                        .getRelayNodeIds(getOwner(model, partition).shardId()))
+                .toList();
+    }
+
     private static PolicyModel createCluster(int reservedNodeCount) {
         PolicyModel model = new PolicyModel(
                 IntStream.range(0, GENERAL_NODE_COUNT + reservedNodeCount)

@@ -3,8 +3,10 @@ package io.hotshard.transport.relay;
 import io.hotshard.protocol.Frames;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -19,7 +21,13 @@ final class Intermediaries {
     private static final class Selection {
         int nodeId = Frames.NO_NODE;
         long expiryNs;
-        int failureCount;
+
+        /** Whether a frame of the target has arrived through nodeId. */
+        boolean isReturnPath;
+
+        /** The intermediaries through which the target has stayed unresponsive. */
+        Set<Integer> failedNodeIds = Set.of();
+
         long failureExpiryNs;
     }
 
@@ -38,11 +46,36 @@ final class Intermediaries {
         Selection selection = selectionsByTarget.getValue(targetNodeId);
         if (selection.nodeId == Frames.NO_NODE || nowNs >= selection.expiryNs || !paths.isDirect(selection.nodeId)) {
             if (nowNs >= selection.failureExpiryNs) {
-                selection.failureCount = 0;
+                selection.failedNodeIds = Set.of();
             }
-            setNodeId(targetNodeId, findCandidate(targetNodeId, selection.failureCount, nowNs), nowNs);
+            setNodeId(targetNodeId, findCandidate(targetNodeId, selection, nowNs), nowNs);
+            selection.isReturnPath = false;
         }
         return selection.nodeId;
+    }
+
+    /**
+     * Returns the next node for a frame that senderNodeId has passed to this one. Unless a path is known, that is a
+     * neighbor of the target, however busy: nodes that each avoid those would pass the frame around until it is dropped.
+     * The one that is not also the sender's neighbor comes first, since the sender may have failed to use the other.
+     */
+    int selectForwardingNodeId(int senderNodeId, int targetNodeId, long nowNs) {
+        Selection selection = selectionsByTarget.getValue(targetNodeId);
+        boolean hasReturnPath = selection.isReturnPath
+                && selection.nodeId != Frames.NO_NODE
+                && selection.nodeId != senderNodeId
+                && nowNs < selection.expiryNs
+                && paths.isDirect(selection.nodeId);
+        if (hasReturnPath || NodeGrid.areNeighbors(context.nodeId, targetNodeId)) {
+            return selectNodeId(targetNodeId, nowNs);
+        }
+        return Stream.of(
+                        NodeGrid.getCommonNeighborId(context.nodeId, targetNodeId),
+                        NodeGrid.getCommonNeighborId(targetNodeId, context.nodeId))
+                .filter(nodeId -> nodeId != senderNodeId && canForward(nodeId))
+                .min(Comparator.<Integer, Boolean>comparing(nodeId -> NodeGrid.areNeighbors(senderNodeId, nodeId))
+                        .thenComparing(nodeId -> isBusy(nodeId, nowNs)))
+                .orElseGet(() -> selectNodeId(targetNodeId, nowNs));
     }
 
     /** Returns the next node on the grid's path to targetNodeId, however busy it is, or NO_NODE if it is unusable. */
@@ -57,6 +90,7 @@ final class Intermediaries {
         Selection selection = selectionsByTarget.getValue(targetNodeId);
         selection.nodeId = nodeId;
         selection.expiryNs = nowNs + SELECTION_TIMEOUT_NS;
+        selection.isReturnPath = true;
     }
 
     /** Tests the intermediary of an unresponsive target, which other targets may share, and moves on to the next. */
@@ -64,8 +98,9 @@ final class Intermediaries {
         Selection selection = selectionsByTarget.getValue(targetNodeId);
         if (selection.nodeId != Frames.NO_NODE) {
             paths.suspectPath(selection.nodeId, nowNs);
+            selection.failedNodeIds = new HashSet<>(selection.failedNodeIds);
+            selection.failedNodeIds.add(selection.nodeId);
             selection.nodeId = Frames.NO_NODE;
-            selection.failureCount++;
             selection.failureExpiryNs = nowNs + FAILURE_TIMEOUT_NS;
         }
     }
@@ -75,18 +110,19 @@ final class Intermediaries {
         busyUntilNsByNodeId.put(nodeId, endNs);
         for (int targetNodeId = 0; targetNodeId < context.directory.getNodeCount(); targetNodeId++) {
             Selection selection = selectionsByTarget.getValue(targetNodeId);
-            if (selection.nodeId == nodeId && selection.failureCount == 0) {
+            if (selection.nodeId == nodeId && selection.failedNodeIds.isEmpty()) {
                 selection.nodeId = Frames.NO_NODE;
             }
         }
     }
 
-    private int findCandidate(int targetNodeId, int failureCount, long nowNs) {
+    /** After the failure of one common neighbor, the other comes next: it shares neither its row nor its column. */
+    private int findCandidate(int targetNodeId, Selection selection, long nowNs) {
         int nodeCount = context.directory.getNodeCount();
         if (Math.max(context.nodeId, targetNodeId) >= nodeCount) {
             return Frames.NO_NODE;
         }
-        if (failureCount == 0 && !NodeGrid.areNeighbors(context.nodeId, targetNodeId)) {
+        if (selection.failedNodeIds.isEmpty() && !NodeGrid.areNeighbors(context.nodeId, targetNodeId)) {
             int nodeId = NodeGrid.getCommonNeighborId(context.nodeId, targetNodeId);
             if (canForward(nodeId) && !isBusy(nodeId, nowNs)) {
                 return nodeId;
@@ -102,7 +138,13 @@ final class Intermediaries {
                 .filter(nodeId -> !NodeGrid.areNeighbors(context.nodeId, nodeId) && canForward(nodeId))
                 .boxed();
         List<Integer> nodeIds = Stream.concat(neighborIds, otherIds).toList();
-        return nodeIds.isEmpty() ? Frames.NO_NODE : nodeIds.get(failureCount % nodeIds.size());
+        if (selection.failedNodeIds.containsAll(nodeIds)) {
+            selection.failedNodeIds = Set.of();
+        }
+        return nodeIds.stream()
+                .filter(nodeId -> !selection.failedNodeIds.contains(nodeId))
+                .findFirst()
+                .orElse(Frames.NO_NODE);
     }
 
     private boolean canForward(int nodeId) {

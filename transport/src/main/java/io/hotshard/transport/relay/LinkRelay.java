@@ -131,7 +131,7 @@ final class LinkRelay {
             } else {
                 isRelayOfSender |= routed.reason() == Reason.SOURCE_BUSY && routed.hopCount() == 0;
                 isDetourOfSender |= routed.reason() != Reason.TARGET_BUSY && routed.reason() != Reason.MERGED;
-                forwardFrame(routed.addHop(), nowNs);
+                forwardFrame(senderNodeId, routed.addHop(), nowNs);
             }
         }
         // The detours are spread evenly, so only a crowd is a reason to decline them.
@@ -179,10 +179,10 @@ final class LinkRelay {
         return new RoutedLinkFrame(context.nodeId, targetNodeId, reason, 0, frame);
     }
 
-    private void forwardFrame(RoutedLinkFrame routed, long nowNs) {
+    private void forwardFrame(int senderNodeId, RoutedLinkFrame routed, long nowNs) {
         int targetNodeId = routed.targetNodeId();
         int intermediaryNodeId = !paths.isDirect(targetNodeId) && routed.hopCount() < MAX_HOP_COUNT
-                ? intermediaries.selectNodeId(targetNodeId, nowNs)
+                ? intermediaries.selectForwardingNodeId(senderNodeId, targetNodeId, nowNs)
                 : Frames.NO_NODE;
         if (intermediaryNodeId != Frames.NO_NODE) {
             streams.addFrame(intermediaryNodeId, routed, false, nowNs);

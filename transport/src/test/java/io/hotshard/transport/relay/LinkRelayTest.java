@@ -101,6 +101,36 @@ final class LinkRelayTest {
         assertNotEquals(relayNodeId, sendLinkFrame(router).nodeId());
     }
 
+    /** Nodes 4 and 99 are the common neighbors. The nodes after 4 can have failed with it. */
+    @Test
+    void triesOtherCommonNeighborAfterFirstHasFailed() {
+        RelayRouter router = createRouter(ORDINARY_NODE_ID);
+        assertEquals(4, sendLinkFrame(router).nodeId());
+
+        router.reportUnresponsivePeer(TARGET_NODE_ID);
+
+        assertEquals(99, sendLinkFrame(router).nodeId());
+    }
+
+    @Test
+    void forwardsToNeighborOfTargetAlthoughBothAreBusy() {
+        RelayRouter router = createRouter(ORDINARY_NODE_ID);
+        for (int nodeId : List.of(4, 99)) {
+            router.receivePeerFrame(nodeId, RelayFrame.encodeNotice(Kind.DECLINE, Frames.NO_SHARD, 0));
+        }
+
+        assertEquals(99, forwardLinkFrame(router, 5, 5, TARGET_NODE_ID).nodeId());
+    }
+
+    @Test
+    void returnsNoFrameToItsSender() {
+        RelayRouter router = createRouter(ORDINARY_NODE_ID);
+        // This makes node 5 the return path to the target.
+        forwardLinkFrame(router, 5, TARGET_NODE_ID, 6);
+
+        assertEquals(99, forwardLinkFrame(router, 5, 6, TARGET_NODE_ID).nodeId());
+    }
+
     @Test
     void invitesConnectionOnlyForSustainedTraffic() {
         RelayRouter router = createRouter(ORDINARY_NODE_ID);
@@ -134,6 +164,17 @@ final class LinkRelayTest {
     private SentFrame sendLinkFrame(RelayRouter router) {
         host.sentFrames.clear();
         assertTrue(router.offerLinkFrame(TARGET_NODE_ID, encodeLinkFrame()));
+        host.advanceMs(5);
+        return host.sentFrames.get(host.sentFrames.size() - 1);
+    }
+
+    /** Returns the last frame that router sends for a frame that senderNodeId passes to it. */
+    private SentFrame forwardLinkFrame(RelayRouter router, int senderNodeId, int sourceNodeId, int targetNodeId) {
+        ByteWriter payload = new ByteWriter();
+        new RoutedLinkFrame(sourceNodeId, targetNodeId, Reason.UNCONNECTED, 0, encodeLinkFrame()).encode(payload);
+        host.sentFrames.clear();
+        router.receivePeerFrame(
+                senderNodeId, new RelayFrame(Kind.LINKS, Frames.NO_SHARD, 0, 0, payload.toByteArray()).encodeFrame());
         host.advanceMs(5);
         return host.sentFrames.get(host.sentFrames.size() - 1);
     }
