@@ -12,6 +12,9 @@ final class ResourceMonitor implements WriteLimits {
     /** A move ends at this fraction of a memory limit. The rest is for its chunks in flight, and for calls. */
     private static final double MAX_MOVE_MEMORY_FRACTION = 0.95;
 
+    /** A restore ends at this fraction. The same rows take more or less memory, depending on their order of arrival. */
+    private static final double MAX_RESTORE_MEMORY_FRACTION = 1.1;
+
     private final int shardId;
     private final ShardOptions options;
     private final ShardStore store;
@@ -153,6 +156,13 @@ final class ResourceMonitor implements WriteLimits {
                     + limitBytes;
         }
         return getGrowthRefusal();
+    }
+
+    @Override
+    public @Nullable String findRestoreRefusal() {
+        boolean exceedsTolerance = nodeBudget.exceedsFraction(MAX_RESTORE_MEMORY_FRACTION)
+                || store.getRows().getUsedBytes() > MAX_RESTORE_MEMORY_FRACTION * getMaxRowMemoryBytes();
+        return exceedsTolerance ? nodeGrowthRefusal : null;
     }
 
     @Override

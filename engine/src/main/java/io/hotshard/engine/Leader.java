@@ -170,7 +170,11 @@ final class Leader {
         }
         executor.flushWrites();
         return new LeaderAccess(
-                moves.getRestore(), ownership.getClaims(), metadata.getIdOriginMs(), pipeline::runAfterCommit);
+                moves.getRestore(),
+                ownership.getClaims(),
+                metadata.getIdOriginMs(),
+                clock.getMonotonicNs(),
+                pipeline::runAfterCommit);
     }
 
     RangeStatus getRangeStatus() {

@@ -10,4 +10,5 @@ import java.util.function.Consumer;
  *
  * @param afterCommit runs an action once the present state has committed and a quorum has confirmed the leader
  */
-public record LeaderAccess(ShardRestore restore, List<Claim> claims, long idOriginMs, Consumer<Runnable> afterCommit) {}
+public record LeaderAccess(
+        ShardRestore restore, List<Claim> claims, long idOriginMs, long nowNs, Consumer<Runnable> afterCommit) {}

@@ -3,11 +3,15 @@ package io.hotshard.testkit;
 import static io.hotshard.testkit.CounterApplication.COUNTERS;
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
 import static io.hotshard.testkit.CounterApplication.PARTITION;
+import static io.hotshard.testkit.Preconditions.requireState;
 import static io.hotshard.testkit.Scenario.HOME;
+import static io.hotshard.testkit.Scenario.OWNER;
 import static io.hotshard.testkit.Scenario.THIRD;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.cluster.RowMemoryBudget;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.testkit.CounterApplication.Command;
 import io.hotshard.testkit.CounterApplication.CounterId;
@@ -17,10 +21,8 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
-/** A backup's rows fit the source's shards only because a partition has moved. */
+/** A backup's rows are near the memory limits. */
 final class RestoreCapacityTest {
     private static final long ROW_MEMORY_BYTES = 16L << 20;
     private static final int ROWS_PER_PARTITION = 170;
@@ -32,40 +34,78 @@ final class RestoreCapacityTest {
     @AutoClose
     private final Scenario target = Scenario.startWithRowMemory(ROW_MEMORY_BYTES);
 
+    private final long[] partitionIds = LongStream.iterate(0, id -> id + 1)
+            .filter(id -> source.cluster.getDirectory().findShardId(PARTITION.hashPartition(id)) == HOME)
+            .limit(2)
+            .toArray();
+
     @Test
-    @ExpectedToFail(
-            value = "a restore assigns rows by the initial hash ranges",
-            withExceptions = AssertionFailedError.class)
     void restoresIntoClusterWithEqualOptions() throws IOException {
-        long[] partitionIds = LongStream.iterate(0, id -> id + 1)
-                .filter(id -> source.cluster.getDirectory().findShardId(PARTITION.hashPartition(id)) == HOME)
-                .limit(2)
-                .toArray();
-        fillPartition(partitionIds[0]);
+        fillPartition(partitionIds[0], ROWS_PER_PARTITION);
         long hash = PARTITION.hashPartition(partitionIds[0]);
         source.getLeader(HOME).deliverInput(replica -> replica.startMove(new ShardRange(hash, hash, THIRD)));
         source.checkConvergence();
-        fillPartition(partitionIds[1]);
-        SimulatedBackup backup = new ScriptedCommand(source.cluster, Interceptor.NONE).takeBackup();
+        fillPartition(partitionIds[1], ROWS_PER_PARTITION);
 
-        try {
-            new ScriptedCommand(target.cluster, Interceptor.NONE).restoreBackup(backup);
-        } catch (IOException e) {
-            assertFalse(e.getMessage().contains("memory"), e.getMessage());
-            throw e;
-        }
+        restoreBackup();
 
         assertEquals(
                 2 * ROWS_PER_PARTITION,
                 target.cluster.getRequests().exportTable(COUNTERS).size());
+        for (int shardId : List.of(HOME, OWNER, THIRD)) {
+            assertEquals(listOwnedRanges(source, shardId), listOwnedRanges(target, shardId));
+        }
+        insertRow(target, partitionIds[1], ROWS_PER_PARTITION);
+        assertEquals(
+                2 * ROWS_PER_PARTITION + 1,
+                target.cluster.getRequests().exportTable(COUNTERS).size());
     }
 
-    private void fillPartition(long partitionId) {
-        for (int key = 0; key < ROWS_PER_PARTITION; key++) {
-            source.cluster
-                    .getRequests()
-                    .executeRequest(
-                            INCREMENT, new Command(partitionId, List.of(new CounterId(partitionId, key)), PADDING));
+    @Test
+    void restoresShardThatHasExceededItsLimit() throws IOException {
+        // One call can exceed the limit by all its rows.
+        fillPartition(partitionIds[0], 250);
+        List<CounterId> counterIds = LongStream.range(250, 314)
+                .mapToObj(key -> new CounterId(partitionIds[0], key))
+                .toList();
+        source.cluster.getRequests().executeRequest(INCREMENT, new Command(partitionIds[0], counterIds, PADDING));
+        requireState(source.getLeader(HOME).findStatus().rowMemoryBytes() > ROW_MEMORY_BYTES, "the source is not full");
+
+        restoreBackup();
+
+        assertEquals(314, target.cluster.getRequests().exportTable(COUNTERS).size());
+    }
+
+    @Test
+    void failsAtOnceIfNodesLackMemory() {
+        fillPartition(partitionIds[0], ROWS_PER_PARTITION);
+        target.getHosts(HOME)
+                .forEach(host -> host.deliverInput(
+                        replica -> replica.joinMemoryBudget(new RowMemoryBudget(ROW_MEMORY_BYTES / 4))));
+
+        IOException error = assertThrows(IOException.class, this::restoreBackup);
+
+        assertTrue(error.getMessage().startsWith("the backup does not fit in this cluster"), error.getMessage());
+    }
+
+    private void restoreBackup() throws IOException {
+        SimulatedBackup backup = new ScriptedCommand(source.cluster, Interceptor.NONE).takeBackup();
+        new ScriptedCommand(target.cluster, Interceptor.NONE).restoreBackup(backup);
+    }
+
+    private static List<ShardRange> listOwnedRanges(Scenario scenario, int shardId) {
+        return scenario.getLeader(shardId).findStatus().ranges().owned();
+    }
+
+    private void fillPartition(long partitionId, int rowCount) {
+        for (int key = 0; key < rowCount; key++) {
+            insertRow(source, partitionId, key);
         }
+    }
+
+    private static void insertRow(Scenario scenario, long partitionId, long key) {
+        scenario.cluster
+                .getRequests()
+                .executeRequest(INCREMENT, new Command(partitionId, List.of(new CounterId(partitionId, key)), PADDING));
     }
 }

@@ -149,8 +149,10 @@ final class ReportBuilder {
                                         .filter(FollowerStatus::reachable)
                                         .map(FollowerStatus::nodeId))
                         .toList(),
-                followers.stream()
-                        .allMatch(follower -> follower.reachable() && follower.verified() && follower.caughtUp()),
+                !rangeStatus.restoring()
+                        && followers.stream()
+                                .allMatch(
+                                        follower -> follower.reachable() && follower.verified() && follower.caughtUp()),
                 ranges,
                 refusal != null && refusal.isOrdered() ? refusal.range() : null,
                 Stream.concat(

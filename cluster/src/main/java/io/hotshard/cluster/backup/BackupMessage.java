@@ -6,6 +6,7 @@ import io.hotshard.engine.batch.ShardCounters;
 import io.hotshard.engine.batch.TimestampSet;
 import io.hotshard.engine.move.Claim;
 import io.hotshard.engine.move.RestoreStatus;
+import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.log.LogEntry;
 import io.hotshard.storage.log.LogPosition;
 import java.util.List;
@@ -48,20 +49,29 @@ public sealed interface BackupMessage {
     /** The log through commitIndex has all that the shard acknowledged before the request, and has these claims. */
     record Barrier(long commitIndex, List<Claim> claims, long idOriginMs) implements BackupMessage {}
 
-    /** Asks the leader for its {@link RestoreReply}, as the next four do after their step of a restore. */
+    /** Asks the leader for its {@link RestoreReply}, as the next five do after their step of a restore. */
     record GetRestoreStatus() implements LeaderRequest {}
 
     record BeginRestore(long backupId) implements LeaderRequest {}
 
     record CancelRestore(long backupId) implements LeaderRequest {}
 
+    /** Gives an empty range to range.shardId, before any chunk is loaded. */
+    record MoveRange(long backupId, ShardRange range) implements LeaderRequest {}
+
     record LoadChunk(long backupId, int sourceShardId, long sequence, byte[] batch) implements LeaderRequest {}
 
     record FinishRestore(
             long backupId, ShardCounters counters, @Nullable TimestampSet expiredTimestamps) implements LeaderRequest {}
 
+    /** A leader's answer to a {@link LoadChunk}. */
+    sealed interface ChunkReply extends BackupMessage {}
+
     /** status has committed. */
-    record RestoreReply(RestoreStatus status) implements BackupMessage {}
+    record RestoreReply(RestoreStatus status) implements ChunkReply {}
+
+    /** The rows do not fit, however often the chunk is repeated. */
+    record MemoryRefusal(String reason) implements ChunkReply {}
 
     record Done() implements BackupMessage {}
 
@@ -87,7 +97,9 @@ public sealed interface BackupMessage {
             FinishRestore.class,
             RestoreReply.class,
             Done.class,
-            Refusal.class));
+            Refusal.class,
+            MoveRange.class,
+            MemoryRefusal.class));
 
     default byte[] encodeMessage() {
         return Envelope.encodeValue(CODEC, this);

@@ -8,6 +8,8 @@ import io.hotshard.cluster.backup.BackupMessage.GetBarrier;
 import io.hotshard.cluster.backup.BackupMessage.GetRestoreStatus;
 import io.hotshard.cluster.backup.BackupMessage.LeaderRequest;
 import io.hotshard.cluster.backup.BackupMessage.LoadChunk;
+import io.hotshard.cluster.backup.BackupMessage.MemoryRefusal;
+import io.hotshard.cluster.backup.BackupMessage.MoveRange;
 import io.hotshard.cluster.backup.BackupMessage.Refusal;
 import io.hotshard.cluster.backup.BackupMessage.RestoreReply;
 import io.hotshard.engine.LeaderAccess;
@@ -39,7 +41,12 @@ final class LeaderRequests {
             onReply.accept(new Refusal(engine.isServing() ? "the leader is busy" : "the replica does not lead"));
             return;
         }
-        String refusal = executeRequest(request, leader.restore());
+        String memoryRefusal = request instanceof LoadChunk ? limits.findRestoreRefusal() : null;
+        if (memoryRefusal != null) {
+            onReply.accept(new MemoryRefusal(memoryRefusal));
+            return;
+        }
+        String refusal = executeRequest(request, leader);
         if (refusal != null) {
             onReply.accept(new Refusal(refusal));
             return;
@@ -65,7 +72,8 @@ final class LeaderRequests {
     }
 
     /** Returns why request is refused, or null. */
-    private @Nullable String executeRequest(LeaderRequest request, ShardRestore restore) {
+    private @Nullable String executeRequest(LeaderRequest request, LeaderAccess leader) {
+        ShardRestore restore = leader.restore();
         switch (request) {
             case GetBarrier _ -> {
                 return findInconsistency();
@@ -76,6 +84,7 @@ final class LeaderRequests {
             case GetRestoreStatus _ -> {}
             case BeginRestore begin -> restore.beginRestore(begin.backupId());
             case CancelRestore cancel -> restore.cancelRestore(cancel.backupId());
+            case MoveRange move -> restore.moveRange(move.backupId(), move.range(), leader.nowNs());
             case FinishRestore finish ->
                 restore.finishRestore(finish.backupId(), finish.counters(), finish.expiredTimestamps());
         }
@@ -95,7 +104,7 @@ final class LeaderRequests {
     }
 
     private @Nullable String loadChunk(LoadChunk chunk, ShardRestore restore) {
-        String refusal = limits.getLogRefusal() != null ? limits.getLogRefusal() : limits.getGrowthRefusal();
+        String refusal = limits.getLogRefusal();
         if (refusal == null
                 && !restore.loadChunk(chunk.backupId(), chunk.sourceShardId(), chunk.sequence(), chunk.batch())) {
             return "the shard is not loading this backup, or lacks the chunks before sequence=" + chunk.sequence();

@@ -2,8 +2,9 @@ package io.hotshard.cluster.backup;
 
 import io.hotshard.cluster.backup.BackupManifest.FileEntry;
 import io.hotshard.cluster.backup.BackupManifest.ShardFiles;
+import io.hotshard.cluster.backup.BackupMessage.ChunkReply;
 import io.hotshard.cluster.backup.BackupMessage.LoadChunk;
-import io.hotshard.cluster.backup.BackupMessage.RestoreReply;
+import io.hotshard.cluster.backup.BackupMessage.MemoryRefusal;
 import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.engine.batch.EffectSink;
 import io.hotshard.protocol.RangeMap;
@@ -82,7 +83,10 @@ final class RestoreStream {
     private void sendChunks() throws IOException {
         while (!unsentChunks.isEmpty()) {
             Chunk chunk = unsentChunks.removeFirst();
-            client.askLeader(chunk.shardId(), chunk.request(), RestoreReply.class);
+            if (client.askLeader(chunk.shardId(), chunk.request(), ChunkReply.class) instanceof MemoryRefusal refusal) {
+                throw new IOException("the backup does not fit in this cluster: " + refusal.reason()
+                        + "; raise rowMemoryBytes and restart the nodes, or restore into a larger cluster");
+            }
         }
     }
 }

@@ -5,6 +5,7 @@ import io.hotshard.cluster.backup.BackupMessage.CancelRestore;
 import io.hotshard.cluster.backup.BackupMessage.FinishRestore;
 import io.hotshard.cluster.backup.BackupMessage.GetRestoreStatus;
 import io.hotshard.cluster.backup.BackupMessage.LeaderRequest;
+import io.hotshard.cluster.backup.BackupMessage.MoveRange;
 import io.hotshard.cluster.backup.BackupMessage.RestoreReply;
 import io.hotshard.engine.move.RestoreStatus;
 import io.hotshard.engine.move.RestoreStatus.Phase;
@@ -20,7 +21,7 @@ import java.util.stream.IntStream;
 
 /**
  * Loads a backup into an empty cluster in three phases: all shards stop serving, all load their ranges, and all resume.
- * The shards log their progress, so a restore that was interrupted in any phase can be repeated.
+ * Before they load, they take the ranges of the {@link RestoreLayout} if that applies. The shards log their progress, so a restore that was interrupted in any phase can be repeated.
  */
 public final class Restorer {
     private final BackupEnvironment environment;
@@ -28,6 +29,7 @@ public final class Restorer {
     private final long backupId;
     private final BackupOptions options;
     private final ShardClient client;
+    private final RestoreLayout layout;
     private final Map<Integer, RestoreStatus> statusesByShardId = new ConcurrentSkipListMap<>();
 
     public Restorer(BackupEnvironment environment, Backup backup, BackupOptions options) throws IOException {
@@ -36,12 +38,24 @@ public final class Restorer {
         this.backupId = backup.getManifest().backupId();
         this.options = options;
         this.client = new ShardClient(environment, options.timeoutNs());
+        this.layout = new RestoreLayout(backup.getManifest().owners());
     }
 
     /** Returns whether every shard has finished a restore of this backup. */
     public boolean isRestored() throws IOException {
         askAllShards(new GetRestoreStatus());
         return hasShardInPhase(Phase.RESTORED) && !hasShardInPhase(Phase.LOADING);
+    }
+
+    /** Returns whether no shard has data or has begun a restore, and the general shards are those of the backup. */
+    public boolean isEmptyWithSameShards() throws IOException {
+        askAllShards(new GetRestoreStatus());
+        return statusesByShardId.values().stream().allMatch(status -> status.phase() == Phase.EMPTY)
+                && layout.matchesCluster(
+                        statusesByShardId.keySet(),
+                        statusesByShardId.values().stream()
+                                .flatMap(status -> status.ownedRanges().stream())
+                                .toList());
     }
 
     /** Runs preparation once the cluster is known to be empty and serves nothing, and before any data is loaded. */
@@ -77,15 +91,34 @@ public final class Restorer {
         RangeMap owners = client.retryUntilTimeout("the cluster", () -> {
             askAllShards(new BeginRestore(backupId));
             RangeMap ranges = collectLoadingRanges();
-            if (findOccupiedShardIds().isEmpty()
-                    && (hasEmptyShard()
-                            || !ranges.getRangesOfShard(Frames.NO_SHARD).isEmpty())) {
+            if (!findOccupiedShardIds().isEmpty()) {
+                return ranges;
+            }
+            if (hasEmptyShard()
+                    || statusesByShardId.values().stream().anyMatch(RestoreStatus::isMoving)
+                    || !ranges.getRangesOfShard(Frames.NO_SHARD).isEmpty()) {
                 throw new IOException("ranges are moving or rows are lent; stop the cluster's clients");
+            }
+            if (startLayoutMoves(ranges.getRanges())) {
+                throw new IOException("the shards are taking the ranges of the backup");
             }
             return ranges;
         });
         requireEmptyCluster();
         return owners;
+    }
+
+    /** Returns whether any range has yet to move. */
+    private boolean startLayoutMoves(List<ShardRange> ranges) throws IOException {
+        if (statusesByShardId.values().stream().anyMatch(RestoreStatus::hasChunks)
+                || !layout.matchesCluster(statusesByShardId.keySet(), ranges)) {
+            return false;
+        }
+        Map<Integer, ShardRange> moves = layout.planMoves(ranges);
+        environment.runTasks(
+                moves.entrySet(),
+                move -> client.askLeader(move.getKey(), new MoveRange(backupId, move.getValue()), RestoreReply.class));
+        return !moves.isEmpty();
     }
 
     private void requireEmptyCluster() throws IOException {

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param membershipVersion the version of the shard's last completed membership change
  * @param reachableNodeIds the replicas that answer the leader, itself included
- * @param healthy whether all replicas are verified and caught up
+ * @param healthy whether all replicas are verified and caught up, and no restore is unfinished
  * @param refusedMove the shard's outgoing move, if its destination has refused it
  * @param referencedSpareShardIds the spare shards with which the shard has an unfinished move, or which can hold its rows
  */

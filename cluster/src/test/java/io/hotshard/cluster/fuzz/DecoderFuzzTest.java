@@ -65,7 +65,7 @@ final class DecoderFuzzTest {
                 new LoanMessage.Decline(1, 2),
                 new LoanMessage.Recall(1, 2, 3, 0b101),
                 new LoanMessage.Redirect(1, 2, 0b100, RANGE),
-                new MoveMessage.Begin(1, RANGE),
+                new MoveMessage.Begin(1, RANGE, false),
                 new MoveMessage.Chunk(1, 2, createBatch(), RANGE),
                 new MoveMessage.ClaimReport(1, true, false, List.of(new Claim(RANGE, 2)), 3, 4, 5, bounds, 7, 8),
                 new MoveMessage.Progress(1, 2),

@@ -25,6 +25,13 @@ public interface WriteLimits {
     @Nullable
     String findMoveRefusal(boolean servesRanges);
 
+    /**
+     * Returns why no more rows can be loaded from a backup. A shard can exceed its own limit while its nodes have memory,
+     * and the backup of a full cluster can exceed their limit a little, as that cluster did.
+     */
+    @Nullable
+    String findRestoreRefusal();
+
     /** Returns by how much the rows can grow before there is a growth refusal. */
     long getSpareRowBytes();
 }

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 public sealed interface MoveMessage extends LinkMessage {
     long NO_MOVE = 0;
 
-    /** Source to destination: prepare to receive range. */
-    record Begin(long moveId, ShardRange range) implements MoveMessage {}
+    /** Source to destination: prepare to receive range. isRestore is whether a restore has ordered that. */
+    record Begin(long moveId, ShardRange range, boolean isRestore) implements MoveMessage {}
 
     /**
      * Source to destination: the next effects, in the format of a batch. Sequences start at 0.

@@ -59,7 +59,7 @@ public final class Moves {
             case MoveMessage.Activated activated -> source.handleActivated(activated.moveId(), nowNs);
             case MoveMessage.Refusal refusal -> source.handleRefusal(refusal, nowNs);
             case MoveMessage.Query query -> source.handleQuery(link, query.moveId());
-            case MoveMessage.Begin _ when !canStartMove() -> {}
+            case MoveMessage.Begin begin when !(begin.isRestore() ? restore.canMoveRanges() : canStartMove()) -> {}
             case MoveMessage.Chunk _, MoveMessage.Abort _ when ownership.isRecovering() -> {}
             case MoveMessage.Activate _
             when ownership.isRecovering() -> parkedMessages.add(new ParkedMessage(link, message));

@@ -56,6 +56,7 @@ final class RangeCopy {
 
     final long moveId;
     final ShardRange range;
+    private final boolean isRestore;
     private final ShardLinks links;
     private final ShardLink link;
     private final EffectWriter effects;
@@ -80,6 +81,7 @@ final class RangeCopy {
     RangeCopy(long moveId, ShardRange range, MoveContext context, long nowNs) {
         this.moveId = moveId;
         this.range = range;
+        this.isRestore = context.ownership().isRestoring();
         this.links = context.links();
         this.link = links.getLink(range.shardId());
         this.effects = context.effects();
@@ -117,7 +119,7 @@ final class RangeCopy {
             changeBytesSinceScan = 0;
         } else if (nowNs >= nextBeginNs) {
             nextBeginNs = nowNs + BEGIN_RETRY_INTERVAL_NS;
-            links.sendAfterCommit(link, new Begin(moveId, range));
+            links.sendAfterCommit(link, new Begin(moveId, range, isRestore));
         }
     }
 

@@ -7,12 +7,15 @@ import java.util.List;
  * A shard's part in a restore.
  *
  * @param backupId the backup of a LOADING or RESTORED shard, or else 0
+ * @param hasChunks whether the shard has loaded any data, after which none of its ranges moves
+ * @param isMoving whether the shard is giving a range away, or receiving one
  */
-public record RestoreStatus(Phase phase, long backupId, List<ShardRange> ownedRanges) {
+public record RestoreStatus(
+        Phase phase, long backupId, boolean hasChunks, boolean isMoving, List<ShardRange> ownedRanges) {
     public enum Phase {
         EMPTY,
         HAS_DATA,
-        /** The shard serves nothing, and its ranges do not move. */
+        /** The shard serves nothing, and only the restore moves its ranges. */
         LOADING,
         RESTORED
     }

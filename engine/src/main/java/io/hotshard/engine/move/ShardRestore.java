@@ -7,6 +7,7 @@ import io.hotshard.engine.batch.TimestampSet;
 import io.hotshard.engine.move.MoveTable.LoadedChunks;
 import io.hotshard.engine.move.MoveTable.Restore;
 import io.hotshard.engine.move.RestoreStatus.Phase;
+import io.hotshard.protocol.ShardRange;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,8 @@ public final class ShardRestore {
         return new RestoreStatus(
                 phase,
                 restore == null ? 0 : restore.backupId(),
+                restore != null && restore.hasChunks(),
+                isMoving(),
                 context.ownership().getOwnedRanges());
     }
 
@@ -45,8 +48,7 @@ public final class ShardRestore {
             return;
         }
         source.abortCopy();
-        if (source.getRange() == null
-                && destination.getRange() == null
+        if (!isMoving()
                 && cleaner.isIdle()
                 && !context.ownership().isRecovering()
                 && !context.hasLentRows().test(Ownership.ALL_HASHES)) {
@@ -59,6 +61,19 @@ public final class ShardRestore {
         if (new Restore(backupId, false, false).equals(readRestore())) {
             writeRestore(null);
         }
+    }
+
+    /** Starts moving range to range.shardId, unless a chunk has been loaded. A change of leader can abandon the move. */
+    public void moveRange(long backupId, ShardRange range, long nowNs) {
+        if (isLoading(backupId) && canMoveRanges()) {
+            source.startMove(range, nowNs);
+        }
+    }
+
+    /** Returns whether the shard has begun a restore, and is still empty. */
+    boolean canMoveRanges() {
+        Restore restore = readRestore();
+        return restore != null && !restore.hasChunks() && !context.ownership().isRecovering();
     }
 
     /**
@@ -85,6 +100,10 @@ public final class ShardRestore {
             context.metadata().inheritBackup(Ownership.ALL_HASHES, counters, expiredTimestamps);
             writeRestore(new Restore(backupId, true, true));
         }
+    }
+
+    private boolean isMoving() {
+        return source.getRange() != null || destination.getRange() != null;
     }
 
     private boolean isLoading(long backupId) {

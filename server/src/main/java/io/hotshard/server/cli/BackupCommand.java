@@ -1,15 +1,20 @@
 package io.hotshard.server.cli;
 
 import io.hotshard.client.ClusterFile;
+import io.hotshard.cluster.backup.Attachment;
 import io.hotshard.cluster.backup.BackupManifest;
 import io.hotshard.cluster.backup.BackupOptions;
 import io.hotshard.cluster.backup.BackupWriter;
+import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.backup.BackupDirectory;
 import io.hotshard.server.backup.HttpBackupEnvironment;
+import io.hotshard.server.backup.IsolationArchive;
 import io.hotshard.server.deploy.ApplicationArchive;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.Map;
+import java.util.TreeMap;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -38,7 +43,10 @@ final class BackupCommand extends ClusterCommand {
                         BackupOptions.DEFAULT,
                         progress)) {
             writer.copyShards();
-            BackupManifest manifest = writer.finishBackup(ApplicationArchive.fetchAttachments(cluster));
+            Map<String, Attachment> attachments = new TreeMap<>(ApplicationArchive.fetchAttachments(cluster));
+            attachments.put(
+                    IsolationArchive.ATTACHMENT_NAME, IsolationArchive.fetchAttachment(new AdminClient(cluster)));
+            BackupManifest manifest = writer.finishBackup(attachments);
             getOutput().println("Backed up " + progress.summarizeBackup(manifest) + ".");
         }
         return SUCCESS;

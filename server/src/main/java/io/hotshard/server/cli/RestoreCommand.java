@@ -5,7 +5,9 @@ import io.hotshard.cluster.backup.Backup;
 import io.hotshard.cluster.backup.BackupOptions;
 import io.hotshard.cluster.backup.Progress;
 import io.hotshard.cluster.backup.Restorer;
+import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.backup.HttpBackupEnvironment;
+import io.hotshard.server.backup.IsolationArchive;
 import io.hotshard.server.backup.ParallelTaskRunner;
 import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.deploy.ApplicationArchive;
@@ -33,8 +35,11 @@ final class RestoreCommand extends ClusterCommand {
         Backup backup = openBackup(directory, progress);
         ApplicationArchive application = new ApplicationArchive(backup);
         application.checkCluster(cluster);
-        new Restorer(new HttpBackupEnvironment(cluster), backup, BackupOptions.DEFAULT)
-                .restoreCluster(_ -> application.installApplication(cluster, getErrorOutput()::println), progress);
+        Restorer restorer = new Restorer(new HttpBackupEnvironment(cluster), backup, BackupOptions.DEFAULT);
+        if (restorer.isEmptyWithSameShards()) {
+            IsolationArchive.isolatePartitions(backup, new AdminClient(cluster), getErrorOutput()::println);
+        }
+        restorer.restoreCluster(_ -> application.installApplication(cluster, getErrorOutput()::println), progress);
         getOutput().println("Restored " + progress.summarizeBackup(backup.getManifest()) + ".");
         return SUCCESS;
     }

@@ -9,8 +9,11 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.hotshard.api.RequestId;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.client.HotshardClient;
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.server.PrivateFilesTest;
 import io.hotshard.server.TestCluster;
+import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.application.CounterJar;
 import io.hotshard.server.config.Transport;
@@ -87,6 +90,23 @@ final class BackupCommandTest {
                                 .mapToLong(Long::longValue)
                                 .sum());
             }
+        }
+    }
+
+    @Test
+    void restoresIsolationIntoClusterWithSameShards() throws Exception {
+        Path backup = directory.resolve("backup");
+        try (TestCluster source = startCluster("source", 3, Transport.PLAINTEXT, null);
+                TestCluster target = startCluster("target", 3, Transport.PLAINTEXT, null)) {
+            source.fundWallets();
+            runCommand(0, "source", "isolate fan:1");
+            runCommand(0, "source", "backup --directory " + backup);
+
+            runCommand(0, "target", "restore --directory " + backup);
+
+            ClusterState state = new AdminClient(target.file).getClusterState();
+            assertTrue(state.getOwner(Isolation.hashPartition("fan:1")).isIsolatedByOperator());
+            assertEquals(source.readBalances(), target.readBalances());
         }
     }
 

@@ -1,0 +1,23 @@
+# A backup did not restore into a cluster with the same options
+
+**Found by** independent testing of backups, by a model.
+
+**Symptom.** A cluster with one isolated event used 74% of its row memory. Its restore into an equal cluster filled shard 0, waited 60 s and
+failed, as did each repetition. A cluster whose shards had reached their limit failed in the same way.
+
+**Cause.** The restore loaded the new cluster's initial, equal ranges, whereas the rows had fit only because of isolations and balanced
+ranges. It also applied the limit for calls, which the source's last call had exceeded, and retried that permanent refusal.
+
+**Fix.** If the new cluster has the same general shards, `restore` gives it the old layout. It repeats the operator's isolations, which a
+backup now lists. Once all shards have stopped serving, it moves the still empty ranges (`RestoreLayout`), and the balancer leaves those
+shards alone. In any cluster, a shard can load beyond its own limit while its nodes have memory, and a node to 110%. A refusal beyond
+that ends the command at once.
+
+Assigning ranges by size was rejected. It needs another pass over the backup, and an estimate of row memory from encoded rows.
+The old layout is known to fit.
+
+**What remains.** The restore does not repeat automatic isolations, the isolations in a backup of a1e7bf5d, or shards that the balancer had
+added. Their rows go to the other shards, and fit only if those shards' nodes have the memory. A shard that ends above its limit
+refuses growth until it is relieved. A backup that does not fit is refused while it loads, not before.
+
+**Tests.** `RestoreCapacityTest`, and `BackupCommandTest.restoresIsolationIntoClusterWithSameShards`.
