@@ -16,8 +16,8 @@ import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ShardRange;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
@@ -488,7 +488,7 @@ public final class Loans {
 
     /** Includes the shards with a lending epoch, which can hold rows whose loans are not logged. */
     public List<Integer> listBorrowerShardIds() {
-        SortedSet<Integer> shardIds = new TreeSet<>(fences.listAwaitedShardIds());
+        NavigableSet<Integer> shardIds = new TreeSet<>(fences.listAwaitedShardIds());
         shardIds.addAll(epochs.getBorrowerShardIds());
         lender.streamBorrowerShardIds().forEach(shardIds::add);
         return List.copyOf(shardIds);
