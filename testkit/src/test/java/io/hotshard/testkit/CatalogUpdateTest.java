@@ -15,6 +15,7 @@ import io.hotshard.api.Result;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionContext;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.protocol.ShardRange;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
@@ -111,6 +112,26 @@ final class CatalogUpdateTest {
                 .result());
 
         shard.getHosts().forEach(host -> updateReplica(host, OLD, 2));
+        requests.executeRequest(INCREMENT, TARGET);
+    }
+
+    @Test
+    void executesNothingUnderVersionOlderThanMovedRangeHasUsed() {
+        SimulatedShard source = getShard(TARGET.homeId());
+        SimulatedShard destination = getShard(createRemoteTarget().homeId());
+        source.getHosts().forEach(host -> updateReplica(host, NEW, 1));
+        requests.executeRequest(LABEL, TARGET);
+        long partitionHash = KIND.hashPartition(TARGET.homeId());
+        ShardRange range =
+                new ShardRange(partitionHash, partitionHash, cluster.getShards().indexOf(destination));
+
+        source.findLeader().deliverInput(replica -> assertTrue(replica.startMove(range)));
+        cluster.runFor(DELAY_MS);
+
+        assertNull(requests.submitCall(INCREMENT, TARGET, requests.createRequestId(INCREMENT))
+                .get()
+                .result());
+        updateAllReplicas(OLD, 2);
         requests.executeRequest(INCREMENT, TARGET);
     }
 

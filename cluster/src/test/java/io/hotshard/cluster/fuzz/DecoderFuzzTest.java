@@ -69,7 +69,7 @@ final class DecoderFuzzTest {
                 new MoveMessage.Chunk(1, 2, createBatch(), RANGE),
                 new MoveMessage.ClaimReport(1, true, false, List.of(new Claim(RANGE, 2)), 3, 4, 5, bounds, 7, 8),
                 new MoveMessage.Progress(1, 2),
-                new MoveMessage.Activate(1, bounds, 4, 5),
+                new MoveMessage.Activate(1, bounds, 4, 5, 6),
                 new MoveMessage.Activated(1),
                 new MoveMessage.Query(1),
                 new MoveMessage.Abort(1));

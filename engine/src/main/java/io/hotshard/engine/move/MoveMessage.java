@@ -33,7 +33,8 @@ public sealed interface MoveMessage extends LinkMessage {
     record Progress(long moveId, long nextSequence) implements MoveMessage {}
 
     /** Source to destination: the range is yours; let nothing go backwards for it. */
-    record Activate(long moveId, TimeBounds bounds, long lastId, long idOriginMs) implements MoveMessage {}
+    record Activate(long moveId, TimeBounds bounds, long lastId, long idOriginMs, long catalogVersion)
+            implements MoveMessage {}
 
     /** Destination to source: the range is served. */
     record Activated(long moveId) implements MoveMessage {}

@@ -117,7 +117,8 @@ final class MoveSource {
                             handoff.moveId(),
                             metadata.getTimeBounds(handoff.range()),
                             metadata.allocateLoggedId(),
-                            metadata.getIdOriginMs()));
+                            metadata.getIdOriginMs(),
+                            metadata.getCatalogVersion()));
         }
     }
 

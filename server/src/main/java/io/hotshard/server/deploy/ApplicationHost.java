@@ -88,6 +88,9 @@ public final class ApplicationHost implements AutoCloseable {
 
     private volatile boolean hasPeerHistory;
 
+    /** The shards' version in the last deployment that this node has tried to load. */
+    private volatile long requiredVersion;
+
     /** The consecutive attempts in which a majority of the nodes had no history. Only the loader uses it. */
     private int majorityAttemptCount;
 
@@ -141,10 +144,10 @@ public final class ApplicationHost implements AutoCloseable {
 
     /**
      * Until the application has been checked, and the running nodes know of a replaced one, the catalog is older than
-     * every shard's, so it executes nothing.
+     * every shard's, so it executes nothing. The same holds while the node fails to load the shards' version.
      */
     public Catalog getEngineCatalog() {
-        return versions.isAnnouncementDue() ? uncheckedCatalog : state.engineCatalog();
+        return versions.isAnnouncementDue() || isOutdated() ? uncheckedCatalog : state.engineCatalog();
     }
 
     /** Throws UNAVAILABLE until the application has been checked. */
@@ -175,7 +178,7 @@ public final class ApplicationHost implements AutoCloseable {
             scheduleTask(
                     () -> {
                         if (json == latestSetting) {
-                            loadDeployment(Deployment.decodeJson(json));
+                            followDeployment(Deployment.decodeJson(json), node);
                             node.updateCatalog(getEngineCatalog(), onApplied);
                             onFollowed.accept(getEngineApplication());
                         }
@@ -192,6 +195,22 @@ public final class ApplicationHost implements AutoCloseable {
         loader.close();
         closer.close();
         versions.close();
+    }
+
+    private void followDeployment(Deployment deployment, Node node)
+            throws IOException, IncompatibleApplicationException {
+        try {
+            loadDeployment(deployment);
+        } finally {
+            requiredVersion = deployment.engines().version();
+            if (isOutdated()) {
+                node.updateCatalog(uncheckedCatalog, () -> {});
+            }
+        }
+    }
+
+    private boolean isOutdated() {
+        return state.deployment().engines().version() < requiredVersion;
     }
 
     private boolean completeFiles() {

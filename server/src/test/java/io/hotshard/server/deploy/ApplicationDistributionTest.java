@@ -20,6 +20,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -35,6 +36,26 @@ final class ApplicationDistributionTest {
 
     @AutoClose
     private TestCluster cluster;
+
+    @Test
+    void reportsNodeThatCannotLoadTheDeployedJar() throws IOException {
+        createCluster(3).startAllNodes();
+        byte[] jar = Files.readAllBytes(CounterJar.BASE.addFunction("other", "").buildJar(directory));
+        cluster.admin.partitionNode(2, TestCluster.TIMEOUT);
+        cluster.waitForStatus(status ->
+                status.directory().leaderNodeId() != null && status.directory().leaderNodeId() != 2);
+        new Deployer(cluster.file, _ -> {}).deployJar(jar, false);
+        for (int nodeId = 0; nodeId < 3; nodeId++) {
+            Files.deleteIfExists(openFiles(nodeId).directory().resolve(Blob.computeDigest(jar)));
+        }
+
+        cluster.admin.partitionNode(2, Duration.ofMillis(1));
+
+        cluster.waitForStatus(status -> status.verdict().summary().equals("node without the application"));
+        openFiles(0).writePart(jar);
+        waitForApplication(2, 1);
+        cluster.admin.waitUntilHealthy(TestCluster.TIMEOUT);
+    }
 
     @Test
     void givesApplicationToNodeThatIsAddedAfterInitialNodesAreGone() throws IOException {
