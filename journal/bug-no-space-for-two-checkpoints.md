@@ -37,6 +37,8 @@ too small for two checkpoints goes through this repeatedly under load. The repli
 - Emptying the follower's directory was rejected: it would count in no quorum, so the case of the restart would need `recover`.
 - The first version put the permission in the checkpoint's first chunk. A follower whose own log had filled its disk, and whose
   leader had no newer checkpoint, then stayed behind.
+- The follower then waited 5 s for the next offer, and 5 s more for entries. An increment also left no space for its manifest. Both
+  made a new test fail once other changes had shifted its timing.
 
 ## Limits
 - Result files are not discarded, so a disk that results fill still waits for their expiry.

@@ -6,6 +6,8 @@ import io.hotshard.storage.checkpoint.ShardStore;
 import io.hotshard.storage.checkpoint.StoreSizes;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.log.SegmentedLog;
+import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +24,8 @@ final class DiskMonitor implements TransferAdmission {
 
     private static final long EXHAUSTION_REPORT_NS = 1_000_000_000;
 
+    private static final DiskSpace NO_SPACE = DiskSpace.combineClaims(0, List.of());
+
     /** Outlasts the interval at which a leader repeats its offer. */
     private static final long TRANSFER_REFUSAL_REPORT_NS = 15_000_000_000L;
 
@@ -36,6 +40,7 @@ final class DiskMonitor implements TransferAdmission {
     private @Nullable String refusal;
     private @Nullable String transferRefusal;
     private boolean measuring;
+    private boolean filesRemoved;
     private long measuredWrittenBytes;
     private long measuredLogBytes;
     private long nowNs;
@@ -107,13 +112,15 @@ final class DiskMonitor implements TransferAdmission {
         nextMeasurementNs = nowNs + MEASUREMENT_INTERVAL_NS;
         long appendedBytes = log.getAppendedBytes();
         long unwrittenLogBytes = log.getBytesAfter(log.getDurableIndex());
-        Disk.Task<DiskSpace> measurement =
-                files -> budget.recordUsableBytes(Math.max(0, files.getUsableBytes() - unwrittenLogBytes));
+        Disk.Task<Optional<DiskSpace>> measurement = files -> !SegmentedLog.hasSegmentFiles(files)
+                ? Optional.empty()
+                : Optional.of(budget.recordUsableBytes(Math.max(0, files.getUsableBytes() - unwrittenLogBytes)));
         disk.submit(Disk.Queue.READ, measurement, measuredSpace -> {
             measuring = false;
+            filesRemoved = measuredSpace.isEmpty();
             measuredLogBytes = appendedBytes;
             remainingExhaustedMeasurementCount = Math.max(0, remainingExhaustedMeasurementCount - 1);
-            updateState(measuredSpace);
+            updateState(measuredSpace.orElse(NO_SPACE));
         });
     }
 
@@ -161,9 +168,11 @@ final class DiskMonitor implements TransferAdmission {
     }
 
     private void updateState(DiskSpace latest) {
-        space = latest;
-        state = computeState();
-        if (space.usableBytes() < reserveBytes) {
+        space = filesRemoved ? NO_SPACE : latest;
+        state = filesRemoved ? DiskState.UNWRITABLE : computeState();
+        if (filesRemoved) {
+            refusal = "shard " + shardId + " cannot store data: its files have been removed";
+        } else if (space.usableBytes() < reserveBytes) {
             refusal = describeShortage("is below " + reserveBytes);
         } else if (space.getMaxSpareBytes() < reserveBytes) {
             refusal = describeShortage("is too little for minUsableDiskBytes=" + reserveBytes
@@ -174,7 +183,9 @@ final class DiskMonitor implements TransferAdmission {
         if (nowNs >= transferRefusalDeadlineNs) {
             transferRefusal = null;
         }
-        log.setSpaceNeeded(isSpaceNeeded());
+        if (!filesRemoved) {
+            log.setSpaceNeeded(isSpaceNeeded());
+        }
     }
 
     private DiskState computeState() {
@@ -234,6 +245,10 @@ final class DiskMonitor implements TransferAdmission {
         return transferRefusal;
     }
 
+    boolean areFilesRemoved() {
+        return filesRemoved;
+    }
+
     boolean isFull() {
         return refusal != null;
     }
@@ -263,7 +278,8 @@ final class DiskMonitor implements TransferAdmission {
         long freeBytes = Math.max(0, space.getFreeBytes());
         long marginBytes = Math.max(
                 Math.min(reserveBytes / 8, freeBytes / 2), Math.min(reserveBytes, space.getMaxSpareBytes()) / 2);
-        return estimateCheckpointBytes(store.getSizes()) + marginBytes - freeBytes;
+        StoreSizes sizes = store.getSizes();
+        return estimateCheckpointBytes(sizes) + Math.max(marginBytes, sizes.manifestBytes()) - freeBytes;
     }
 
     /** Returns whether a checkpoint will fit once the running tasks have ended, and all optional retention. */
@@ -275,9 +291,11 @@ final class DiskMonitor implements TransferAdmission {
     /** Returns the space for the rows of an incremental checkpoint. */
     long getIncrementSpaceBytes() {
         long freeBytes = Math.max(0, space.getFreeBytes());
+        StoreSizes sizes = store.getSizes();
         return freeBytes
                 - Math.min(reserveBytes, freeBytes) / 32
-                - store.getSizes().unwrittenResultBytes();
+                - sizes.unwrittenResultBytes()
+                - sizes.manifestBytes();
     }
 
     /** maxRowBytes is Long.MAX_VALUE unless the checkpoint is incremental. */

@@ -89,6 +89,7 @@ final class ResourceMonitor implements WriteLimits {
      */
     private void checkFollowerDisks(Replica replica) {
         replica.setDiskState(disk.getState());
+        replica.setFilesRemoved(disk.areFilesRemoved());
         replica.setEntrySpaceBytes(disk.getEntrySpaceBytes());
         replica.setSpaceNeeded(disk.isSpaceNeeded());
         int nodeId = replica.findFollowerWithFullDisk();

@@ -147,6 +147,17 @@ public final class ShardReplica implements AutoCloseable {
         SegmentedLog.format(files, RaftReplica.createInitialHardState(voterNodeIds));
     }
 
+    /** Deletes a closed replica's own files. Blocks. The hard state goes first, so no remainder counts in a quorum. */
+    public static void deleteFiles(FileSystem files) throws IOException {
+        SegmentedLog.deleteHardState(files);
+        for (String name : files.listFiles()) {
+            if (!name.startsWith(AbandonedFiles.NAME_PREFIX)) {
+                files.deleteFile(name);
+            }
+        }
+        files.syncDirectory();
+    }
+
     /** Returns what a closed replica knows to be committed. Blocks, but needs neither disk space nor row memory. */
     public static CommitPoint readCommitPoint(FileSystem files) throws IOException {
         CheckpointStart checkpoint = CheckpointStart.readFrom(files);
@@ -173,12 +184,18 @@ public final class ShardReplica implements AutoCloseable {
                 environment.disk(),
                 options.logSegmentBytes(),
                 environment.random().nextLong());
-        environment.diskBudget().recordUsableBytes(files.getUsableBytes());
-        ShardStore store = CheckpointedShardStore.open(
-                environment.disk(),
-                options.resultMemoryBytes(),
-                environment.random().nextLong(),
-                log::recordDamage);
+        ShardStore store;
+        try {
+            environment.diskBudget().recordUsableBytes(files.getUsableBytes());
+            store = CheckpointedShardStore.open(
+                    environment.disk(),
+                    options.resultMemoryBytes(),
+                    environment.random().nextLong(),
+                    log::recordDamage);
+        } catch (IOException | RuntimeException e) {
+            log.close();
+            throw e;
+        }
         if (log.wasDamaged()) {
             LOGGER.warn("shardId={} has a damaged log, and will be repaired by its leader", shardId);
         }

@@ -9,10 +9,14 @@ import java.util.Map;
  * stores its entries. See journal/bug-no-space-for-two-checkpoints.md.
  */
 final class DiscardCoordinator {
+    /** Within this time, other replicas whose files were removed at once have reported that too. */
+    private static final long REMOVAL_DELAY_NS = 1_000_000_000;
+
     private final ReplicaContext context;
     private final Replicators replicators;
     private final long termStartIndex;
     private final Map<Integer, Long> permitSequencesByNodeId = new HashMap<>();
+    private final Map<Integer, Long> removalTimesNsByNodeId = new HashMap<>();
 
     DiscardCoordinator(ReplicaContext context, Replicators replicators, long termStartIndex) {
         this.context = context;
@@ -22,7 +26,14 @@ final class DiscardCoordinator {
 
     /** Call this after each response of follower. */
     void handleResponse(Replicator follower) {
-        if (follower.getDiscardState() != DiscardState.REQUESTED || hasOutstandingPermit(follower)) {
+        if (follower.getDiscardState() != DiscardState.FILES_REMOVED) {
+            removalTimesNsByNodeId.remove(follower.getNodeId());
+        } else if (context.getNowNs()
+                        - removalTimesNsByNodeId.computeIfAbsent(follower.getNodeId(), _ -> context.getNowNs())
+                < REMOVAL_DELAY_NS) {
+            return;
+        }
+        if (!follower.getDiscardState().needsPermit() || hasOutstandingPermit(follower)) {
             return;
         }
         long storedIndex = computeIndexStoredWithout(follower);
@@ -42,11 +53,12 @@ final class DiscardCoordinator {
     /** This counts copies, verified or not, because after a restart of all replicas no commit is possible without follower. */
     private long computeIndexStoredWithout(Replicator follower) {
         Quorum quorum = context.membership.getQuorum();
-        quorum.addValue(context.options.nodeId(), context.log.getDurableIndex(), Trust.VERIFIED);
+        long ownIndex = context.getDiscardState().hasDurableState() ? context.log.getDurableIndex() : 0;
+        quorum.addValue(context.options.nodeId(), ownIndex, Trust.VERIFIED);
         for (Replicator other : replicators.getAll()) {
             boolean hasCopy = other != follower
                     && other.isReachable()
-                    && other.getDiscardState() != DiscardState.DISCARDED
+                    && other.getDiscardState().hasDurableState()
                     && !hasOutstandingPermit(other);
             quorum.addValue(other.getNodeId(), hasCopy ? other.getDurableIndex() : 0, Trust.VERIFIED);
         }

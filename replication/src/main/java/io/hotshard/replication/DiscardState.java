@@ -6,5 +6,16 @@ enum DiscardState {
     REQUESTED,
 
     /** Only memory holds the follower's state. It acknowledges no entry, and does not stand for election. */
-    DISCARDED
+    DISCARDED,
+
+    /** Another program has removed the follower's files. With a permit, it discards its memory too. */
+    FILES_REMOVED;
+
+    boolean needsPermit() {
+        return this == REQUESTED || this == FILES_REMOVED;
+    }
+
+    boolean hasDurableState() {
+        return this == NONE || this == REQUESTED;
+    }
 }

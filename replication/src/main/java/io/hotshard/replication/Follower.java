@@ -225,9 +225,13 @@ final class Follower implements Role {
     /** The log keeps its last position, so this replica's votes remain valid. */
     void handleDiscardPermit(DiscardPermit permit) {
         LogPosition position = context.applier.getAppliedPosition();
-        if (permit.sequence() > lastSequence
-                && Math.max(matchedIndex, position.index()) <= permit.storedIndex()
-                && context.getDiscardState() == DiscardState.REQUESTED) {
+        if (permit.sequence() <= lastSequence || Math.max(matchedIndex, position.index()) > permit.storedIndex()) {
+            return;
+        }
+        if (context.getDiscardState() == DiscardState.FILES_REMOVED) {
+            throw new ReplicaFilesRemovedException(context.options.shardId());
+        }
+        if (context.getDiscardState() == DiscardState.REQUESTED) {
             context.checkpoints.discardCheckpoint(
                     position,
                     context.membership.findConfigurationAt(position.index()).encodeBytes());

@@ -111,6 +111,12 @@ final class MessageCodec {
         return message;
     }
 
+    static boolean isAppendFrame(byte[] frame) {
+        ByteReader reader = Frames.readBody(frame);
+        readHeader(reader);
+        return reader.readEnum(KINDS) == Kind.APPEND;
+    }
+
     private static void writeHeader(ByteWriter writer, Header header) {
         writer.writeLong(header.term());
         writer.writeLong(header.incarnation());

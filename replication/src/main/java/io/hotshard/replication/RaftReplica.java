@@ -91,6 +91,11 @@ public final class RaftReplica implements Replica {
                 .encodeBytes();
     }
 
+    /** Returns whether a REPLICATION frame has a leader's entries or heartbeat. */
+    public static boolean isAppendFrame(byte[] frame) {
+        return MessageCodec.isAppendFrame(frame);
+    }
+
     @Override
     public void receiveFrame(int senderNodeId, byte[] frame) {
         if (senderNodeId == context.options.nodeId() || senderNodeId < 0) {
@@ -435,6 +440,11 @@ public final class RaftReplica implements Replica {
     @Override
     public void setDiscardRequested(boolean requested) {
         context.setDiscardRequested(requested);
+    }
+
+    @Override
+    public void setFilesRemoved(boolean removed) {
+        context.setFilesRemoved(removed);
     }
 
     @Override

@@ -156,6 +156,12 @@ public interface Replica {
     /** Sets whether a follower asks its leader for the permission to delete its checkpoint before it has the next one. */
     void setDiscardRequested(boolean requested);
 
+    /**
+     * Sets whether this replica's files are gone. It then throws {@link ReplicaFilesRemovedException} once its leader has
+     * confirmed that a majority of others stores its entries.
+     */
+    void setFilesRemoved(boolean removed);
+
     /** Sets who decides whether this replica receives a checkpoint. A leader repeats a refused offer after 5 s. */
     void setTransferAdmission(TransferAdmission admission);
 

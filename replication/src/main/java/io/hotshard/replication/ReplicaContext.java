@@ -51,6 +51,7 @@ final class ReplicaContext {
     private long entrySpaceBytes = Replica.MAX_ENTRY_SPACE_BYTES;
     private boolean freeingSpace;
     private boolean discardRequested;
+    private boolean filesRemoved;
     private ExpiryFloor expiryFloor = ExpiryFloor.NONE;
     private boolean installingCheckpoint;
     private long lastSequence;
@@ -303,7 +304,14 @@ final class ReplicaContext {
         this.discardRequested = discardRequested;
     }
 
+    void setFilesRemoved(boolean filesRemoved) {
+        this.filesRemoved = filesRemoved;
+    }
+
     DiscardState getDiscardState() {
+        if (filesRemoved) {
+            return DiscardState.FILES_REMOVED;
+        }
         if (checkpoints.isCheckpointDiscarded()) {
             return DiscardState.DISCARDED;
         }

@@ -25,6 +25,8 @@ final class Replicator {
      */
     private static final long PAUSE_NS = 5_000_000_000L;
 
+    private static final long DISCARDED_OFFER_INTERVAL_NS = 500_000_000;
+
     /** How long a leader with a full disk retains checkpointed entries for a follower. It outlasts a short pause. */
     private static final long FULL_DISK_RETENTION_NS = 2 * PAUSE_NS;
 
@@ -225,7 +227,7 @@ final class Replicator {
         return isReachable()
                 && !probing
                 && !paused
-                && discardState != DiscardState.DISCARDED
+                && discardState.hasDurableState()
                 && log.getLastIndex() - durableIndex <= MAX_CAUGHT_UP_LAG_ENTRIES;
     }
 
@@ -309,7 +311,7 @@ final class Replicator {
             diskState = response.diskState();
             entrySpaceBytes = response.entrySpaceBytes();
             freeingSpace = response.freeingSpace();
-            discardState = response.discardState();
+            updateDiscardState(response.discardState());
             if (diskState.isExhausted()) {
                 pauseDeadlineNs = context.getNowNs() + PAUSE_NS;
             }
@@ -323,6 +325,18 @@ final class Replicator {
                 installedCheckpointBytes = 0;
             }
         }
+    }
+
+    /** A follower without a checkpoint adds no fault tolerance, so neither its transfer nor its next entries wait long. */
+    private void updateDiscardState(DiscardState reportedState) {
+        if (reportedState == DiscardState.DISCARDED) {
+            long offerTimeNs = context.getNowNs() + DISCARDED_OFFER_INTERVAL_NS;
+            nextTransferNs = Math.min(nextTransferNs, offerTimeNs);
+            nextOptionalTransferNs = Math.min(nextOptionalTransferNs, offerTimeNs);
+        } else if (discardState == DiscardState.DISCARDED) {
+            pauseDeadlineNs = Long.MIN_VALUE;
+        }
+        discardState = reportedState;
     }
 
     /** A restarted follower may have lost what it acknowledged. */

@@ -9,8 +9,6 @@ import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** An operator removes a node's data directory without stopping the node. */
 final class EmptiedRunningNodeTest {
@@ -21,7 +19,6 @@ final class EmptiedRunningNodeTest {
     private Path directory;
 
     @Test
-    @ExpectedToFail(value = "an absent directory counts as a full disk", withExceptions = AssertionFailedError.class)
     void storesReplicaAgain() throws IOException, InterruptedException {
         try (TestCluster cluster = new TestCluster(directory, 3, Transport.LOOPBACK, Map.of()).startAllNodes()) {
             Path dataDirectory = cluster.getNodeDirectory(1).path().resolve("data");
@@ -34,6 +31,7 @@ final class EmptiedRunningNodeTest {
                 Thread.sleep(POLL_INTERVAL_MS);
             }
             assertTrue(Files.exists(shardDirectory), "the replica has no directory");
+            assertTrue(Files.exists(dataDirectory.resolve("lock")), "the data directory has no lock");
         }
     }
 }

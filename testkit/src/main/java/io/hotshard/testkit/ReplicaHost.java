@@ -5,12 +5,15 @@ import io.hotshard.cluster.DiskBudget;
 import io.hotshard.cluster.ShardEnvironment;
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.ShardStatus;
+import io.hotshard.cluster.UnreadableReplicaPolicy;
 import io.hotshard.cluster.agent.ReplicaFactory;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.PeerNetwork;
+import io.hotshard.replication.ReplicaFilesRemovedException;
 import io.hotshard.replication.ReplicaSupersededException;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.MemoryFileSystem;
+import io.hotshard.storage.disk.UnreadableFileException;
 import io.hotshard.testkit.DiskImage.ReplicaImage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -30,6 +33,7 @@ final class ReplicaHost {
     private final SplittableRandom random;
     private final MemoryFileSystem files;
     private final PollTimer pollTimer;
+    private final UnreadableReplicaPolicy unreadablePolicy;
     private @Nullable ShardReplica replica;
     private @Nullable SimulatedDisk disk;
     private double diskSlowdown = 1;
@@ -49,6 +53,8 @@ final class ReplicaHost {
         this.random = random;
         files = new MemoryFileSystem(random.nextLong());
         pollTimer = new PollTimer(events, random, node::execute, this::pollReplica);
+        unreadablePolicy =
+                new UnreadableReplicaPolicy(cluster.getOptions().shardOptions().electionTimeoutMs());
         enabled = cluster.getOptions().controlPlane() == null;
     }
 
@@ -136,6 +142,9 @@ final class ReplicaHost {
                 node.getHeapBudget(),
                 node.getNodeId() % 2 == 0 ? Runnable::run : null);
         try {
+            if (unreadablePolicy.shouldDeleteFiles(events.getMonotonicNs())) {
+                ShardReplica.deleteFiles(files);
+            }
             replica = new ReplicaFactory(
                             node.getNodeId(),
                             cluster.getInitialState(),
@@ -148,8 +157,10 @@ final class ReplicaHost {
             }
             replica.joinLeaderThread(node.getLeaderThread());
             openCount++;
+            unreadablePolicy.recordOpening(null, events.getMonotonicNs());
             pollTimer.requestPoll();
         } catch (IOException e) {
+            unreadablePolicy.recordOpening(e, events.getMonotonicNs());
             handleDiskError(e);
         }
     }
@@ -174,6 +185,13 @@ final class ReplicaHost {
         }
     }
 
+    void receivePeerFrame(int senderNodeId, byte[] frame) {
+        if (replica == null) {
+            unreadablePolicy.recordDroppedFrame(frame, events.getMonotonicNs());
+        }
+        deliverInput(openReplica -> openReplica.receivePeerFrame(senderNodeId, frame));
+    }
+
     /** Passes the replica to input and then polls it, unless it is closed. */
     void deliverInput(Consumer<ShardReplica> input) {
         if (replica != null) {
@@ -183,7 +201,7 @@ final class ReplicaHost {
                 pollTimer.requestPoll();
             } catch (ReplicaSupersededException e) {
                 stopSupersededProcess(e);
-            } catch (ErrorInjector.InjectedError _) {
+            } catch (ErrorInjector.InjectedError | ReplicaFilesRemovedException _) {
                 reopenReplica();
             } finally {
                 running = false;
@@ -199,7 +217,9 @@ final class ReplicaHost {
         events.trace("{} stops: {}", this, error);
         if (error instanceof MemoryFileSystem.CrashException) {
             node.completeArmedCrash();
-        } else if (error instanceof MemoryFileSystem.DeviceException || everCorrupted) {
+        } else if (error instanceof MemoryFileSystem.DeviceException
+                || error instanceof UnreadableFileException
+                || everCorrupted) {
             reopenReplica();
         } else {
             throw new AssertionError(this + " failed without an injected fault", error);

@@ -342,7 +342,7 @@ final class SimulatedNode implements Clock, PeerNetwork {
     void routePeerFrame(int senderNodeId, byte[] frame) {
         ReplicaHost host = hostsByShardId.get(Frames.getShardId(frame));
         if (host != null) {
-            host.deliverInput(replica -> replica.receivePeerFrame(senderNodeId, frame));
+            host.receivePeerFrame(senderNodeId, frame);
         } else if (Frames.getType(frame) == FrameType.CONTROL) {
             getAgent().deliverInput(nodeAgent -> nodeAgent.receiveFrame(senderNodeId, frame));
         } else if (agent == null) {

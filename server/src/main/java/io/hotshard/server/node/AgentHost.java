@@ -8,6 +8,7 @@ import io.hotshard.cluster.RowMemoryBudget;
 import io.hotshard.cluster.ShardEnvironment;
 import io.hotshard.cluster.ShardOptions;
 import io.hotshard.cluster.ShardReplica;
+import io.hotshard.cluster.UnreadableReplicaPolicy;
 import io.hotshard.cluster.agent.NodeAgent;
 import io.hotshard.cluster.agent.NodeHost;
 import io.hotshard.cluster.agent.ReplicaFactory;
@@ -192,6 +193,7 @@ final class AgentHost implements NodeHost {
         NodeLoop loop = loops.getReplicaLoop(loopIndex);
         LeaderThread leaderThread = leaderThreadsByLoop.computeIfAbsent(loop, _ -> new LeaderThread());
         ReplicaHost.Opener opener = replicaDisk -> {
+            data.restoreLayoutIfRemoved();
             data.openShardFiles(shardId);
             ShardReplica opened = replicaFactory.get().openReplica(shardId, state, createEnvironment(replicaDisk));
             opened.watchWarmUp(warmingUp);
@@ -207,6 +209,7 @@ final class AgentHost implements NodeHost {
                 loop,
                 data.getShardFiles(shardId),
                 opener,
+                new UnreadableReplicaPolicy(replicaFactory.get().options().electionTimeoutMs()),
                 peers.getProcess().getFatalError());
         router.addReplica(replica);
         replica.startHosting();

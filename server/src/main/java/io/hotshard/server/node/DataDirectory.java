@@ -37,9 +37,11 @@ public final class DataDirectory implements AutoCloseable {
     private static final int LAYOUT_VERSION = 3;
 
     private final Path path;
-    private final FileChannel lockFile;
+    private final String owner;
+    private FileChannel lockFile;
 
-    private DataDirectory(Path path, FileChannel lockFile) {
+    private DataDirectory(Path path, NodeConfig config, FileChannel lockFile) {
+        this.owner = "cluster-" + config.cluster().id() + "-node-" + config.nodeId();
         this.path = path;
         this.lockFile = lockFile;
     }
@@ -55,7 +57,7 @@ public final class DataDirectory implements AutoCloseable {
         }
         FileChannel lockFile = PrivateFiles.openFile(path.resolve("lock"));
         try {
-            DataDirectory directory = new DataDirectory(path, lockFile);
+            DataDirectory directory = new DataDirectory(path, config, lockFile);
             directory.acquireLock();
             directory.createLayout(config, firstStartMarker);
             directory.restrictPermissions();
@@ -92,8 +94,27 @@ public final class DataDirectory implements AutoCloseable {
         return openSubdirectory(path.resolve("agent"));
     }
 
+    /** Locks and marks the directory again if it was emptied while the node ran. */
+    synchronized void restoreLayoutIfRemoved() throws IOException {
+        if (Files.exists(getOwnerFile())) {
+            return;
+        }
+        PrivateFiles.createDirectories(path);
+        lockFile.close();
+        lockFile = PrivateFiles.openFile(path.resolve("lock"));
+        acquireLock();
+        openAgentFiles();
+        openSubdirectory(path.resolve("application"));
+        Files.createFile(getOwnerFile());
+        ConfigFiles.syncPath(path);
+    }
+
+    private Path getOwnerFile() {
+        return path.resolve("owner-v" + LAYOUT_VERSION + "-" + owner);
+    }
+
     @Override
-    public void close() throws IOException {
+    public synchronized void close() throws IOException {
         lockFile.close();
     }
 
@@ -109,8 +130,7 @@ public final class DataDirectory implements AutoCloseable {
     }
 
     private void createLayout(NodeConfig config, Path firstStartMarker) throws IOException {
-        String owner = "cluster-" + config.cluster().id() + "-node-" + config.nodeId();
-        Path ownerFile = path.resolve("owner-v" + LAYOUT_VERSION + "-" + owner);
+        Path ownerFile = getOwnerFile();
         Path storedOwnerFile = findOwnerFile(owner);
         if (storedOwnerFile != null && !storedOwnerFile.equals(ownerFile)) {
             Files.move(storedOwnerFile, ownerFile, StandardCopyOption.ATOMIC_MOVE);

@@ -9,6 +9,7 @@ import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.client.net.SystemClock;
 import io.hotshard.cluster.AbandonedFiles;
 import io.hotshard.cluster.ShardReplica;
+import io.hotshard.cluster.UnreadableReplicaPolicy;
 import io.hotshard.replication.ReplicaSupersededException;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;
@@ -47,6 +48,7 @@ final class ReplicaHost {
     private final Inbox inbox;
     private final FileSystem files;
     private final Opener opener;
+    private final UnreadableReplicaPolicy unreadablePolicy;
     private final CompletableFuture<String> fatalError;
     private final Backoff reopenBackoff = new Backoff(100, 5_000);
     private final CompletableFuture<@Nullable Void> stopFuture = new CompletableFuture<>();
@@ -66,6 +68,7 @@ final class ReplicaHost {
             NodeLoop loop,
             FileSystem files,
             Opener opener,
+            UnreadableReplicaPolicy unreadablePolicy,
             CompletableFuture<String> fatalError) {
         this.shardId = shardId;
         this.threadPrefix = threadPrefix + "-shard-" + shardId;
@@ -73,6 +76,7 @@ final class ReplicaHost {
         this.inbox = new Inbox(loop);
         this.files = files;
         this.opener = opener;
+        this.unreadablePolicy = unreadablePolicy;
         this.fatalError = fatalError;
     }
 
@@ -171,6 +175,7 @@ final class ReplicaHost {
     /** Drops frame if the replica is not open. MalformedDataException propagates, and has changed nothing. */
     void receivePeerFrame(int senderNodeId, byte[] frame) {
         if (open == null) {
+            unreadablePolicy.recordDroppedFrame(frame, SystemClock.INSTANCE.getMonotonicNs());
             return;
         }
         pollDeadlineNs = POLL_NOW;
@@ -262,10 +267,14 @@ final class ReplicaHost {
                 files, threadPrefix, callback -> loop.execute(() -> runInput(callback)), this::handleFailure);
         boolean abandonsFiles = abandoningFiles;
         abandoningFiles = false;
+        boolean deletesFiles = unreadablePolicy.shouldDeleteFiles(SystemClock.INSTANCE.getMonotonicNs());
         startThread("open", () -> {
             try {
                 if (abandonsFiles) {
                     AbandonedFiles.abandonFiles(files);
+                } else if (deletesFiles) {
+                    LOGGER.warn("Emptying {}, which is unreadable, while shardId={} has a leader", files, shardId);
+                    ShardReplica.deleteFiles(files);
                 }
                 ShardReplica replica = opener.openReplica(disk);
                 loop.execute(() -> finishOpen(new OpenReplica(replica, disk, SystemClock.INSTANCE.getMonotonicNs())));
@@ -275,13 +284,17 @@ final class ReplicaHost {
             } catch (IOException | RuntimeException | Error e) {
                 LOGGER.error("shardId={} cannot be opened from {}", shardId, files, e);
                 disk.stopTasks();
-                loop.execute(() -> finishClose("cannot be opened: " + e));
+                loop.execute(() -> {
+                    unreadablePolicy.recordOpening(e, SystemClock.INSTANCE.getMonotonicNs());
+                    finishClose("cannot be opened: " + e);
+                });
             }
         });
     }
 
     private void finishOpen(OpenReplica opened) {
         open = opened;
+        unreadablePolicy.recordOpening(null, opened.openedNs());
         if (stopping) {
             beginClose(opened, "stopping");
         } else {

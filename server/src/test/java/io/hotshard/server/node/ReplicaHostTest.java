@@ -9,6 +9,7 @@ import io.hotshard.client.net.SystemClock;
 import io.hotshard.cluster.ShardEnvironment;
 import io.hotshard.cluster.ShardOptions;
 import io.hotshard.cluster.ShardReplica;
+import io.hotshard.cluster.UnreadableReplicaPolicy;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.replication.ReplicaSupersededException;
@@ -43,7 +44,7 @@ final class ReplicaHostTest {
     void startHost(@TempDir Path directory) throws Exception {
         LocalFileSystem files = new LocalFileSystem(directory);
         ShardReplica.format(files, List.of(0));
-        host = new ReplicaHost(0, "test", loop, files, this::openReplica, fatalError);
+        host = new ReplicaHost(0, "test", loop, files, this::openReplica, new UnreadableReplicaPolicy(200), fatalError);
         host.startHosting();
         waitUntilServing(1);
     }

@@ -53,6 +53,10 @@ record Checkpoint(
         return new Checkpoint(startPosition, endPosition, resultsIndex, metadata, rowsFiles, remainingFiles);
     }
 
+    long estimateManifestBytes() {
+        return metadata.length + (long) (rowsFiles.size() + resultFiles.size()) * Manifest.ESTIMATED_ENTRY_BYTES;
+    }
+
     long computeRowsFileBytes() {
         return rowsFiles.stream().mapToLong(file -> file.digest().sizeBytes()).sum();
     }

@@ -154,6 +154,7 @@ public final class CheckpointedShardStore implements ShardStore {
         return new StoreSizes(
                 rowsFileBytes,
                 durableCheckpointBytes,
+                durableCheckpoint == null ? 0 : durableCheckpoint.estimateManifestBytes(),
                 Math.max(0, Math.max(checkpointRowBytes, hasIncrements ? rowsFileBytes : 0) - rows.getUsedBytes()),
                 results.getUnwrittenBytes(),
                 publishingBytes
@@ -248,7 +249,7 @@ public final class CheckpointedShardStore implements ShardStore {
         LOGGER.warn("Deleting the checkpoint in {}, because the next one does not fit beside it", disk.getFileSystem());
         // The deletions of the checkpoint's files follow on the same queue.
         Disk.Task<Boolean> deletion = files -> {
-            Manifest.deleteIfExists(files);
+            files.deleteDurablyIfExists(Manifest.FILE_NAME);
             return true;
         };
         disk.submit(Disk.Queue.BACKGROUND, deletion, _ -> {});

@@ -41,6 +41,7 @@ record Manifest(
     static final String FILE_NAME = "checkpoint";
     static final String TEMPORARY_FILE_NAME = "checkpoint.tmp";
     static final int MAX_BYTES = 256 << 20;
+    static final int ESTIMATED_ENTRY_BYTES = 64;
     private static final int MAGIC = 0x50435348; // "HSCP"
     private static final int FIRST_VERSION = 2;
     private static final int VERSION = 3;
@@ -111,13 +112,6 @@ record Manifest(
         files.syncDirectory();
         files.renameFile(TEMPORARY_FILE_NAME, FILE_NAME);
         files.syncDirectory();
-    }
-
-    static void deleteIfExists(FileSystem files) throws IOException {
-        if (files.listFiles().contains(FILE_NAME)) {
-            files.deleteFile(FILE_NAME);
-            files.syncDirectory();
-        }
     }
 
     /** Returns the rows files and then the result files. */

@@ -5,6 +5,7 @@ package io.hotshard.storage.checkpoint;
  *
  * @param rowsFileBytes the rows files of the durable checkpoint
  * @param checkpointBytes all files of the durable checkpoint
+ * @param manifestBytes an estimate of the next manifest, which is written beside the present one
  * @param removedRowBytes by how much the row memory has shrunk since the durable checkpoint
  * @param unwrittenResultBytes the results that only memory and the log hold
  * @param writtenBytes what the running checkpoint or transfer has written
@@ -14,6 +15,7 @@ package io.hotshard.storage.checkpoint;
 public record StoreSizes(
         long rowsFileBytes,
         long checkpointBytes,
+        long manifestBytes,
         long removedRowBytes,
         long unwrittenResultBytes,
         long writtenBytes,

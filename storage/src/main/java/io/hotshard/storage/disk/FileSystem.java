@@ -13,7 +13,7 @@ public interface FileSystem {
     interface OpenFile extends AutoCloseable {
         long getSize() throws IOException;
 
-        /** Fills the remainder of destination, or throws EOFException. */
+        /** Fills the remainder of destination, or throws EOFException or {@link UnreadableFileException}. */
         void read(long position, ByteBuffer destination) throws IOException;
 
         /** Writes the remainder of source. */
@@ -39,6 +39,13 @@ public interface FileSystem {
     void renameFile(String name, String newName) throws IOException;
 
     void deleteFile(String name) throws IOException;
+
+    default void deleteDurablyIfExists(String name) throws IOException {
+        if (listFiles().contains(name)) {
+            deleteFile(name);
+            syncDirectory();
+        }
+    }
 
     void syncDirectory() throws IOException;
 

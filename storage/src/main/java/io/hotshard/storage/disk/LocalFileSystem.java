@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
@@ -97,11 +98,21 @@ public final class LocalFileSystem implements FileSystem {
         @Override
         public void read(long position, ByteBuffer destination) throws IOException {
             while (destination.hasRemaining()) {
-                int byteCount = channel.read(destination, position);
+                int byteCount = readPart(position, destination);
                 if (byteCount < 0) {
                     throw new EOFException(path + " ends before position=" + position);
                 }
                 position += byteCount;
+            }
+        }
+
+        private int readPart(long position, ByteBuffer destination) throws IOException {
+            try {
+                return channel.read(destination, position);
+            } catch (ClosedChannelException e) {
+                throw e;
+            } catch (IOException e) {
+                throw new UnreadableFileException(path.toString(), e);
             }
         }
 

@@ -37,6 +37,7 @@ public final class MemoryFileSystem implements FileSystem {
     private final SortedMap<String, MemoryFile> files = new TreeMap<>();
     private final SortedMap<String, MemoryFile> durableFiles = new TreeMap<>();
     private final List<Runnable> unsyncedDirectoryChanges = new ArrayList<>();
+    private final List<MemoryFile> unreadableFiles = new ArrayList<>();
     private long capacityBytes = 1L << 40;
     private long operationCount;
     private long crashOperationCount = NEVER;
@@ -92,6 +93,15 @@ public final class MemoryFileSystem implements FileSystem {
 
     public void cancelSyncFailure() {
         syncsBeforeFailure = NEVER;
+    }
+
+    /** Makes reads of this file fail, as a bad sector does. A later file with the same name is readable. */
+    public void failReads(String name) throws NoSuchFileException {
+        unreadableFiles.add(getFile(name));
+    }
+
+    public void cancelReadFailures() {
+        unreadableFiles.clear();
     }
 
     /** Makes writes fail that would raise the total size of the files above capacityBytes. */
@@ -236,6 +246,9 @@ public final class MemoryFileSystem implements FileSystem {
         @Override
         public void read(long position, ByteBuffer destination) throws IOException {
             checkOpen();
+            if (unreadableFiles.contains(file)) {
+                throw new UnreadableFileException(name, new IOException("simulated read error"));
+            }
             if (!destination.hasRemaining()) {
                 return;
             }

@@ -5,6 +5,7 @@ import io.hotshard.storage.disk.FileSystem;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
@@ -119,6 +120,20 @@ public final class SegmentedLog implements Log, AutoCloseable {
     public static byte @Nullable [] readHardState(FileSystem files) throws IOException {
         VoteFile voteFile = VoteFile.read(files);
         return voteFile == null ? null : voteFile.hardState();
+    }
+
+    /** Returns false if another program has removed an open log's files or their directory. Blocks. */
+    public static boolean hasSegmentFiles(FileSystem files) throws IOException {
+        try {
+            return files.listFiles().stream().anyMatch(LogFiles::isSegmentName);
+        } catch (NoSuchFileException _) {
+            return false;
+        }
+    }
+
+    /** Deletes the hard state of a closed log. Blocks. */
+    public static void deleteHardState(FileSystem files) throws IOException {
+        files.deleteDurablyIfExists(VoteFile.NAME);
     }
 
     /**

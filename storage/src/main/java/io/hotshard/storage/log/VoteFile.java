@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 record VoteFile(byte[] hardState, boolean logDamaged) {
     static final int MAX_HARD_STATE_BYTES = 256;
 
-    private static final String NAME = "vote";
+    static final String NAME = "vote";
     private static final String TEMPORARY_NAME = "vote.tmp";
     private static final int FORMAT_VERSION = 1;
     private static final int HEADER_BYTES = Integer.BYTES + Integer.BYTES + Byte.BYTES;

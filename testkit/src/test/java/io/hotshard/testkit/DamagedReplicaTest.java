@@ -1,0 +1,114 @@
+package io.hotshard.testkit;
+
+import static io.hotshard.testkit.CounterApplication.INCREMENT;
+import static io.hotshard.testkit.Scenario.HOME;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.cluster.ShardReplica;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A replica whose files are unreadable or removed is rebuilt, but only while a majority of others has its data. */
+final class DamagedReplicaTest {
+    private static final int WRITE_COUNT = 200;
+
+    @AutoClose
+    private final Scenario scenario = Scenario.startWithRetention(Scenario.HOUR_MS, 16 * 1024);
+
+    @BeforeEach
+    void writeCheckpoints() {
+        for (int count = 0; count < WRITE_COUNT; count++) {
+            incrementCounter();
+        }
+        scenario.cluster.runFor(5_000);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rows-", "checkpoint", "log-", "vote"})
+    void rebuildsReplicaWithUnreadableFile(String namePrefix) throws IOException {
+        ReplicaHost host = scenario.getLeader(HOME);
+        host.closeReplica();
+        failReads(host, namePrefix);
+        host.openReplica();
+        assertNull(host.findStatus());
+
+        scenario.cluster.runFor(10_000);
+
+        assertTrue(scenario.cluster.isHealthy(), scenario.cluster::describeShards);
+        assertEquals(WRITE_COUNT + 1, incrementCounter());
+        scenario.checkConvergence();
+    }
+
+    @ParameterizedTest(name = "unreadableCount={0}")
+    @ValueSource(ints = {2, 3})
+    void keepsUnreadableFilesOfMajority(int unreadableCount) throws IOException {
+        List<ReplicaHost> hosts = scenario.getHosts(HOME).stream()
+                .sorted((first, second) ->
+                        Boolean.compare(first == scenario.getLeader(HOME), second == scenario.getLeader(HOME)))
+                .toList()
+                .subList(0, unreadableCount);
+        for (ReplicaHost host : hosts) {
+            host.closeReplica();
+            failReads(host, "rows-");
+            host.openReplica();
+        }
+        scenario.cluster.runFor(60_000);
+
+        hosts.forEach(host -> host.getFiles().cancelReadFailures());
+        scenario.cluster.runFor(5_000);
+
+        assertEquals(WRITE_COUNT + 1, incrementCounter());
+        scenario.checkConvergence();
+    }
+
+    @Test
+    void rebuildsLeaderWhoseFilesAreRemoved() throws IOException {
+        ReplicaHost host = scenario.getLeader(HOME);
+        ShardReplica.deleteFiles(host.getFiles());
+
+        scenario.cluster.runFor(20_000);
+
+        assertEquals(2, host.getOpenCount());
+        scenario.cluster.restartAfterPowerLoss();
+        assertEquals(WRITE_COUNT + 1, incrementCounter());
+        scenario.checkConvergence();
+    }
+
+    @Test
+    void keepsRowsInMemoryIfFilesOfMajorityAreRemoved() throws IOException {
+        List<ReplicaHost> followers = scenario.getHosts(HOME).stream()
+                .filter(host -> host != scenario.getLeader(HOME))
+                .toList();
+        for (ReplicaHost host : followers) {
+            ShardReplica.deleteFiles(host.getFiles());
+        }
+
+        scenario.cluster.runFor(5_000);
+
+        for (ReplicaHost host : followers) {
+            assertEquals(1, host.getOpenCount());
+            String refusal = String.valueOf(host.findStatus().writeRefusal());
+            assertTrue(refusal.contains("files have been removed"), refusal);
+        }
+    }
+
+    private static void failReads(ReplicaHost host, String namePrefix) throws IOException {
+        host.getFiles()
+                .failReads(host.getFiles().listFiles().stream()
+                        .filter(name -> name.startsWith(namePrefix))
+                        .findFirst()
+                        .orElseThrow());
+    }
+
+    private long incrementCounter() {
+        return scenario.sendPaddedCall(INCREMENT, HOME, scenario.getCounterIds(HOME, 0, 1), 1024)
+                .awaitCount();
+    }
+}
