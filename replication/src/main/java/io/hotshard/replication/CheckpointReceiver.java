@@ -40,6 +40,10 @@ final class CheckpointReceiver {
         return position;
     }
 
+    boolean isOpen() {
+        return state != State.CLOSED;
+    }
+
     boolean isSupersededBy(long otherTransferId) {
         return state == State.CLOSED || otherTransferId > transferId;
     }

@@ -21,7 +21,7 @@ final class CheckpointSender {
     private record SentChunk(long chunkIndex, long sequence, byte[] bytes) {}
 
     private final ReplicaContext context;
-    private final int nodeId;
+    private final FrameSender frameSender;
     private final CatchUpThrottle throttle;
     private final long transferId;
     private final CheckpointTransfer.Source source;
@@ -42,10 +42,10 @@ final class CheckpointSender {
     private boolean closed;
 
     /** optional is passed to the follower's {@link TransferAdmission}. */
-    CheckpointSender(ReplicaContext context, int nodeId, CatchUpThrottle throttle, boolean optional) {
+    CheckpointSender(ReplicaContext context, FrameSender frameSender, CatchUpThrottle throttle, boolean optional) {
         this.optional = optional;
         this.context = context;
-        this.nodeId = nodeId;
+        this.frameSender = frameSender;
         this.throttle = throttle;
         transferId = context.allocateSequence();
         source = context.checkpoints.openSource();
@@ -118,17 +118,8 @@ final class CheckpointSender {
         throttle.recordSend(bytes.length);
         long sequence = context.allocateSequence();
         unreceivedChunks.add(new SentChunk(chunkIndex, sequence, bytes));
-        context.sendMessage(
-                nodeId,
-                new CheckpointChunk(
-                        context.createHeader(),
-                        sequence,
-                        transferId,
-                        position,
-                        sizeBytes,
-                        optional,
-                        chunkIndex,
-                        bytes));
+        frameSender.sendMessage(new CheckpointChunk(
+                context.createHeader(), sequence, transferId, position, sizeBytes, optional, chunkIndex, bytes));
     }
 
     void close() {

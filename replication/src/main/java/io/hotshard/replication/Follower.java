@@ -6,6 +6,7 @@ import io.hotshard.replication.Message.AppendResponse;
 import io.hotshard.replication.Message.CheckpointChunk;
 import io.hotshard.replication.Message.DiscardPermit;
 import io.hotshard.replication.Message.ExpiryFloor;
+import io.hotshard.replication.Message.Fragment;
 import io.hotshard.replication.Message.Header;
 import io.hotshard.replication.Message.PauseNotice;
 import io.hotshard.replication.Message.TransferProgress;
@@ -20,6 +21,7 @@ final class Follower implements Role {
     private final ReplicaContext context;
     private final Log log;
     private final Takeover takeover;
+    private final FrameAssembler frameAssembler = new FrameAssembler();
 
     private int leaderNodeId = Frames.NO_NODE;
     private long leaderIncarnation = Identity.NO_INCARNATION;
@@ -104,7 +106,7 @@ final class Follower implements Role {
         int ownRank = context.membership.getOwnRank();
         int leaderRank = context.membership.getRank(leaderNodeId);
         int precedingCount = leaderRank < ownRank ? ownRank - 1 : ownRank;
-        if (context.isLastResort()) {
+        if (context.isLastResort() || context.diskLatency.isDiskSlow()) {
             precedingCount +=
                     context.membership.getConfiguration().voterNodeIds().size();
         }
@@ -130,6 +132,19 @@ final class Follower implements Role {
                     log, Math.max(hintIndex, log.getStartPosition().index()));
             responseDue = true;
         }
+    }
+
+    /** Returns the frame that fragment completes, or null. */
+    byte @Nullable [] handleFragment(int senderNodeId, Fragment fragment) {
+        // The leader takes lastSequence as proof that all earlier frames have arrived or are lost.
+        acceptLeader(senderNodeId, fragment.header(), lastSequence);
+        responseDue = true;
+        return frameAssembler.addFragment(fragment);
+    }
+
+    /** Such a replica lacks committed entries, so it could not win an election. */
+    boolean isReceivingCheckpoint() {
+        return checkpointReceiver != null && checkpointReceiver.isOpen();
     }
 
     private void acceptLeader(int senderNodeId, Header header, long sequence) {
@@ -286,6 +301,8 @@ final class Follower implements Role {
                 context.getEntrySpaceBytes(),
                 context.isFreeingSpace(),
                 context.getDiscardState(),
+                context.diskLatency.isDiskSlow(),
+                frameAssembler.getLastSequence(),
                 context.getCompetingLoad());
     }
 

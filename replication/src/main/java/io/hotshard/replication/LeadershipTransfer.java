@@ -14,7 +14,8 @@ final class LeadershipTransfer {
     /** The leader's disk is too slow if an entry is not durable on it this many election timeouts after its commit. */
     private static final int DISK_LAG_FACTOR = 2;
 
-    private static final Comparator<Replicator> PREFERENCE = Comparator.comparingLong(Replicator::getCompetingLoad)
+    private static final Comparator<Replicator> PREFERENCE = Comparator.comparing(Replicator::isDiskSlow)
+            .thenComparingLong(Replicator::getCompetingLoad)
             .reversed()
             .thenComparingLong(Replicator::getDurableIndex);
 
@@ -55,10 +56,13 @@ final class LeadershipTransfer {
             return nodeId == Frames.NO_NODE || nodeId == target.getNodeId();
         }
         List<Integer> voterNodeIds = context.membership.getConfiguration().voterNodeIds();
+        // A follower with a slow disk may lose the election, which only a leader that must leave can risk.
+        boolean acceptsAnyTarget = nodeId == Frames.NO_NODE && maxLoad == Long.MAX_VALUE;
         target = Arrays.stream(replicators.getAll())
                 .filter(replicator -> voterNodeIds.contains(replicator.getNodeId()))
                 .filter(replicator -> nodeId == Frames.NO_NODE || nodeId == replicator.getNodeId())
                 .filter(Replicator::canTakeOver)
+                .filter(replicator -> acceptsAnyTarget || !replicator.isDiskSlow())
                 .filter(replicator ->
                         context.getNowNs() >= getBackoff(replicator).endNs())
                 .filter(replicator -> replicator.getCompetingLoad() <= maxLoad)

@@ -62,6 +62,10 @@ sealed interface Message {
             byte[] chunk)
             implements Message {}
 
+    /** The bytes at offset of a frame with an {@link Append} or a {@link CheckpointChunk}. See {@link FrameSender}. */
+    record Fragment(Header header, long sequence, long frameId, int frameBytes, int offset, byte[] bytes)
+            implements Message {}
+
     /** Permits a follower to delete its checkpoint, if it has acknowledged no entry after storedIndex. */
     record DiscardPermit(Header header, long sequence, long storedIndex) implements Message {}
 
@@ -77,6 +81,8 @@ sealed interface Message {
      * @param rejectionHint if an append did not match, the follower's last entry that still could
      * @param entrySpaceBytes see {@link Replica#setEntrySpaceBytes}
      * @param freeingSpace see {@link Replica#setFreeingSpace}
+     * @param diskSlow see {@link DiskLatencyMonitor}
+     * @param fragmentSequence the highest of any {@link Fragment} that the follower has received
      */
     record AppendResponse(
             Header header,
@@ -95,6 +101,8 @@ sealed interface Message {
             long entrySpaceBytes,
             boolean freeingSpace,
             DiscardState discardState,
+            boolean diskSlow,
+            long fragmentSequence,
             long competingLoad)
             implements Message {}
 

@@ -10,6 +10,7 @@ import io.hotshard.replication.Message.AppendResponse;
 import io.hotshard.replication.Message.CheckpointChunk;
 import io.hotshard.replication.Message.DiscardPermit;
 import io.hotshard.replication.Message.ExpiryFloor;
+import io.hotshard.replication.Message.Fragment;
 import io.hotshard.replication.Message.Header;
 import io.hotshard.replication.Message.PauseNotice;
 import io.hotshard.replication.Message.Refusal;
@@ -51,6 +52,7 @@ final class MessageCodec {
         REMOVAL_QUERY,
         PAUSE_NOTICE,
         TRANSFER_REFUSAL,
+        FRAGMENT,
         DISCARD_PERMIT
     }
 
@@ -77,6 +79,7 @@ final class MessageCodec {
             case RemovalQuery _ -> writer.writeByte(Kind.REMOVAL_QUERY.ordinal());
             case RemovalNotice notice -> writeRemovalNotice(writer, notice);
             case Refusal refusal -> writeRefusal(writer, refusal);
+            case Fragment fragment -> writeFragment(writer, fragment, parts);
             case DiscardPermit permit -> writeDiscardPermit(writer, permit);
             case PauseNotice notice -> writePauseNotice(writer, notice);
             case TransferRefusal refusal -> writeTransferRefusal(writer, refusal);
@@ -100,6 +103,7 @@ final class MessageCodec {
             case TERM_NOTICE -> new TermNotice(header);
             case PAUSE_NOTICE -> new PauseNotice(header, new ExpiryFloor(readCounter(reader), readCounter(reader)));
             case TRANSFER_REFUSAL -> new TransferRefusal(header, readCounter(reader));
+            case FRAGMENT -> readFragment(reader, header);
             case DISCARD_PERMIT -> new DiscardPermit(header, readCounter(reader), readCounter(reader));
             case REMOVAL_QUERY -> new RemovalQuery(header);
             case REMOVAL_NOTICE -> new RemovalNotice(header, readCounter(reader), readCounter(reader));
@@ -254,6 +258,32 @@ final class MessageCodec {
         writer.writeLong(refusal.transferId());
     }
 
+    private static void writeFragment(ByteWriter writer, Fragment fragment, List<byte[]> parts) {
+        writer.writeByte(Kind.FRAGMENT.ordinal());
+        writer.writeLong(fragment.sequence());
+        writer.writeLong(fragment.frameId());
+        writer.writeInt(fragment.frameBytes());
+        writer.writeInt(fragment.offset());
+        writePayload(writer, fragment.bytes(), parts);
+    }
+
+    private static Fragment readFragment(ByteReader reader, Header header) {
+        Fragment fragment = new Fragment(
+                header,
+                readCounter(reader),
+                readCounter(reader),
+                reader.readInt(),
+                reader.readInt(),
+                readPayload(reader));
+        if (fragment.frameBytes() > Frames.MAX_NODE_FRAME_BYTES
+                || fragment.offset() < 0
+                || (long) fragment.offset() + fragment.bytes().length > fragment.frameBytes()) {
+            throw new MalformedDataException("a fragment has offset=" + fragment.offset() + " and length="
+                    + fragment.bytes().length + " in frameBytes=" + fragment.frameBytes());
+        }
+        return fragment;
+    }
+
     private static void writeDiscardPermit(ByteWriter writer, DiscardPermit permit) {
         writer.writeByte(Kind.DISCARD_PERMIT.ordinal());
         writer.writeLong(permit.sequence());
@@ -283,6 +313,8 @@ final class MessageCodec {
         writer.writeLong(response.entrySpaceBytes());
         writer.writeBoolean(response.freeingSpace());
         writer.writeByte(response.discardState().ordinal());
+        writer.writeBoolean(response.diskSlow());
+        writer.writeLong(response.fragmentSequence());
         writer.writeLong(response.competingLoad());
     }
 
@@ -304,6 +336,8 @@ final class MessageCodec {
                 readCounter(reader),
                 reader.readBoolean(),
                 reader.readEnum(DISCARD_STATES),
+                reader.readBoolean(),
+                readCounter(reader),
                 readCounter(reader));
     }
 

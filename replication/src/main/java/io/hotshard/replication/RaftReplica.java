@@ -9,6 +9,7 @@ import io.hotshard.replication.Message.AppendResponse;
 import io.hotshard.replication.Message.CheckpointChunk;
 import io.hotshard.replication.Message.DiscardPermit;
 import io.hotshard.replication.Message.ExpiryFloor;
+import io.hotshard.replication.Message.Fragment;
 import io.hotshard.replication.Message.PauseNotice;
 import io.hotshard.replication.Message.RemovalNotice;
 import io.hotshard.replication.Message.RemovalQuery;
@@ -122,7 +123,7 @@ public final class RaftReplica implements Replica {
     /** A leader is followed whatever the configuration says, since only a leader can bring a newer one. */
     private boolean admitMessage(int senderNodeId, Message message) {
         return switch (message) {
-            case Append _, CheckpointChunk _, PauseNotice _, DiscardPermit _, TimeoutNow _ -> true;
+            case Append _, Fragment _, CheckpointChunk _, PauseNotice _, DiscardPermit _, TimeoutNow _ -> true;
             case VoteRequest request ->
                 context.membership.isMember(senderNodeId) || voter.admitRequestOfNonMember(senderNodeId, request, role);
             default ->
@@ -141,7 +142,7 @@ public final class RaftReplica implements Replica {
             voter.handleRequest(senderNodeId, request, role);
         } else if (term == context.getTerm()) {
             dispatchMessage(senderNodeId, message);
-        } else if (message instanceof Append) {
+        } else if (message instanceof Append || message instanceof Fragment) {
             context.sendMessage(senderNodeId, new TermNotice(context.createHeader()));
         }
     }
@@ -150,6 +151,12 @@ public final class RaftReplica implements Replica {
         switch (message) {
             case Append append -> followLeader(senderNodeId).handleAppend(senderNodeId, append);
             case CheckpointChunk chunk -> followLeader(senderNodeId).handleCheckpointChunk(senderNodeId, chunk);
+            case Fragment fragment -> {
+                byte[] frame = followLeader(senderNodeId).handleFragment(senderNodeId, fragment);
+                if (frame != null) {
+                    receiveFrame(senderNodeId, frame);
+                }
+            }
             case PauseNotice notice when role instanceof Follower follower -> follower.handlePauseNotice(notice);
             case DiscardPermit permit when role instanceof Follower follower -> follower.handleDiscardPermit(permit);
             case AppendResponse response
@@ -198,6 +205,7 @@ public final class RaftReplica implements Replica {
             leader.getRegistrar().poll();
             leader.getMembershipChange().poll();
         }
+        context.diskLatency.poll();
         long recordDeadlineNs = commitRecorder.poll();
         if (log.getDurableIndex() < log.getLastIndex()) {
             log.flush();
@@ -229,7 +237,7 @@ public final class RaftReplica implements Replica {
 
     private void makeDueTransition() {
         if (role instanceof Follower follower && follower.isElectionDue()) {
-            if (context.canStandForElection()) {
+            if (context.canStandForElection() && !follower.isReceivingCheckpoint()) {
                 transitionTo(new Candidate(context));
             } else {
                 follower.abandonLeader();

@@ -22,6 +22,7 @@ final class ReplicaContext {
     final CheckpointTransfer checkpoints;
     final ProtocolClock clock;
     final ConfirmedTime confirmedTime;
+    final DiskLatencyMonitor diskLatency = new DiskLatencyMonitor(this);
     final Applier applier;
     final Membership membership;
     final long electionTimeoutNs;

@@ -37,12 +37,14 @@ final class Replicator {
     private final Log log;
     private final int nodeId;
     private final SendWindow window = new SendWindow();
+    private final FrameSender frameSender;
     private final FollowerClock clock;
     private final CatchUpThrottle throttle;
 
     // What one incarnation of the follower has reported.
     private Identity identity;
     private boolean electable;
+    private boolean diskSlow;
     private boolean outOfMemory;
     private boolean nearlyFull;
     private long competingLoad;
@@ -87,6 +89,7 @@ final class Replicator {
         this.nodeId = nodeId;
         clock = new FollowerClock(context.electionTimeoutNs);
         log = context.log;
+        frameSender = new FrameSender(context, nodeId);
         throttle = new CatchUpThrottle(context);
         adoptionSequence = context.getLastSequence();
         this.termStartIndex = termStartIndex;
@@ -219,6 +222,10 @@ final class Replicator {
         return competingLoad;
     }
 
+    boolean isDiskSlow() {
+        return diskSlow;
+    }
+
     boolean canTakeOver() {
         return isVerified() && electable && isCaughtUp();
     }
@@ -305,6 +312,7 @@ final class Replicator {
             clock.handleResponse(
                     response.sequence(), response.wallTimeMs(), response.clockLagMs(), context.clock.readMonotonicNs());
             electable = response.electable();
+            diskSlow = response.diskSlow();
             outOfMemory = response.outOfMemory();
             nearlyFull = response.nearlyFull();
             competingLoad = response.competingLoad();
@@ -319,6 +327,7 @@ final class Replicator {
         durableIndex = Math.max(durableIndex, response.durableIndex());
         window.removeThrough(durableIndex);
         updateNextIndex(response);
+        frameSender.handleAcknowledgement(response.fragmentSequence());
         if (durableIndex >= context.checkpoints.getCheckpointPosition().index()) {
             retentionDeadlineNs = context.getNowNs() + FULL_DISK_RETENTION_NS;
             if (isCaughtUp()) {
@@ -375,7 +384,7 @@ final class Replicator {
             return;
         }
         if (context.getNowNs() >= nextTransferNs) {
-            checkpointSender = new CheckpointSender(context, nodeId, throttle, false);
+            checkpointSender = new CheckpointSender(context, frameSender, throttle, false);
         } else {
             heartbeatDue = false;
         }
@@ -399,7 +408,7 @@ final class Replicator {
                 && durableIndex < context.checkpoints.getCheckpointPosition().index()) {
             nextOptionalTransferNs = context.getNowNs() + PAUSE_NS;
             startProbing(nextIndex - 1);
-            checkpointSender = new CheckpointSender(context, nodeId, throttle, true);
+            checkpointSender = new CheckpointSender(context, frameSender, throttle, true);
         }
     }
 
@@ -409,6 +418,7 @@ final class Replicator {
         nextIndex = previousIndex + 1;
         rewindSequence = context.getLastSequence();
         window.removeThrough(Long.MAX_VALUE);
+        frameSender.dropQueuedFrames();
     }
 
     private void startStreaming(long matchedIndex) {
@@ -496,7 +506,7 @@ final class Replicator {
     }
 
     private AppendFrame sendFrame(AppendFrame frame) {
-        context.sendFrame(nodeId, frame.parts());
+        frameSender.sendFrame(frame.parts());
         int frameBytes = Frames.countBytes(frame.parts());
         throttle.recordSend(frameBytes);
         window.addFrame(frame.lastIndex(), frameBytes);
@@ -520,7 +530,7 @@ final class Replicator {
         } else {
             checkpointSender.readChunks();
         }
-        return Math.min(pollHeartbeat(), throttle.getDeadlineNs());
+        return Math.min(pollHeartbeat(), Math.min(frameSender.poll(), throttle.getDeadlineNs()));
     }
 
     /** Sends a heartbeat if one is due, and returns the time of the next. */
@@ -551,7 +561,7 @@ final class Replicator {
                 : RaftLog.getPosition(
                         log, Math.max(nextIndex - 1, log.getStartPosition().index()));
         Append heartbeat = createAppend(previous, List.of());
-        context.sendMessage(nodeId, heartbeat);
+        frameSender.sendMessage(heartbeat);
         if (paused && checkpointSender == null) {
             context.sendMessage(nodeId, new PauseNotice(context.createHeader(), context.getExpiryFloor()));
         }

@@ -8,6 +8,7 @@ import io.hotshard.replication.Message.Append;
 import io.hotshard.replication.Message.AppendResponse;
 import io.hotshard.replication.Message.CheckpointChunk;
 import io.hotshard.replication.Message.DiscardPermit;
+import io.hotshard.replication.Message.Fragment;
 import io.hotshard.replication.Message.Header;
 import io.hotshard.replication.Message.Refusal;
 import io.hotshard.replication.Message.RemovalNotice;
@@ -47,6 +48,7 @@ final class CodecFuzzTest {
                 new CheckpointChunk(header, 1, 2, position, 100, true, 3, new byte[3]),
                 new TransferRefusal(header, 2),
                 new DiscardPermit(header, 2, 4),
+                new Fragment(header, 3, 2, 100, 10, new byte[3]),
                 new AppendResponse(
                         header,
                         2,
@@ -64,6 +66,8 @@ final class CodecFuzzTest {
                         100,
                         true,
                         DiscardState.NONE,
+                        false,
+                        0,
                         5),
                 new TimeoutNow(header),
                 new RemovalNotice(header, 6, 2),

@@ -291,6 +291,8 @@ final class ReplicationTest {
                         Replica.MAX_ENTRY_SPACE_BYTES,
                         false,
                         DiscardState.NONE,
+                        false,
+                        0,
                         0));
         for (TestNode node : List.of(leader, follower)) {
             ReplicaStatus expectedStatus = node.replica.getStatus();

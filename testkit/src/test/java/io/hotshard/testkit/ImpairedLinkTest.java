@@ -39,7 +39,6 @@ final class ImpairedLinkTest {
     }
 
     @Test
-    @ExpectedToFail(value = "heartbeats wait behind a large log entry", withExceptions = AssertionFailedError.class)
     void keepsLeaderDuringLargeWriteOnSlowLinks() {
         cluster.getNetwork().setFrameFilter(new SlowNetwork(cluster, 1, 100));
         long term = shard.getTerm();

@@ -11,8 +11,6 @@ import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** One of a shard's three replicas has a slow link or a slow disk. */
 final class SlowReplicaTest {
@@ -46,9 +44,6 @@ final class SlowReplicaTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an election timeout between two chunks discards the checkpoint transfer",
-            withExceptions = AssertionFailedError.class)
     void restartedFollowerReceivesCheckpointOverSlowLink() {
         compactLogWithoutFollower();
 
@@ -64,9 +59,6 @@ final class SlowReplicaTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "transfers to a preferred replica with a slow disk have no backoff across terms",
-            withExceptions = AssertionFailedError.class)
     void limitsElectionsWithSlowDiskOnPreferredReplica() {
         assertFewElectionsWithSlowDisk(PREFERRED_NODE_ID);
     }

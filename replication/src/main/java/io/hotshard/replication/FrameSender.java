@@ -1,0 +1,136 @@
+package io.hotshard.replication;
+
+import io.hotshard.protocol.Frames;
+import io.hotshard.replication.Message.Fragment;
+import java.util.ArrayDeque;
+
+/**
+ * Sends a leader's frames to one follower in order, and large ones as fragments, each of which resets the follower's
+ * election timer and is acknowledged on arrival. A window keeps the connection's queue short, so that the heartbeats of
+ * other shards pass too. See journal/bug-slow-link-causes-elections.md.
+ */
+final class FrameSender {
+    private static final int MIN_WINDOW_BYTES = 128 * 1024;
+    private static final int PROBE_BYTES = 8 * 1024;
+    private static final int MAX_FRAGMENT_BYTES = 512 * 1024;
+
+    /** The window grows while fragments are queued for less than this fraction of the election timeout. */
+    private static final int QUEUE_DELAYS_PER_ELECTION_TIMEOUT = 4;
+
+    private record SentFragment(long sequence, int byteCount, long sendTimeNs) {}
+
+    private final ReplicaContext context;
+    private final int nodeId;
+    private final ArrayDeque<byte[][]> queuedFrames = new ArrayDeque<>();
+    private final ArrayDeque<SentFragment> unacknowledgedFragments = new ArrayDeque<>();
+
+    /** How much of the first queued frame has been sent. */
+    private int frameOffset;
+
+    private long frameId;
+    private long unacknowledgedBytes;
+    private long windowBytes = MIN_WINDOW_BYTES;
+    private long minRoundTripNs = Long.MAX_VALUE;
+    private long probeDeadlineNs;
+
+    FrameSender(ReplicaContext context, int nodeId) {
+        this.context = context;
+        this.nodeId = nodeId;
+    }
+
+    void sendFrame(byte[][] parts) {
+        queuedFrames.add(parts);
+        sendQueuedFrames();
+    }
+
+    void sendMessage(Message message) {
+        sendFrame(context.encodeFrame(message));
+    }
+
+    /** sequence is that of the last fragment that the follower has received. Earlier ones have arrived or are lost. */
+    void handleAcknowledgement(long sequence) {
+        long acknowledgedBytes = 0;
+        long roundTripNs = 0;
+        while (!unacknowledgedFragments.isEmpty()
+                && unacknowledgedFragments.element().sequence() <= sequence) {
+            SentFragment fragment = unacknowledgedFragments.remove();
+            acknowledgedBytes += fragment.byteCount();
+            roundTripNs = context.getNowNs() - fragment.sendTimeNs();
+        }
+        if (acknowledgedBytes == 0) {
+            return;
+        }
+        unacknowledgedBytes -= acknowledgedBytes;
+        minRoundTripNs = Math.min(minRoundTripNs, roundTripNs);
+        boolean isDelayed =
+                roundTripNs - minRoundTripNs > context.electionTimeoutNs / QUEUE_DELAYS_PER_ELECTION_TIMEOUT;
+        windowBytes = Math.clamp(
+                windowBytes + (isDelayed ? -acknowledgedBytes / 2 : acknowledgedBytes),
+                MIN_WINDOW_BYTES,
+                SendWindow.MAX_BYTES);
+        probeDeadlineNs = context.getNowNs() + context.heartbeatIntervalNs;
+        sendQueuedFrames();
+    }
+
+    /** Sends a small fragment beyond the window in place of a heartbeat. Returns the time by which to call it again. */
+    long poll() {
+        if (!queuedFrames.isEmpty() && context.getNowNs() >= probeDeadlineNs) {
+            sendFragment(PROBE_BYTES);
+            sendQueuedFrames();
+        }
+        return queuedFrames.isEmpty() ? Long.MAX_VALUE : probeDeadlineNs;
+    }
+
+    /** The follower treats the queued frames as lost. */
+    void dropQueuedFrames() {
+        queuedFrames.clear();
+        frameOffset = 0;
+    }
+
+    private void sendQueuedFrames() {
+        int fragmentBytes = (int) Math.min(windowBytes / 4, MAX_FRAGMENT_BYTES);
+        while (!queuedFrames.isEmpty()) {
+            if (frameOffset == 0 && Frames.countBytes(queuedFrames.element()) <= fragmentBytes) {
+                context.sendFrame(nodeId, queuedFrames.remove());
+            } else if (unacknowledgedBytes + fragmentBytes <= windowBytes) {
+                sendFragment(fragmentBytes);
+            } else {
+                return;
+            }
+        }
+    }
+
+    private void sendFragment(int maxBytes) {
+        byte[][] parts = queuedFrames.element();
+        int frameBytes = Frames.countBytes(parts);
+        byte[] bytes = copyRange(parts, frameOffset, Math.min(maxBytes, frameBytes - frameOffset));
+        long sequence = context.allocateSequence();
+        if (frameOffset == 0) {
+            frameId = sequence;
+        }
+        context.sendMessage(
+                nodeId, new Fragment(context.createHeader(), sequence, frameId, frameBytes, frameOffset, bytes));
+        unacknowledgedFragments.add(new SentFragment(sequence, bytes.length, context.getNowNs()));
+        unacknowledgedBytes += bytes.length;
+        probeDeadlineNs = context.getNowNs() + context.heartbeatIntervalNs;
+        frameOffset += bytes.length;
+        if (frameOffset == frameBytes) {
+            queuedFrames.remove();
+            frameOffset = 0;
+        }
+    }
+
+    private static byte[] copyRange(byte[][] parts, int offset, int length) {
+        byte[] bytes = new byte[length];
+        int partOffset = -offset;
+        for (byte[] part : parts) {
+            int start = Math.max(partOffset, 0);
+            int end = Math.min(partOffset + part.length, length);
+            if (start < end) {
+                System.arraycopy(part, start - partOffset, bytes, start, end - start);
+            }
+            partOffset += part.length;
+        }
+        return bytes;
+    }
+}
