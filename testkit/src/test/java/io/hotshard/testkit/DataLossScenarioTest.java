@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.engine.loan.LoanMessage.Acquire;
 import io.hotshard.engine.loan.LoanMessage.Grant;
 import io.hotshard.engine.loan.LoanMessage.Return;
 import io.hotshard.protocol.FrameType;
@@ -55,8 +56,15 @@ class DataLossScenarioTest {
         resultChecks.forEach(Runnable::run);
         scenario.cluster.runFor(100);
 
+        // A shard declines an acquire while it compares its ranges, and the next one would wait behind the held
+        // returns.
+        HeldFrames acquires = scenario.network.holdMessages(Acquire.class);
         scenario.recoverFromSurvivor(survivor);
-        scenario.submitPayment(HOME, OWNER, 8).get().requireResult();
+        var laterPayment = scenario.submitPayment(HOME, OWNER, 8);
+        scenario.waitUntil(
+                () -> !scenario.getLeader(OWNER).findStatus().ranges().recovering());
+        acquires.releaseFrames();
+        laterPayment.get().requireResult();
         redirectToLeader(returns, OWNER);
 
         List<Long> loanIds = scenario.network.findSentSegments(Grant.class).stream()
