@@ -6,6 +6,7 @@
 |---|---|---|
 | One node was down, one lagged, and the third had a checkpoint but no log. The command failed after 30 s, also when repeated. | The third replica could not lead without its checkpoint's end, and refused its vote to the shorter log. | A replica reports that end (`missingPosition`). If no running replica has it, `recover` says so, and the replica renames its files and reopens empty (`AbandonedFiles`). |
 | A copy from before two repairs could not be recovered. | Most voters of its log no longer hosted the shard. | If the directory has completed a later change, and the logged voters have no running majority, `status` and `recover` use the directory's voters. |
+| After a lost recovery whose epoch was ahead of the clocks, the shard needed a second command. | The new epoch was below the lost one, so its peers reported a conflict. | The command passes that epoch itself. |
 | Two replicas were empty and the third was stopped. The command failed after 30 s. | No replica had a configuration. | It changes nothing, and names the node to start. |
 
 Letting the replica without a log vote as an empty one was the first idea. It would then refuse the winner, whose history lacks

@@ -14,7 +14,9 @@ uncommitted suffix.
 ## Fix
 The log has a record for the commit index (`CommitRecorder`), and a replica starts with the last one. The existing comparison
 of timelines then refuses the other history on both sides, and `status` names the nodes. The argument is in
-[replication.md](replication.md#the-stored-commit-index). `recover` names every stopped node that may be newer.
+[replication.md](replication.md#the-stored-commit-index). `recover` names every stopped node that may be newer. It also
+prints, for each shard that depends on lost history, the range of the lost transaction IDs (`AcceptedLoss`), which the leader logs too.
+It cannot name rows, because an owner keeps no record of which loan wrote a row.
 
 | Option (reasoned, not built) | Why not |
 |---|---|
@@ -26,7 +28,11 @@ of timelines then refuses the other history on both sides, and `status` names th
 - A follower learns of a commit within one heartbeat interval, 40 ms, and records it within another. A replica that stops
   earlier still cannot tell that entry from an uncommitted one.
 - The purchase stays half applied while the recovered history serves. The shard that has its other half keeps no undo record,
-  and the operator has accepted the loss. To get it back, empty the two recovered replicas and run `recover` again.
+  and the operator has accepted the loss. To get it back, empty the two recovered replicas and run `recover` again, which gives up
+  what they have committed since. `leavesNoTransactionHalfAppliedAfterRecovery` is expected to fail.
+- Copies of nodes that were all removed, and that know no current node, are never compared. The cluster would have to keep dialing
+  the addresses of removed nodes, which other owners can have by then, and without TLS would send them the node secret. That was not
+  built. `ReturningVotersScenarioTest.reportsConflictIfCopiesKnowNoCurrentNode` is expected to fail.
 
 ## Cost
 Log segments have format version 2; version 1 is still read. A record has 43 bytes. There are at most 25 a second, and each can

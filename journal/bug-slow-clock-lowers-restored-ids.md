@@ -17,6 +17,6 @@ Shifting only when the shard's time decreases was not built: it does not help if
 
 - If slow clocks are corrected only in part, and the term ends before it logs that, the next term skips too far by that part.
 - After clocks were ahead by some error, on this shard or on the source of a move, `recover` from a copy that is older than that
-  error can continue below IDs that a later, lost term issued.
+  error can continue below IDs that a later, lost term issued, unless a witness knows them ([bug-recover-repeats-ids.md](bug-recover-repeats-ids.md)).
 
 **Test.** `WrongClockScenarioTest.repeatsNoIdAfterRestoreIfClocksWereBehindAfterBackup`.

@@ -23,7 +23,7 @@ and it reopened 172 times while the other two gained a few seconds. Now the lead
 ## Safety of the shorter manifest
 The checkpoint's rows hold an older floor than the one that expired the files. That later floor has committed, and a
 replica serves only after it has applied all committed entries, so no ID of a deleted file is executed again. Only
-`recover --accept-data-loss` can lose that entry, and it states that a retry can take effect twice.
+`recover --accept-data-loss` can lose that entry, and the floor then [catches up at once](bug-recover-repeats-ids.md).
 
 ## A follower that fills alone
 While a quorum had ample space, a full follower appended until a write failed. It then missed the floor, and needed an

@@ -50,7 +50,7 @@ The details that "linked" relies on:
 - A restored candidate can stand in one term twice, with two logs. Its voters stored the first incarnation and refuse the second.
 
 ## What cannot be prevented
-Start all voters of a set on copies that were taken since their last starts, and cut them off. Their disks and messages equal those after a power loss at the time of the copies, after which a shard must resume. The same holds if a minority of them are originals that stopped at that time. Founders that are all formatted again equal a new cluster. Only giving up the automatic restart would prevent these, so they are detected instead.
+Start all voters of a set on copies that were taken since their last starts, and cut them off. Their disks and messages equal those after a power loss at the time of the copies, after which a shard must resume. The same holds if a minority of them are originals that stopped at that time. Founders that are all formatted again equal a new cluster, until a [witness](bug-shard-founded-again.md) answers. Only giving up the automatic restart would prevent these, so they are detected instead.
 
 An entry that registers a process without a verified majority starts a *timeline*, with a random ID. The configuration keeps the last 32, and every header names the sender's commit index and its timeline. If two replicas assign a committed index to different timelines, they refuse each other's messages and report that (`PeerValidator`). Neither log is overwritten, because no rule can know which history the operator values. Terms and indexes cannot do this, since both branches use the same next term.
 

@@ -67,7 +67,7 @@ therefore asks mostly the same nodes as its lost leader. The leader reports its 
 An open check is logged, keeps `status` unhealthy, and ends with the last answer. A conflict stops the shard whenever it
 arrives, with one exception. If the wait has ended, and the position's ID is later than the shard's last resumption, copies of the
 shard have committed it in a second history. The shard then reports that and keeps serving. IDs follow the clocks, so a wrong clock can only
-exchange these two outcomes. The first leader of a new shard waits at most 2 s, which catches a shard that was founded again.
+exchange these two outcomes. The first leader of a new or recovered shard waits at most 2 s, which catches a shard that was founded again, and lost IDs.
 
 ## Recovery
 A recovery moves the shard's term to a later epoch of 10^7 terms (`Terms`). A lost position of an earlier epoch counts as

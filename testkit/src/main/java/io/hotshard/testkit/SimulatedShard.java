@@ -131,6 +131,11 @@ final class SimulatedShard {
 
     /** Does what 'recover --accept-data-loss' does. */
     void forceRecovery() {
+        forceRecovery(false);
+    }
+
+    /** If replacesVoters, the hosts replace the logged voters. */
+    void forceRecovery(boolean replacesVoters) {
         Map<Integer, ReplicaStatus> statusesByNodeId =
                 collectStatuses().stream().collect(Collectors.toMap(ShardStatus::nodeId, ShardStatus::replica));
         List<Integer> unusableNodeIds = Survivor.selectUnusableNodeIds(statusesByNodeId);
@@ -138,15 +143,8 @@ final class SimulatedShard {
                 .filter(host -> unusableNodeIds.contains(host.getNode().getNodeId()))
                 .forEach(ReplicaHost::abandonReplica);
         List<ShardStatus> statuses = collectStatuses();
-        if (statuses.size() == hosts.size()
-                && statuses.stream()
-                        .allMatch(status ->
-                                status.replica().membership().voterNodeIds().isEmpty())) {
-            List<Integer> nodeIds = statuses.stream().map(ShardStatus::nodeId).toList();
-            hosts.subList(0, hosts.size() / 2 + 1)
-                    .forEach(host -> host.deliverInput(replica -> replica.adoptInitialVoters(nodeIds)));
-            return;
-        }
+        boolean isEmpty = statuses.size() == hosts.size()
+                && statuses.stream().allMatch(status -> status.replica().lastIndex() == 0);
         List<Survivor> survivors = statuses.stream()
                 .map(status -> new Survivor(
                         status.nodeId(),
@@ -158,7 +156,13 @@ final class SimulatedShard {
         List<Integer> nodeIds =
                 hosts.stream().map(host -> host.getNode().getNodeId()).toList();
         for (int nodeId : Survivor.selectForcedNodeIds(List.of(nodeIds), survivors)) {
-            hosts.get(nodeIds.indexOf(nodeId)).deliverInput(ShardReplica::forceVerification);
+            hosts.get(nodeIds.indexOf(nodeId)).deliverInput(replica -> {
+                if (isEmpty || (replacesVoters && replica.getStatus().replica().lastIndex() > 0)) {
+                    replica.adoptInitialVoters(nodeIds);
+                } else {
+                    replica.forceVerification();
+                }
+            });
         }
     }
 

@@ -6,11 +6,14 @@ import static io.hotshard.testkit.Scenario.OWNER;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.engine.history.AcceptedLoss;
 import io.hotshard.testkit.DataLossCluster.Backup;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A replica returns with acknowledged commits that the rest of its shard has lost. HOME borrows the rows of OWNER. */
 final class LostCommitReportTest {
@@ -25,17 +28,49 @@ final class LostCommitReportTest {
 
     private final List<ReplicaHost> hosts = scenario.getHosts(HOME);
 
-    @Test
-    void reportsReturningReplicaWithTransactionThatRecoveryLeftHalfApplied() {
-        scenario.completePayment(HOME, OWNER, 0);
-        hosts.get(2).closeReplica();
-        commitPayment(OWNER);
-        hosts.forEach(ReplicaHost::closeReplica);
+    private long keptTransactionId;
 
-        scenario.restoreReplicas(List.of(new Backup(hosts.get(0), Map.of()), Backup.copyReplica(hosts.get(2))));
+    @Test
+    void namesTransactionThatRecoveryLeftHalfApplied() {
+        long transactionId = recoverWithoutPayment();
+
+        List<AcceptedLoss> losses = scenario.getHistoryStatus(HOME).acceptedLosses();
+        assertEquals(
+                List.of(OWNER), losses.stream().map(AcceptedLoss::peerShardId).toList());
+        assertTrue(losses.getFirst().firstId() > keptTransactionId, losses::toString);
+        assertTrue(
+                losses.getFirst().firstId() <= transactionId
+                        && transactionId <= losses.getFirst().lastId(),
+                losses::toString);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the other shard cannot undo its half of a lost transaction",
+            withExceptions = AssertionFailedError.class)
+    void leavesNoTransactionHalfAppliedAfterRecovery() {
+        recoverWithoutPayment();
+
+        assertEquals(0, scenario.computeImbalance(), "the merchants' minus the payers' paymentCount");
+    }
+
+    @Test
+    void regainsTransactionByRecoveryFromReturningReplica() {
+        recoverWithoutPayment();
+        hosts.get(1).openReplica();
+        scenario.cluster.runFor(DETECTION_MS);
+
+        scenario.restoreReplicas(List.of(new Backup(hosts.get(0), Map.of()), new Backup(hosts.get(2), Map.of())));
         scenario.cluster.runFor(DETECTION_MS);
         scenario.cluster.getShard(HOME).forceRecovery();
-        scenario.cluster.runFor(DETECTION_MS);
+
+        scenario.checkInvariants();
+        assertEquals(0, scenario.computeImbalance(), "the merchants' minus the payers' paymentCount");
+    }
+
+    @Test
+    void reportsReturningReplicaWithTransactionThatRecoveryLeftHalfApplied() {
+        recoverWithoutPayment();
         scenario.acceptDataLoss(HOME);
         scenario.cluster.runFor(DETECTION_MS);
         hosts.get(1).openReplica();
@@ -67,10 +102,30 @@ final class LostCommitReportTest {
                 reportsConflict(), () -> "no replica reports the two histories:" + scenario.cluster.describeShards());
     }
 
-    /** Does not wait for the closed replica. */
-    private void commitPayment(int payerShardId) {
-        scenario.submitPayment(HOME, payerShardId, 0).get().requireResult();
+    /** Returns the ID of the lost payment, which only the closed replica on the second host still has. */
+    private long recoverWithoutPayment() {
+        keptTransactionId = commitPayment(OWNER);
+        scenario.waitUntilIdle();
+        hosts.get(2).closeReplica();
+        long transactionId = commitPayment(OWNER);
+        hosts.forEach(ReplicaHost::closeReplica);
+
+        scenario.restoreReplicas(List.of(new Backup(hosts.get(0), Map.of()), Backup.copyReplica(hosts.get(2))));
+        scenario.cluster.runFor(DETECTION_MS);
+        scenario.cluster.getShard(HOME).forceRecovery();
+        scenario.cluster.runFor(DETECTION_MS);
+        return transactionId;
+    }
+
+    /** Returns the transaction ID. Does not wait for the closed replica. */
+    private long commitPayment(int payerShardId) {
+        long transactionId = scenario.submitPayment(HOME, payerShardId, 0)
+                .get()
+                .requireResult()
+                .getValue()
+                .transactionId();
         scenario.cluster.runFor(1000);
+        return transactionId;
     }
 
     private boolean reportsConflict() {

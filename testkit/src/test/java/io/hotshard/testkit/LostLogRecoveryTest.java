@@ -12,8 +12,6 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A shard is recovered from a replica that has kept its checkpoint, but has lost log entries. */
 final class LostLogRecoveryTest {
@@ -46,9 +44,6 @@ final class LostLogRecoveryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only a log entry says that deleted results have expired",
-            withExceptions = AssertionFailedError.class)
     void executesNoRequestAgainWhoseResultWasDeleted() {
         CounterId counter = scenario.getCounterId(HOME, -1);
         DirectCall call = scenario.sendCall(INCREMENT, HOME, counter);

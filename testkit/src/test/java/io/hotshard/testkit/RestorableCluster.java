@@ -168,15 +168,21 @@ final class RestorableCluster implements AutoCloseable {
 
     private void forceRecovery(ShardRecord shard) {
         SimulatedShard view = createView(shard);
-        view.getHosts().forEach(host -> emptyIfVotersHaveLeft(host, shard));
         // The logged voters elect the leader, and they can be older than those of the directory.
-        view.getHosts().stream()
+        MembershipStatus membership = view.getHosts().stream()
                 .flatMap(host -> Stream.ofNullable(host.findStatus()))
                 .map(status -> status.replica().membership())
-                .filter(membership -> !membership.voterNodeIds().isEmpty())
+                .filter(candidate -> !candidate.voterNodeIds().isEmpty())
                 .max(Comparator.comparingLong(MembershipStatus::index))
-                .filter(membership -> membership.outgoingVoterNodeIds().isEmpty())
-                .ifPresent(membership -> view.setHosts(getHosts(shard.shardId(), membership.voterNodeIds())));
+                .orElse(null);
+        if (membership != null && haveVotersLeft(membership, shard)) {
+            view.setHosts(getHosts(shard.shardId(), shard.getVoterNodeIds()));
+            view.forceRecovery(true);
+            return;
+        }
+        if (membership != null && membership.outgoingVoterNodeIds().isEmpty()) {
+            view.setHosts(getHosts(shard.shardId(), membership.voterNodeIds()));
+        }
         view.forceRecovery();
     }
 
@@ -192,21 +198,13 @@ final class RestorableCluster implements AutoCloseable {
         return view;
     }
 
-    /** Follows the manual for a copy of whose voters no majority hosts the shard any longer. */
-    private static void emptyIfVotersHaveLeft(ReplicaHost host, ShardRecord shard) {
-        ShardStatus status = host.findStatus();
-        if (status == null) {
-            return;
-        }
-        MembershipStatus membership = status.replica().membership();
-        if (Stream.of(membership.voterNodeIds(), membership.outgoingVoterNodeIds())
-                .anyMatch(voters -> !voters.isEmpty()
-                        && voters.stream()
-                                        .filter(shard.replicas().getNodeIds()::contains)
-                                        .count()
-                                <= voters.size() / 2)) {
-            emptyReplica(host);
-        }
+    /** Returns whether no majority of the logged voters hosts the shard any longer. */
+    private static boolean haveVotersLeft(MembershipStatus membership, ShardRecord shard) {
+        return membership.listVoterSets().stream()
+                .anyMatch(voters -> voters.stream()
+                                .filter(shard.replicas().getNodeIds()::contains)
+                                .count()
+                        <= voters.size() / 2);
     }
 
     private static void emptyReplica(ReplicaHost host) {

@@ -24,6 +24,8 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Former voters return to a cluster with a controller. Nodes 0 to 2 found both shard 0 and the directory shard. */
 final class ReturningVotersScenarioTest {
@@ -118,6 +120,20 @@ final class ReturningVotersScenarioTest {
                     cluster.getLatestState().getNode(initialVoter.getNodeId()).isRemoved());
         }
         checkSecondHistory(backups, directoryOvertakes);
+    }
+
+    @Test
+    @ExpectedToFail(value = "no node contacts a removed one", withExceptions = AssertionFailedError.class)
+    void reportsConflictIfCopiesKnowNoCurrentNode() {
+        List<DiskImage> backups =
+                initialVoters.stream().map(SimulatedNode::copyDisk).toList();
+        IntStream.range(0, INITIAL_VOTER_COUNT).forEach(this::replaceVoter);
+        startSecondHistory(backups);
+
+        healNetwork();
+        cluster.runFor(10 * SETTLE_TIME_MS);
+
+        assertTrue(reportsConflict(), "no replica reports the two histories");
     }
 
     @Test

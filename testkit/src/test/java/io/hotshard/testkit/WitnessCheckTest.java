@@ -57,6 +57,59 @@ final class WitnessCheckTest {
     }
 
     @Test
+    void servesNothingFromShardThatMarkersCreatedAgain() {
+        incrementCounter();
+        List<DiskImage> volumes = test.copyDisks();
+
+        formatShardNodes();
+        assertTrue(getStatus().conflictingNodeIds().containsAll(otherNodeIds), getStatus()::toString);
+        assertEquals(List.of(), readCounter());
+
+        restoreShardNodes(volumes);
+        assertEquals(WitnessStatus.NONE, getStatus());
+        assertEquals(List.of(1L), readCounter());
+    }
+
+    @Test
+    void stopsShardThatMarkersCreatedAgainWhenWitnessStarts() {
+        incrementCounter();
+        test.cluster.runFor(SETTLING_MS);
+        crashNodes(otherNodeIds);
+        formatShardNodes();
+
+        startNodes(otherNodeIds.subList(0, 1));
+
+        assertEquals(otherNodeIds.subList(0, 1), getStatus().conflictingNodeIds());
+        assertEquals(List.of(), readCounter());
+    }
+
+    @Test
+    void repeatsNoIdAfterRecoveryIfClocksOfLostTermWereAhead() {
+        List<DiskImage> copies = test.copyDisks();
+        shardNodeIds.forEach(nodeId -> test.cluster.getNodes().get(nodeId).setWallOffsetMs(3_600_000));
+        crashNodes(shardNodeIds);
+        startNodes(shardNodeIds);
+        long lostId = sendIdCall().awaitCounts().getLast();
+        test.cluster.runFor(SETTLING_MS);
+        shardNodeIds.forEach(nodeId -> test.cluster.getNodes().get(nodeId).setWallOffsetMs(0));
+        shardNodeIds.forEach(nodeId -> test.restoreNode(
+                nodeId, nodeId.equals(shardNodeIds.getFirst()) ? copies.get(nodeId) : DiskImage.EMPTY));
+        test.cluster.runFor(SETTLING_MS);
+
+        test.cluster.getNetwork().setFrameFilter((_, _, frame) -> !isPositionReport(frame));
+        test.cluster.getShard(SHARD_ID).forceRecovery();
+        test.waitUntil(() -> getLeader() != null);
+        test.cluster.runFor(500);
+        DirectCall earlyCall = sendIdCall();
+        test.cluster.runFor(100);
+        assertFalse(earlyCall.hasResult(), "a call was executed before the witnesses' replies");
+        test.cluster.getNetwork().setFrameFilter((_, _, _) -> true);
+        test.cluster.runFor(SETTLING_MS);
+
+        assertTrue(sendIdCall().awaitCounts().getLast() > lostId);
+    }
+
+    @Test
     void keepsConflictAfterFailoverWithoutWitnesses() {
         loseIncrement();
         crashNodes(otherNodeIds);
@@ -265,6 +318,23 @@ final class WitnessCheckTest {
     private void restoreShardNodes(List<DiskImage> copies) {
         shardNodeIds.forEach(nodeId -> test.restoreNode(nodeId, copies.get(nodeId)));
         test.cluster.runFor(SETTLING_MS);
+    }
+
+    /** The result ends with the transaction ID. */
+    private DirectCall sendIdCall() {
+        var command = new CounterApplication.Command(PARTITION_ID, List.of(new CounterId(PARTITION_ID, 0)), "");
+        return new DirectCall(
+                        test.cluster,
+                        CounterApplication.INCREMENT_WITH_TIME,
+                        command,
+                        test.cluster.getRequests().createRequestId(CounterApplication.INCREMENT))
+                .sendTo(getLeader());
+    }
+
+    private void formatShardNodes() {
+        crashNodes(shardNodeIds);
+        shardNodeIds.forEach(nodeId -> test.cluster.getNodes().get(nodeId).formatAsInitialVoter());
+        startNodes(shardNodeIds);
     }
 
     private void crashNodes(List<Integer> nodeIds) {

@@ -34,6 +34,7 @@ public final class ShardMetadata {
     private long loggedTimeMs;
     private long loggedFloorMs;
     private boolean loggingRequired;
+    private boolean followsRecovery;
     private long monotonicMs;
 
     /** @param maxClockTimeMs see {@link Replica#getMaxClockTimeMs} */
@@ -109,6 +110,14 @@ public final class ShardMetadata {
     }
 
     /**
+     * Makes the term's first known time raise the floor without a speed limit. A recovery can have lost the entries of a
+     * higher floor, whose results are deleted.
+     */
+    public void recordRecovery() {
+        followsRecovery = true;
+    }
+
+    /**
      * A term's first known time also skips every ID that the shard can have allocated by then. A shard cannot tell
      * whether it was restored from copies, and only the clocks keep running across a restore.
      */
@@ -122,6 +131,10 @@ public final class ShardMetadata {
         if (isFirstTime) {
             ids.skipIds(quorumTimeMs);
             expiry.startTerm(storedOriginMs, monotonicMs);
+            if (followsRecovery) {
+                expiry.raiseFloor(Long.MAX_VALUE);
+                loggingRequired = true;
+            }
         }
         ids.adjustOrigin(quorumTimeMs, monotonicMs);
         expiry.advanceFloor(monotonicMs);

@@ -101,7 +101,10 @@ public final class Histories {
         return new HistoryStatus(
                 selectShardIds(PeerHistory::isConflictCommitted),
                 selectShardIds(peer -> !peer.isConsistent() && !peer.isConflictCommitted()),
-                witnessCheck.getStatus());
+                witnessCheck.getStatus(),
+                peersByShardId.values().stream()
+                        .flatMap(peer -> Stream.ofNullable(peer.getAcceptedLoss()))
+                        .toList());
     }
 
     private List<Integer> selectShardIds(Predicate<PeerHistory> condition) {

@@ -8,9 +8,13 @@ import java.util.List;
  *
  * @param conflictingShardIds the shards that depend on history that this one has lost
  * @param uncheckedShardIds the shards for which this leader has no result yet
+ * @param acceptedLosses those that this leader has found after a recovery
  */
 public record HistoryStatus(
-        List<Integer> conflictingShardIds, List<Integer> uncheckedShardIds, WitnessStatus witnesses) {
+        List<Integer> conflictingShardIds,
+        List<Integer> uncheckedShardIds,
+        WitnessStatus witnesses,
+        List<AcceptedLoss> acceptedLosses) {
     /** The status of a replica that is not serving. */
-    public static final HistoryStatus NONE = new HistoryStatus(List.of(), List.of(), WitnessStatus.NONE);
+    public static final HistoryStatus NONE = new HistoryStatus(List.of(), List.of(), WitnessStatus.NONE, List.of());
 }

@@ -24,6 +24,9 @@ final class LocalHistory {
             table.writePosition(RowKind.TERM_END, previousStart.term(), previousStart.withLastId(metadata.getLastId()));
         }
         table.writePosition(RowKind.LATEST_TERM, 0, termStart);
+        if (startsRecoveryEpoch()) {
+            metadata.recordRecovery();
+        }
     }
 
     boolean isTermStarted() {
@@ -74,6 +77,16 @@ final class LocalHistory {
     /** Returns whether an operator has recovered this shard since it was at lostPosition. */
     boolean isLossAccepted(HistoryPosition lostPosition) {
         return Terms.getRecoveryEpoch(lostPosition.term()) < Terms.getRecoveryEpoch(termStart.term());
+    }
+
+    /** Returns at most the first ID that this shard lacks of the history through lostPosition. */
+    long findFirstLostId(HistoryPosition lostPosition) {
+        HistoryPosition termEnd = table.readPosition(RowKind.TERM_END, lostPosition.term());
+        if (!lostPosition.isInSameTerm(termEnd)) {
+            termEnd = table.readPosition(RowKind.TERM_END, previousStart.term());
+        }
+        // A term that began after a restore is no ancestor of lostPosition, and has higher IDs.
+        return termEnd.lastId() < lostPosition.lastId() ? termEnd.lastId() + 1 : 1;
     }
 
     /** Moves the ID counter past the IDs of lostPosition, whatever the clocks say. Returns whether that has committed. */

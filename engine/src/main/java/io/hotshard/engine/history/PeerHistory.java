@@ -5,6 +5,7 @@ import static io.hotshard.engine.history.HistoryPosition.NONE;
 import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.history.HistoryTable.RowKind;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,6 +41,8 @@ public final class PeerHistory implements DependencyLog.Peer {
 
     /** A deposed leader lacks its successor's history too, so only the commit of a conflict proves a loss. */
     private boolean isConflictCommitted;
+
+    private @Nullable AcceptedLoss acceptedLoss;
 
     /** Adds itself to unloggedPeers when its dependency first changes after {@link #markLogged}. */
     PeerHistory(
@@ -122,6 +125,11 @@ public final class PeerHistory implements DependencyLog.Peer {
         return isConflictCommitted;
     }
 
+    @Nullable
+    AcceptedLoss getAcceptedLoss() {
+        return acceptedLoss;
+    }
+
     void markLogged() {
         isDependencyLogged = true;
     }
@@ -140,10 +148,23 @@ public final class PeerHistory implements DependencyLog.Peer {
             return true;
         }
         if (localHistory.isLossAccepted(peerDependency)) {
+            recordAcceptedLoss(peerDependency);
             return localHistory.skipLostIds(peerDependency);
         }
         logConflict(peerDependency);
         return false;
+    }
+
+    private void recordAcceptedLoss(HistoryPosition lostPosition) {
+        // A peer that has received no message depends only on the term.
+        if (acceptedLoss == null && lostPosition.lastId() > 0) {
+            acceptedLoss =
+                    new AcceptedLoss(peerShardId, localHistory.findFirstLostId(lostPosition), lostPosition.lastId());
+            LOGGER.warn(
+                    "shardId={} was recovered without transactions that another has acted on: {}",
+                    localShardId,
+                    acceptedLoss);
+        }
     }
 
     private void logConflict(HistoryPosition lostPosition) {

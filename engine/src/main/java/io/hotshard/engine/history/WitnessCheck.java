@@ -81,9 +81,10 @@ public final class WitnessCheck {
             }
         }
         loggedTimeline = table.readCheckedTimeline();
-        if (witnesses.getNodeIds().isEmpty() || localHistory.startsRecoveryEpoch()) {
+        if (witnesses.getNodeIds().isEmpty()) {
             logTimeline(timelineId);
-        } else if (localHistory.isFirstTerm()) {
+        } else if (localHistory.isFirstTerm() || localHistory.startsRecoveryEpoch()) {
+            // The replies show a shard that was created again, and the IDs that a recovered one has lost.
             isWaiting = true;
             logTimeline(timelineId);
         } else if (loggedTimeline != null && loggedTimeline.timelineId() == timelineId) {

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -55,10 +56,7 @@ final class RecoverCommand extends ClusterCommand {
             return FAILURE;
         }
         List<Integer> shardIds = shards.stream().map(ShardSummary::shardId).toList();
-        ClusterSurvey result = admin.waitForSurvey(
-                current -> shardIds.stream().allMatch(id -> hasRecoveredRanges(current, id))
-                        || !listOtherLeaderlessShardIds(current, shardIds).isEmpty(),
-                ELECTION_TIMEOUT);
+        ClusterSurvey result = waitUntilServing(admin, shardIds);
         for (int id : shardIds) {
             getOutput()
                     .println("Shard " + id
@@ -66,8 +64,38 @@ final class RecoverCommand extends ClusterCommand {
                                     ? " serves again."
                                     : " will serve once shards " + listOtherLeaderlessShardIds(result, shardIds)
                                             + " have leaders; see 'hotshard status'."));
+            printAcceptedLosses(result, id);
         }
         return SUCCESS;
+    }
+
+    /** The clocks can give an epoch below that of a lost recovery. A second election passes the conflicts that this causes. */
+    private static ClusterSurvey waitUntilServing(AdminClient admin, List<Integer> shardIds) throws IOException {
+        Predicate<ClusterSurvey> isSettled = survey -> shardIds.stream().allMatch(id -> hasRecoveredRanges(survey, id))
+                || !listOtherLeaderlessShardIds(survey, shardIds).isEmpty();
+        ClusterSurvey survey = admin.waitForSurvey(
+                isSettled.or(current -> shardIds.stream().anyMatch(current.status()::hasHistoryConflict)),
+                ELECTION_TIMEOUT);
+        List<ShardSummary> conflictingShards = shardIds.stream()
+                .filter(survey.status()::hasHistoryConflict)
+                .map(id -> getShard(survey.status(), id))
+                .toList();
+        if (conflictingShards.isEmpty()) {
+            return survey;
+        }
+        electLeaders(admin, survey, conflictingShards);
+        return admin.waitForSurvey(isSettled, ELECTION_TIMEOUT);
+    }
+
+    private void printAcceptedLosses(ClusterSurvey survey, int recoveredShardId) {
+        survey.reportsByNodeId().values().stream()
+                .flatMap(report -> report.findShard(recoveredShardId).stream())
+                .flatMap(replica -> replica.history().acceptedLosses().stream())
+                .forEach(loss -> getOutput()
+                        .printf(
+                                "  Its lost transactions with IDs %016x to %016x can be APPLIED ON SHARD %d ONLY, if they"
+                                        + " shared rows with it. Reconcile them.%n",
+                                loss.firstId(), loss.lastId(), loss.peerShardId()));
     }
 
     /** Gives the replicas of nodes that have just started some time to open. */
@@ -125,8 +153,9 @@ final class RecoverCommand extends ClusterCommand {
     private static boolean hasRecoveredRanges(ClusterSurvey survey, int shardId) {
         return survey.reportsByNodeId().values().stream()
                 .flatMap(report -> report.findShard(shardId).stream())
-                .anyMatch(
-                        replica -> replica.ranges() != null && !replica.ranges().recovering());
+                .anyMatch(replica -> replica.ranges() != null
+                        && !replica.ranges().recovering()
+                        && !replica.history().witnesses().suspended());
     }
 
     private static List<Integer> listOtherLeaderlessShardIds(ClusterSurvey survey, List<Integer> shardIds) {

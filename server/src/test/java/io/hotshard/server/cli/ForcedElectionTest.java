@@ -69,6 +69,29 @@ final class ForcedElectionTest {
     }
 
     @Test
+    void passesLostEpochThatIsAheadOfTheClocksAndNamesTheLoss() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 3, Transport.LOOPBACK, Map.of()).startAllNodes()) {
+            cluster.fundWallets();
+            cluster.close();
+            cluster.backUpShard(1);
+            startNodes(cluster, 0);
+            // Each order adds an epoch, as one second of clock error would.
+            for (int count = 0; count < 1000; count++) {
+                cluster.admin.forceVerification(0, 1);
+            }
+            cluster.startAllNodes().fundWallets();
+            cluster.close();
+            cluster.restoreShard(1);
+            startNodes(cluster, 0, 1);
+
+            String output = runCommand(0, "recover", "--accept-data-loss");
+
+            assertTrue(output.contains("Shard 1 serves again.\n  Its lost transactions with IDs "), output);
+            assertEquals(List.of(), cluster.admin.getClusterStatus().historyConflicts());
+        }
+    }
+
+    @Test
     void cancelsForcedVerificationOfInterruptedRecovery() throws IOException {
         try (TestCluster cluster = new TestCluster(directory, 3, Transport.LOOPBACK, Map.of()).startAllNodes()) {
             cluster.fundWallets();
@@ -92,9 +115,9 @@ final class ForcedElectionTest {
             cluster.deleteData(1);
             startNodes(cluster, 0, 1);
 
-            String errorOutput = runCommand(1, "recover", "--accept-data-loss");
+            String output = runCommand(1, "recover", "--accept-data-loss");
 
-            assertTrue(errorOutput.contains("has usable data; start nodes [2]"), errorOutput);
+            assertTrue(output.contains("has usable data; start nodes [2]"), output);
         }
     }
 
@@ -147,18 +170,18 @@ final class ForcedElectionTest {
                 .state();
     }
 
-    /** Returns the error output. */
+    /** Returns the output and the error output. */
     private String runCommand(int expectedExitCode, String... words) {
         String[] arguments = Stream.concat(
                         Stream.of(words),
                         Stream.of("--cluster", directory.resolve("cluster.json").toString()))
                 .toArray(String[]::new);
-        StringWriter errorOutput = new StringWriter();
+        StringWriter output = new StringWriter();
         int exitCode = Main.createCommandLine(arguments)
-                .setOut(new PrintWriter(new StringWriter()))
-                .setErr(new PrintWriter(errorOutput))
+                .setOut(new PrintWriter(output))
+                .setErr(new PrintWriter(output))
                 .execute(arguments);
-        assertEquals(expectedExitCode, exitCode, errorOutput::toString);
-        return errorOutput.toString();
+        assertEquals(expectedExitCode, exitCode, output::toString);
+        return output.toString();
     }
 }

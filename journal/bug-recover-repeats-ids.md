@@ -1,0 +1,24 @@
+# After `recover`, an expired request ran again and transaction IDs could repeat
+
+**Found by** a review of the journal's recorded limits, by a model. Both were reproduced in the simulator.
+
+## An expired request ID
+A replica deletes result files once a logged floor has passed them. One that kept its checkpoint but lost those entries led with the
+older floor, which rises at only twice the clock's speed. A retry then found neither its result nor its expiry, and executed again.
+
+The first leader after a recovery now raises the floor to the quorum's time less the retention at once. No lost floor was higher,
+unless the clocks have gone back. Storing the floor in the manifest was only reasoned about: a floor that wrong clocks had raised
+must be able to return, and the manifest cannot tell whether it has.
+
+The cost: if a majority of the clocks is ahead during `recover`, results expire early by that error. Their IDs are refused.
+
+## Transaction IDs
+A term starts above the IDs that the clocks allow. If the clocks of a lost term were ahead, that is too low. The witnesses know the
+lost position, and a leader skips its IDs, but a recovered leader executed calls before their replies. It now waits for them, up
+to 2 s if one is down.
+
+IDs can still repeat if the clocks have gone back and no running witness or other shard knows them. Nothing else records them.
+
+## Tests
+`LostLogRecoveryTest.executesNoRequestAgainWhoseResultWasDeleted` and
+`WitnessCheckTest.repeatsNoIdAfterRecoveryIfClocksOfLostTermWereAhead`.
