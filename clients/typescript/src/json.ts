@@ -28,6 +28,9 @@ function convertValue(this: unknown, key: string, source: unknown): unknown {
   if (!hasJsonForm(value, Array.isArray(this))) {
     throw new TypeError(`field ${key} has type ${getTypeName(value)}, which JSON would change or drop`);
   }
+  if (isObject(value) && !Array.isArray(value) && hasInheritedField(value)) {
+    throw new TypeError(`field ${key} has a getter or an inherited property, which JSON would drop`);
+  }
   return replaceNonFiniteValue(value);
 }
 
@@ -37,6 +40,19 @@ function hasJsonForm(value: unknown, isElement: boolean): boolean {
     return Array.isArray(value) || (getTypeName(value) === "Object" && !(Symbol.iterator in value));
   }
   return value === undefined ? !isElement : typeof value !== "function" && typeof value !== "symbol";
+}
+
+/** JSON has only own properties, so it would drop the getter of a class, or a default from Object.create. */
+function hasInheritedField(value: object): boolean {
+  const prototype = Object.getPrototypeOf(value) as object | null;
+  if (prototype === null || prototype === Object.prototype) {
+    return false;
+  }
+  return (
+    Object.entries(Object.getOwnPropertyDescriptors(prototype)).some(
+      ([name, property]) => name !== "__proto__" && typeof property.value !== "function",
+    ) || hasInheritedField(prototype)
+  );
 }
 
 function getTypeName(value: unknown): string {

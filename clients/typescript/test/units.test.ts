@@ -45,6 +45,23 @@ test("refuses a value that JSON would change or drop", () => {
   assert.equal(formatJson({ a: undefined, b: boxedValues, c: { toJSON: () => NaN } }), '{"b":[1,"a",2],"c":"NaN"}');
 });
 
+test("refuses an inherited field, and accepts a class with methods", () => {
+  class Order {
+    quantity = 1;
+    describeOrder(): string {
+      return String(this.quantity);
+    }
+  }
+  class LimitedOrder extends Order {
+    get maxPriceCents(): number {
+      return 1000 * this.quantity;
+    }
+  }
+  assert.equal(formatJson(new Order()), '{"quantity":1}');
+  assert.throws(() => formatJson(new LimitedOrder()), TypeError);
+  assert.throws(() => formatJson({ order: Object.create({ maxPriceCents: 1000 }) as object }), /field order/);
+});
+
 test("limits retries to a burst, then to a share of new calls and of time", () => {
   const budget = new RetryBudget();
   const countRetries = (nowMs: number): number => (budget.tryAcquireRetry(nowMs) ? 1 + countRetries(nowMs) : 0);

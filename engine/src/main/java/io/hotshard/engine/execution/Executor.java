@@ -106,7 +106,7 @@ public final class Executor {
         this.statistics = statistics;
         this.ownership = ownership;
         this.directory = directory;
-        this.requests = new Requests(context, pipeline, metadata, statistics);
+        this.requests = new Requests(context, pipeline, metadata, statistics, this::tryRestoreArguments);
         this.prefetcher = new CallPrefetcher(rows, context.store().getResults(), requests, ownership);
         this.decoder = new CallDecoder(runner, requests::failCaller);
         this.lookaheadDecoder = new LookaheadDecoder(context.decoderThread(), context.clock());
@@ -344,6 +344,10 @@ public final class Executor {
     /** Such a call would delay the calls behind it by further loans, although nobody waits for its result. */
     private boolean isAbandonedWithoutRows(ClientCall call, long nowNs) {
         return nowNs > call.abandonedNs && loans.needsLoan(call);
+    }
+
+    private boolean tryRestoreArguments(ClientCall call) {
+        return decoder.tryRestoreArguments(call);
     }
 
     private void answerProgressQuery(Caller caller, long partitionHash) {

@@ -4,6 +4,7 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Limits;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.RequestId;
+import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.CommitPipeline;
@@ -23,6 +24,7 @@ import io.hotshard.protocol.ShardProgress;
 import io.hotshard.storage.results.ResultStore;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +46,7 @@ public final class Requests {
     private final CommitPipeline pipeline;
     private final ShardMetadata metadata;
     private final CallStatistics statistics;
+    private final Predicate<ClientCall> argumentDecoder;
     private final WaitingCalls waitingCalls = new WaitingCalls();
 
     private final DiskLookups diskLookups;
@@ -52,7 +55,14 @@ public final class Requests {
             new RateLimitedLog(LoggerFactory.getLogger(Requests.class)::warn, "Failed call");
     private long readCallCount;
 
-    public Requests(EngineContext context, CommitPipeline pipeline, ShardMetadata metadata, CallStatistics statistics) {
+    /** argumentDecoder restores the arguments of a call that has waited, and returns false if it cannot. */
+    public Requests(
+            EngineContext context,
+            CommitPipeline pipeline,
+            ShardMetadata metadata,
+            CallStatistics statistics,
+            Predicate<ClientCall> argumentDecoder) {
+        this.argumentDecoder = argumentDecoder;
         this.context = context;
         this.results = context.store().getResults();
         this.diskLookups = new DiskLookups(results, context.heap().openAccount(HeapPool.WAITING_CALLS));
@@ -265,12 +275,36 @@ public final class Requests {
     private void replyWithStored(ClientCall call, byte[] result, int length) {
         ByteReader reader = new ByteReader(result, 1, length - 1);
         boolean isWide = ((long) result[NARROW_HEADER_BYTES] << Integer.SIZE & Fingerprinter.WIDE_FLAG) != 0;
-        if (isWide ? reader.readLong() == call.fingerprint : reader.readInt() == (int) call.fingerprint) {
+        long fingerprint = isWide ? reader.readLong() : reader.readInt();
+        long mask = isWide ? -1 : Integer.toUnsignedLong(-1);
+        if (((fingerprint ^ call.fingerprint) & mask) == 0
+                || ((fingerprint ^ computeConstructedFingerprint(call)) & mask) == 0) {
             sendReply(call, result, reader.getPosition(), reader.getRemainingBytes());
         } else {
             String message = "the request ID was used with another function or other arguments";
             failCall(call, new CallError(ErrorCode.REQUEST_ID_CONFLICT, Outcome.NOT_APPLIED, message));
         }
+    }
+
+    /** Returns the fingerprint that call has over HTTP, where the constructor runs before the arguments are encoded. */
+    private long computeConstructedFingerprint(ClientCall call) {
+        if (!call.isValid() || (call.arguments == null && !argumentDecoder.test(call))) {
+            return call.fingerprint;
+        }
+        ByteWriter encoded = new ByteWriter();
+        try {
+            encodeArguments(call.function, call.requireArguments(), encoded);
+        } catch (RuntimeException _) {
+            // No front end can have sent values that have no encoding.
+            return call.fingerprint;
+        }
+        return new Fingerprinter()
+                .computeFingerprint(call.function.getId(), encoded.getArray(), 0, encoded.getLength());
+    }
+
+    private static <A extends Record> void encodeArguments(
+            TransactionFunction<A, ?> function, Record arguments, ByteWriter output) {
+        function.getArgumentCodec().encode(function.getArgumentType().cast(arguments), output);
     }
 
     private void attachRetry(ClientCall original, ClientCall retry) {

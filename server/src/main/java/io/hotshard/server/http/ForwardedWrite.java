@@ -28,18 +28,21 @@ record ForwardedWrite(
         try {
             call = json.encodeCall(catalogs.current());
         } catch (RuntimeException | Error refusal) {
-            return lookUpOtherCalls(null, () -> catalogs.confirmRefusal(describeRefusal(refusal)));
+            return lookUpOtherCalls(
+                    null, requestId.getTimestampMs(), () -> catalogs.confirmRefusal(describeRefusal(refusal)));
         }
         // The lookups come first, because a result in another home partition would cause no conflict.
         return catalogs.mayPredateDeploy(requestId)
-                ? lookUpOtherCalls(call, () -> executeCall(call))
+                ? lookUpOtherCalls(call, requestId.getTimestampMs(), () -> executeCall(call))
                 : executeCall(call);
     }
 
+    /** After a conflict, every retained version counts, because a Java client keeps the encoding that it was built with. */
     private CompletableFuture<byte[]> executeCall(EncodedCall call) {
         return caller.forwardCall(call.withMaxCatalogVersion(findMaxCatalogVersion(call)), requestId)
                 .exceptionallyCompose(failure -> hasCode(failure, ErrorCode.REQUEST_ID_CONFLICT)
-                        ? lookUpOtherCalls(call, () -> CompletableFuture.failedFuture(describeRefusal(failure)))
+                        ? lookUpOtherCalls(
+                                call, Long.MIN_VALUE, () -> CompletableFuture.failedFuture(describeRefusal(failure)))
                         : CompletableFuture.failedFuture(FrontEndCatalogs.translateShardFailure(failure)));
     }
 
@@ -54,12 +57,12 @@ record ForwardedWrite(
         return (hasOtherHome ? catalogs.current() : staged).getVersion();
     }
 
-    /** Looks up the distinct encodings of the other versions, except that of currentCall. */
+    /** Looks up the distinct encodings of the other versions that can have executed minIdTimestampMs, except currentCall. */
     private CompletableFuture<byte[]> lookUpOtherCalls(
-            @Nullable EncodedCall currentCall, Supplier<CompletableFuture<byte[]>> onAbsent) {
+            @Nullable EncodedCall currentCall, long minIdTimestampMs, Supplier<CompletableFuture<byte[]>> onAbsent) {
         List<EncodedCall> calls = new ArrayList<>();
         CompletableFuture<byte[]> result = catalogs.others()
-                .visitCatalogs(requestId.getTimestampMs(), catalog -> {
+                .visitCatalogs(minIdTimestampMs, catalog -> {
                     EncodedCall call = json.tryEncodeWrite(catalog);
                     if (call != null
                             && (currentCall == null || !call.matchesCall(currentCall))

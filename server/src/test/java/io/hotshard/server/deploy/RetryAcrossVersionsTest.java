@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -113,6 +114,38 @@ final class RetryAcrossVersionsTest {
             assertEquals(ErrorCode.REQUEST_ID_CONFLICT, error.getErrorCode());
         }
         assertFirstResults();
+    }
+
+    @Test
+    void sharesResultsBetweenOldJavaClientAndHttpAfterAnArgumentWithDefaultIsAppended() throws IOException {
+        startCluster(1, AT_SENDER.buildJar(directory));
+        deployJar(AT_SENDER
+                .replaceCode("long amount)", "long amount, @Nullable String currency)")
+                .insertCode("check", "if (currency == null) currency = \"USD\";")
+                .buildJar(directory));
+        // The replaced version then counts as having executed no ID that is this far ahead.
+        cluster.waitForStatus(_ -> assertDoesNotThrow(this::hasClosedVersion));
+        LockSupport.parkNanos(TimeUnit.SECONDS.toNanos(3));
+        long timestampMs = System.currentTimeMillis() + 59_000;
+        RequestId javaFirstId = RequestId.derive(timestampMs, "java");
+        RequestId httpFirstId = RequestId.derive(timestampMs, "http");
+
+        try (HotshardClient client = cluster.connectClient()) {
+            assertEquals(1, pay(client, PAY_AT_SENDER, PAYMENT, javaFirstId));
+            assertEquals("{\"status\":\"OK\",\"count\":1}", postPayment(javaFirstId));
+            assertEquals("{\"status\":\"OK\",\"count\":2}", postPayment(httpFirstId));
+            assertEquals(2, pay(client, PAY_AT_SENDER, PAYMENT, httpFirstId));
+        }
+    }
+
+    private boolean hasClosedVersion() throws IOException {
+        return RetainedVersions.readVersions(
+                        Deployment.fetchSetting(cluster.admin),
+                        VersionHistory.EMPTY,
+                        new ApplicationPeers(cluster.file)::fetchPart)
+                .entries()
+                .stream()
+                .anyMatch(RetainedVersions.Entry::closed);
     }
 
     @Test

@@ -1,0 +1,21 @@
+# A retry through another kind of client got REQUEST_ID_CONFLICT
+
+**Found** by independent testing of the clients, by a model. One direction was a regression of [the version bounds](bug-retry-after-home-change.md).
+
+**How it showed.** A deploy appended an argument whose constructor supplies a default. A request of an unchanged Java client, retried over HTTP
+a minute later, got a conflict although it had been applied. So did the opposite order.
+
+**Cause.** A fingerprint covers the bytes as sent: those of the client's constructor, or of the front end's. After a conflict, the front end
+tried only the versions that can have executed the ID, but a Java client keeps its encoding.
+
+**Fix.** After a conflict, the front end tries every retained version. Before a shard reports a conflict, it also compares the arguments as its own
+constructor leaves them.
+
+**Cost.** Only conflicts pay.
+
+**What remains.** Once the Java client's version has expired, no node can produce its encoding from JSON.
+
+**Rejected.** Storing the fingerprint of the constructed arguments: each call would be encoded again, and an identical retry would conflict after
+the next deploy that changes the constructor.
+
+**Test.** `RetryAcrossVersionsTest.sharesResultsBetweenOldJavaClientAndHttpAfterAnArgumentWithDefaultIsAppended`.
