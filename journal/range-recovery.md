@@ -36,6 +36,18 @@ returned within the lost entries. The result gets a new generation, so writes af
 The price: a recovery, even one that loses nothing, waits until every shard has a leader. A shard without any data
 could not be recovered, and would have blocked all others, so `recover` now founds it empty.
 
+## The rows of a lost arrival
+
+A claim says who owns a range, but a shard that has lost the arrival lacks its rows. So the source writes them to an **image** as
+it deletes them, in the same batches. After the last round, the recovering shard loads each range that it took from another
+shard's claim, if a shard has reported the image of that generation.
+
+- The image is the range at that generation's handoff. The shard's own claim was older, so the image is newer than any
+  row that it has of that history, and replaces them all. They are deleted only after the first chunk has arrived.
+- The claims do not change, so the argument above stands. A change of claims interrupts the load.
+- The adopted claims and a partly loaded range are logged. The next leader deletes those rows and starts again.
+- The sender checks the image's size, since its parts expire file by file. A range without a whole image is reported.
+
 ## A restore without `recover`
 
 To a shard, a restore of all its replicas is a power loss. Holding every shard after a power loss until all others have

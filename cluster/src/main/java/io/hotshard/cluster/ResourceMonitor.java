@@ -15,6 +15,9 @@ final class ResourceMonitor implements WriteLimits {
     /** A restore ends at this fraction. The same rows take more or less memory, depending on their order of arrival. */
     private static final double MAX_RESTORE_MEMORY_FRACTION = 1.1;
 
+    /** Several replicas share a disk, and a follower's can be smaller. */
+    private static final int OPTIONAL_DISK_DIVISOR = 16;
+
     private final int shardId;
     private final ShardOptions options;
     private final ShardStore store;
@@ -164,6 +167,13 @@ final class ResourceMonitor implements WriteLimits {
         boolean exceedsTolerance = nodeBudget.exceedsFraction(MAX_RESTORE_MEMORY_FRACTION)
                 || store.getRows().getUsedBytes() > MAX_RESTORE_MEMORY_FRACTION * getMaxRowMemoryBytes();
         return exceedsTolerance ? nodeGrowthRefusal : null;
+    }
+
+    @Override
+    public long getOptionalDiskBytes() {
+        return isDiskFull() || disk.isLow() || disk.isSpaceNeeded()
+                ? 0
+                : disk.getEntrySpaceBytes() / OPTIONAL_DISK_DIVISOR;
     }
 
     @Override

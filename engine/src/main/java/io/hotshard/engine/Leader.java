@@ -206,10 +206,10 @@ final class Leader {
     }
 
     void receiveLinkFrame(int senderNodeId, LinkFrame decoded) {
-        if (!decoded.messages().isEmpty() && decoded.messages().getFirst() instanceof MoveMessage.ClaimReport report) {
-            // Claims hold in any history, and must reach a shard that has lost some.
+        if (!decoded.messages().isEmpty() && decoded.messages().getFirst() instanceof MoveMessage.Broadcast message) {
+            // Claims and images hold in any history, and must reach a shard that has lost some.
             executor.flushWrites();
-            moves.handleClaimReport(decoded.header().senderShardId(), report);
+            moves.handleBroadcast(decoded.header().senderShardId(), message, clock.getMonotonicNs());
             return;
         }
         long nowNs = clock.getMonotonicNs();

@@ -1,12 +1,15 @@
 package io.hotshard.testkit;
 
 import static io.hotshard.testkit.CounterApplication.COUNTERS;
+import static io.hotshard.testkit.CounterApplication.DELETE;
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
+import static io.hotshard.testkit.CounterApplication.INCREMENT_LATER;
 import static io.hotshard.testkit.CounterApplication.READ;
 import static io.hotshard.testkit.Scenario.HOME;
 import static io.hotshard.testkit.Scenario.OWNER;
 import static io.hotshard.testkit.Scenario.THIRD;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.ErrorCode;
@@ -16,25 +19,34 @@ import io.hotshard.engine.move.MoveMessage.Abort;
 import io.hotshard.engine.move.MoveMessage.Activate;
 import io.hotshard.engine.move.MoveMessage.Begin;
 import io.hotshard.engine.move.MoveMessage.Chunk;
+import io.hotshard.engine.move.MoveMessage.ImageChunk;
 import io.hotshard.engine.move.RangeStatus;
+import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
 import io.hotshard.testkit.ScriptedNetwork.PeerFrame;
+import java.util.Collections;
 import java.util.List;
 import java.util.SortedMap;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shard loses the log entries of a move of HOME's range. */
 final class RangeRecoveryScenarioTest {
     /** Exceeds an election and two intervals of the shards' claim reports. */
     private static final int DETECTION_MS = 3000;
 
+    private static final int RETENTION_MS = 60_000;
+    private static final int LARGE_ROW_COUNT = 20;
+
     private record Backup(int shardId, List<SortedMap<String, byte[]>> filesByReplica) {}
 
     @AutoClose
-    private final Scenario scenario = Scenario.startCluster();
+    private final Scenario scenario = Scenario.startWithRetention(RETENTION_MS);
 
     private final ScriptedNetwork network = scenario.network;
     private final CounterId counter = scenario.getCounterId(HOME, 0);
@@ -78,7 +90,93 @@ final class RangeRecoveryScenarioTest {
 
         recoverShards(destination);
 
+        assertEquals(List.of(range.withShardId(HOME)), getRanges(THIRD).lostArrivals());
+        assertSingleOwner(THIRD, 1);
+    }
+
+    @Test
+    void loadsResultsAndScheduledCallsFromImageAfterSourceRestart() {
+        Backup destination = copyShard(THIRD);
+        DirectCall call = scenario.sendCall(INCREMENT, HOME, counter);
+        assertEquals(1, call.awaitCount());
+        scenario.sendCall(INCREMENT_LATER, HOME, counter).awaitResult();
+        moveRange(HOME, THIRD);
+        restoreShard(copyShard(HOME));
+
+        recoverShards(destination);
+
+        assertEquals(1, call.sendTo(scenario.getLeader(THIRD)).awaitCount());
+        assertSingleOwner(THIRD, 2);
+    }
+
+    @Test
+    void replacesOlderRowsOfRangeThatLeftAndReturnedInLostEntries() {
+        CounterId deletedCounter = scenario.getCounterId(HOME, 1);
+        scenario.sendCall(INCREMENT, HOME, counter, deletedCounter).awaitResult();
+        Backup backup = copyShard(HOME);
+        moveRange(HOME, THIRD);
+        incrementAt(THIRD);
+        scenario.createCall(DELETE, HOME, deletedCounter)
+                .sendTo(scenario.getLeader(THIRD))
+                .awaitResult();
+        moveRange(THIRD, HOME);
+
+        recoverShards(backup);
+
+        assertEquals(1, countRows());
+        assertSingleOwner(HOME, 2);
+    }
+
+    @ParameterizedTest(name = "crashedShardId={0}")
+    @ValueSource(ints = {HOME, THIRD})
+    void loadsWholeImageAfterFailoverInItsTransfer(int crashedShardId) {
+        Backup destination = copyShard(THIRD);
+        writeLargePartition();
+        moveRange(HOME, THIRD);
+        HeldFrames chunks = holdLaterImageChunks();
+        recoverShards(destination);
+        assertFalse(chunks.getFrames().isEmpty());
+        assertRefusedAt(THIRD);
+
+        scenario.crashLeader(crashedShardId).getNode().startProcess();
+        chunks.dropFrames();
+
+        assertSingleOwner(THIRD, 1);
+        assertEquals(LARGE_ROW_COUNT, countRows());
+    }
+
+    @Test
+    void namesRangeWhoseImageHasExpired() {
+        Backup destination = copyShard(THIRD);
+        incrementAt(HOME);
+        moveRange(HOME, THIRD);
+        scenario.cluster.runFor(2 * RETENTION_MS);
+
+        recoverShards(destination);
+
+        assertEquals(
+                List.of(range.withShardId(Frames.NO_SHARD)), getRanges(THIRD).lostArrivals());
         assertSingleOwner(THIRD, 0);
+    }
+
+    @Test
+    void loadsOwnImageOfRangeWhoseSuccessorHasLeftTheDirectory() {
+        incrementAt(HOME);
+        moveRange(HOME, THIRD);
+        scenario.getHosts(THIRD).forEach(ReplicaHost::closeReplica);
+        Directory directory = scenario.cluster.getDirectory();
+        Directory reducedDirectory = new Directory(
+                directory.getVersion() + 1,
+                Collections.nCopies(directory.getNodeCount(), "node"),
+                List.of(directory.getReplicaNodeIds(HOME), directory.getReplicaNodeIds(OWNER), List.of()),
+                directory.getRangeMap());
+        scenario.getHosts(HOME)
+                .forEach(host -> host.deliverInput(replica -> replica.updateDirectory(reducedDirectory)));
+
+        scenario.getLeader(HOME).deliverInput(ShardReplica::acceptDataLoss);
+        scenario.cluster.runFor(DETECTION_MS);
+
+        assertEquals(1, sendRead(HOME).awaitCount());
     }
 
     @Test
@@ -170,11 +268,15 @@ final class RangeRecoveryScenarioTest {
 
     @Test
     void deletesPartitionOfWhichSomeChunksWereLost() {
+        // The source has no space for an image of the range.
+        scenario.getHosts(HOME).forEach(host -> host.getFiles().setCapacityBytes(12 << 20));
         Backup destination = copyDestinationAfterFirstChunk();
         scenario.checkConvergence();
 
         recoverShards(destination);
 
+        assertEquals(
+                List.of(range.withShardId(Frames.NO_SHARD)), getRanges(THIRD).lostArrivals());
         assertSingleOwner(THIRD, 0);
         assertEquals(0, scenario.cluster.getRequests().exportTable(COUNTERS).size());
     }
@@ -257,10 +359,23 @@ final class RangeRecoveryScenarioTest {
         assertSingleOwner(THIRD, 0);
     }
 
-    /** Starts a move of one partition whose rows fill several chunks. */
-    private Backup copyDestinationAfterFirstChunk() {
-        scenario.sendPaddedCall(INCREMENT, HOME, scenario.getCounterIds(HOME, 0, 20), 60_000)
+    private HeldFrames holdLaterImageChunks() {
+        return network.holdFrames(frame -> frame.messages().stream()
+                .anyMatch(message -> message instanceof ImageChunk chunk && chunk.sequence() > 0));
+    }
+
+    private int countRows() {
+        return scenario.cluster.getRequests().exportTable(COUNTERS).size();
+    }
+
+    /** Writes one partition whose rows fill several chunks. */
+    private void writeLargePartition() {
+        scenario.sendPaddedCall(INCREMENT, HOME, scenario.getCounterIds(HOME, 0, LARGE_ROW_COUNT), 60_000)
                 .awaitResult();
+    }
+
+    private Backup copyDestinationAfterFirstChunk() {
+        writeLargePartition();
         HeldFrames chunks = network.holdMessages(Chunk.class);
         startMove(HOME, THIRD);
         chunks.waitForFrames(1);

@@ -1,6 +1,7 @@
 package io.hotshard.testkit;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.engine.LinkFrame;
@@ -62,7 +63,7 @@ final class RangeRecoverySimulationTest {
             backups.clear();
             backups.add(test.copyDisks());
             movePartitions();
-            loseHistory();
+            loseHistory(random.nextBoolean() ? 0 : 50);
             test.cluster.runFor(FIRST_CONTACT_MS);
             for (int attempt = 0; attempt < 3; attempt++) {
                 test.recoverShards();
@@ -71,6 +72,35 @@ final class RangeRecoverySimulationTest {
             test.recoverUntilSettled();
             checkCounters();
         }
+    }
+
+    @ParameterizedTest(name = "seed={0}")
+    @MethodSource("generateSeeds")
+    void keepsRowsThatAreOlderThanAllCopies(long seed) {
+        random = new SplittableRandom(seed);
+        test = new RestorableCluster(seed, random.nextInt(3, 8), 0, random.nextInt(1, 4), grantsEarly);
+        test.cluster.getNetwork().setFrameFilter((_, _, frame) -> observeFrame(frame));
+        movePartitions();
+        List<Long> counts = incrementCounters();
+        test.cluster.runFor(FIRST_CONTACT_MS);
+        backups.clear();
+        backups.add(test.copyDisks());
+        movePartitions();
+
+        loseHistory(0);
+        test.cluster.runFor(FIRST_CONTACT_MS);
+        test.recoverUntilSettled();
+
+        List<Long> laterCounts = incrementCounters();
+        for (int partitionId = 0; partitionId < PARTITION_COUNT; partitionId++) {
+            assertTrue(laterCounts.get(partitionId) > counts.get(partitionId), laterCounts + " follows " + counts);
+        }
+    }
+
+    private List<Long> incrementCounters() {
+        return LongStream.range(0, PARTITION_COUNT)
+                .mapToObj(partitionId -> test.incrementCounter(partitionId, partitionId))
+                .toList();
     }
 
     private void movePartitions() {
@@ -86,8 +116,7 @@ final class RangeRecoverySimulationTest {
         }
     }
 
-    private void loseHistory() {
-        int emptyPercent = random.nextBoolean() ? 0 : 50;
+    private void loseHistory(int emptyPercent) {
         int intactPercent = random.nextBoolean() ? 0 : 40;
         int firstIndex = random.nextInt(backups.size());
         int endIndex = random.nextInt(firstIndex, backups.size()) + 1;

@@ -17,8 +17,6 @@ import io.hotshard.testkit.CounterApplication.Counts;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** All three nodes of the only initial shard are restored from copies, and other nodes keep their disks. */
 final class RestoredNodesTest {
@@ -47,7 +45,6 @@ final class RestoredNodesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "recovery takes over a range without its rows", withExceptions = AssertionFailedError.class)
     void recoversRowsThatMovedInAfterTheCopies() {
         startWithReservedNodes();
         isolatePartition();

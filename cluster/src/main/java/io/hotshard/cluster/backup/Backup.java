@@ -4,6 +4,7 @@ import io.hotshard.api.Table;
 import io.hotshard.cluster.backup.BackupManifest.FileEntry;
 import io.hotshard.cluster.backup.BackupManifest.ShardFiles;
 import io.hotshard.engine.batch.BatchFormat;
+import io.hotshard.engine.batch.EffectRouter;
 import io.hotshard.engine.batch.EffectSink;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.storage.disk.FileSystem;

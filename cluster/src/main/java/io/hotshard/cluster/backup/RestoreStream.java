@@ -6,6 +6,7 @@ import io.hotshard.cluster.backup.BackupMessage.ChunkReply;
 import io.hotshard.cluster.backup.BackupMessage.LoadChunk;
 import io.hotshard.cluster.backup.BackupMessage.MemoryRefusal;
 import io.hotshard.engine.batch.BatchFormat;
+import io.hotshard.engine.batch.EffectRouter;
 import io.hotshard.engine.batch.EffectSink;
 import io.hotshard.protocol.RangeMap;
 import java.io.IOException;

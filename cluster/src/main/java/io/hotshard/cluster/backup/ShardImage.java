@@ -3,6 +3,7 @@ package io.hotshard.cluster.backup;
 import io.hotshard.cluster.backup.BackupManifest.ShardFiles;
 import io.hotshard.cluster.backup.BackupMessage.ScanChunk;
 import io.hotshard.engine.batch.BatchFormat;
+import io.hotshard.engine.batch.EffectRouter;
 import io.hotshard.engine.batch.EffectSink;
 import io.hotshard.engine.batch.RowStoreSink;
 import io.hotshard.engine.batch.ShardMetadata;

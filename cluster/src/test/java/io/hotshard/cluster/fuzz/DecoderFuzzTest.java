@@ -67,7 +67,10 @@ final class DecoderFuzzTest {
                 new LoanMessage.Redirect(1, 2, 0b100, RANGE),
                 new MoveMessage.Begin(1, RANGE, false),
                 new MoveMessage.Chunk(1, 2, createBatch(), RANGE),
-                new MoveMessage.ClaimReport(1, true, false, List.of(new Claim(RANGE, 2)), 3, 4, 5, bounds, 7, 8),
+                new MoveMessage.ClaimReport(
+                        1, true, false, List.of(new Claim(RANGE, 2)), 3, 4, List.of(9L), 5, bounds, 7, 8, 1),
+                new MoveMessage.ImageRequest(1, 2, RANGE, 3),
+                new MoveMessage.ImageChunk(1, 2, MoveMessage.ImageChunk.Kind.LAST, createBatch()),
                 new MoveMessage.Progress(1, 2),
                 new MoveMessage.Activate(1, bounds, 4, 5, 6),
                 new MoveMessage.Activated(1),

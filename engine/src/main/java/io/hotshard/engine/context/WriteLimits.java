@@ -32,6 +32,9 @@ public interface WriteLimits {
     @Nullable
     String findRestoreRefusal();
 
+    /** Returns how much disk space the shard can spend on data that it could do without. */
+    long getOptionalDiskBytes();
+
     /** Returns by how much the rows can grow before there is a growth refusal. */
     long getSpareRowBytes();
 }

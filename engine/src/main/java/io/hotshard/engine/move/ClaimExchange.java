@@ -14,12 +14,14 @@ final class ClaimExchange {
     private final MoveContext context;
     private final MoveSource source;
     private final MoveDestination destination;
+    private final RangeImages images;
     private final NavigableSet<Integer> awaitedShardIds = new TreeSet<>();
     private long roundId;
     private long nextSendNs;
 
-    ClaimExchange(MoveContext context, MoveSource source, MoveDestination destination) {
+    ClaimExchange(MoveContext context, MoveSource source, MoveDestination destination, RangeImages images) {
         this.context = context;
+        this.images = images;
         this.source = source;
         this.destination = destination;
     }
@@ -49,14 +51,18 @@ final class ClaimExchange {
     void sendRequests(long nowNs) {
         if (nowNs >= getNextSendNs()) {
             nextSendNs = nowNs + RESEND_INTERVAL_NS;
-            awaitedShardIds.forEach(shardId -> sendReport(shardId, roundId, false));
+            awaitedShardIds.forEach(shardId -> sendReport(shardId, roundId, false, List.of()));
         }
     }
 
     /** The claims of report must already have been merged, so that a reply reflects them. */
     void handleReport(int senderShardId, ClaimReport report) {
         if (!report.isReply()) {
-            sendReport(senderShardId, report.roundId(), true);
+            sendReport(
+                    senderShardId,
+                    report.roundId(),
+                    true,
+                    report.isRecovering() ? images.listMoveIds(senderShardId) : List.of());
         } else if (report.roundId() == roundId && !awaitsAbort(report)) {
             awaitedShardIds.remove(senderShardId);
         }
@@ -67,7 +73,7 @@ final class ClaimExchange {
         return report.incomingMoveId() != MoveMessage.NO_MOVE && source.isAborted(report.incomingMoveId());
     }
 
-    private void sendReport(int receiverShardId, long requestRoundId, boolean isReply) {
+    private void sendReport(int receiverShardId, long requestRoundId, boolean isReply, List<Long> imageMoveIds) {
         Ownership ownership = context.ownership();
         ShardMetadata metadata = context.metadata();
         if (!metadata.canAllocateIds()) {
@@ -81,10 +87,12 @@ final class ClaimExchange {
                 ownership.getClaims(),
                 source.getHandoffMoveId(),
                 ownership.isRecovering() ? MoveMessage.NO_MOVE : destination.getMoveId(receiverShardId),
+                imageMoveIds,
                 ownership.getDirectory().getVersion(),
                 metadata.getTimeBounds(Ownership.ALL_HASHES),
                 metadata.getLastId(),
-                metadata.getIdOriginMs());
+                metadata.getIdOriginMs(),
+                metadata.getCatalogVersion());
         context.links().broadcastAfterCommit(receiverShardId, report);
     }
 }

@@ -48,12 +48,31 @@ public sealed interface MoveMessage extends LinkMessage {
     /** Destination to source: there is no space for the next chunk, so abort this move. */
     record Refusal(long moveId, String reason) implements MoveMessage {}
 
+    /** Is sent alone, to all replicas, and whether or not the two shards' histories agree. Its sender repeats it. */
+    sealed interface Broadcast extends MoveMessage {}
+
+    /** A recovering shard to the source of moveId: send the next chunk of range from its image. Sequences start at 0. */
+    record ImageRequest(long transferId, long moveId, ShardRange range, long sequence) implements Broadcast {}
+
+    /** Answers an ImageRequest. effects has the format of a batch. */
+    record ImageChunk(long transferId, long sequence, Kind kind, byte[] effects) implements Broadcast {
+        /** Only PARTIAL and LAST have effects to apply. */
+        public enum Kind {
+            PARTIAL,
+            LAST,
+            /** The sender is another leader, so the transfer must start again. */
+            UNKNOWN_TRANSFER,
+            NO_IMAGE
+        }
+    }
+
     /**
      * Any shard to another: the sender's claims. The receiver of a request merges them, and replies with its own.
      *
      * @param roundId chosen by the request's sender
      * @param handoffMoveId the move whose activation the sender still repeats, or NO_MOVE
      * @param incomingMoveId the move from the receiver that the sender would activate, or NO_MOVE
+     * @param imageMoveIds in a reply to a recovering shard, the moves to it of which the sender has an image
      */
     record ClaimReport(
             long roundId,
@@ -62,11 +81,13 @@ public sealed interface MoveMessage extends LinkMessage {
             List<Claim> claims,
             long handoffMoveId,
             long incomingMoveId,
+            List<Long> imageMoveIds,
             long directoryVersion,
             TimeBounds bounds,
             long lastId,
-            long idOriginMs)
-            implements MoveMessage {}
+            long idOriginMs,
+            long catalogVersion)
+            implements Broadcast {}
 
     /** A message's type is FIRST_MOVE_TYPE plus its index. */
     List<Class<? extends Record>> TYPES = List.of(
@@ -78,7 +99,9 @@ public sealed interface MoveMessage extends LinkMessage {
             Query.class,
             Abort.class,
             ClaimReport.class,
-            Refusal.class);
+            Refusal.class,
+            ImageRequest.class,
+            ImageChunk.class);
 
     @Override
     default void encode(ByteWriter writer) {
@@ -96,6 +119,8 @@ public sealed interface MoveMessage extends LinkMessage {
         MoveMessage message = (MoveMessage)
                 Codecs.getCodec(TYPES.get(type - FIRST_MOVE_TYPE)).decode(new ByteReader(reader.readSizedBytes()));
         if (message instanceof Chunk chunk) {
+            BatchFormat.validateBatch(chunk.effects());
+        } else if (message instanceof ImageChunk chunk) {
             BatchFormat.validateBatch(chunk.effects());
         }
         return message;

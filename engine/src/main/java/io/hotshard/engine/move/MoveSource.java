@@ -239,7 +239,7 @@ final class MoveSource {
         ownership.storeClaim(new Claim(current.range, current.moveId));
         handoff = new Handoff(current.moveId, current.range);
         table.writeRecord(Handoff.class, handoff);
-        cleaner.addRange(current.range);
+        cleaner.addMovedRange(current.range, current.moveId);
         isActivationSent = false;
     }
 }

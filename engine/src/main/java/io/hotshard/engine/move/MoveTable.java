@@ -51,6 +51,34 @@ public final class MoveTable {
     /** How much this shard has loaded from one shard of that backup. */
     record LoadedChunks(long chunkCount) {}
 
+    /**
+     * What {@link RangeImages} has kept of a range that moved to range.shardId.
+     *
+     * @param timestampMs that of the request IDs of its parts
+     */
+    record Image(ShardRange range, long moveId, long timestampMs, long byteCount, Phase phase) {
+        enum Phase {
+            WRITING,
+            COMPLETE,
+            ABANDONED
+        }
+
+        Image withProgress(long addedBytes, Phase newPhase) {
+            return new Image(range, moveId, timestampMs, byteCount + addedBytes, newPhase);
+        }
+    }
+
+    record Images(List<Image> images) {}
+
+    /** The progress of {@link ImageReceiver} in an unfinished recovery. */
+    record AdoptedClaims(List<Claim> claims, List<ShardRange> lostArrivals) {}
+
+    /** The range that has only some rows of an image. */
+    record PartialImage(ShardRange range) {}
+
+    /** See {@link RangeStatus#lostArrivals}. */
+    record LostArrivals(List<ShardRange> ranges) {}
+
     /** A record type's index is its row's first key. */
     private static final List<Class<?>> RECORD_TYPES = List.of(
             Ranges.class,
@@ -65,7 +93,11 @@ public final class MoveTable {
             Recovered.class,
             Unscanned.class,
             Restore.class,
-            LoadedChunks.class);
+            LoadedChunks.class,
+            Images.class,
+            AdoptedClaims.class,
+            PartialImage.class,
+            LostArrivals.class);
 
     private final EffectWriter effects;
 

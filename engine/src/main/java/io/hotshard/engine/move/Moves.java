@@ -2,6 +2,7 @@ package io.hotshard.engine.move;
 
 import io.hotshard.engine.link.LinkWait;
 import io.hotshard.engine.link.ShardLink;
+import io.hotshard.engine.link.ShardLinks;
 import io.hotshard.protocol.ShardRange;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -17,6 +18,9 @@ public final class Moves {
     /** The activations that arrived during this shard's recovery. */
     private final ArrayDeque<ParkedMessage> parkedMessages = new ArrayDeque<>();
 
+    /** The messages of a transfer from this shard to itself. */
+    private final ArrayDeque<MoveMessage.Broadcast> localMessages = new ArrayDeque<>();
+
     private final Ownership ownership;
     private final RangeCleaner cleaner;
     private final MoveSource source;
@@ -24,17 +28,24 @@ public final class Moves {
     private final ClaimExchange exchange;
     private final ConflictDetector conflicts;
     private final RangeRecovery recovery;
+    private final ImageSender imageSender;
+    private final ImageReceiver imageReceiver;
     private final ShardRestore restore;
+    private final ShardLinks links;
     private long nextStepNs;
 
     public Moves(MoveContext context) {
         ownership = context.ownership();
-        cleaner = new RangeCleaner(context);
+        links = context.links();
+        RangeImages images = new RangeImages(context);
+        cleaner = new RangeCleaner(context, images);
         source = new MoveSource(context, cleaner);
         destination = new MoveDestination(context, cleaner);
-        exchange = new ClaimExchange(context, source, destination);
+        exchange = new ClaimExchange(context, source, destination, images);
         conflicts = new ConflictDetector(context, exchange, source, destination);
-        recovery = new RangeRecovery(context, exchange, destination, cleaner);
+        imageSender = new ImageSender(context, images, this::sendBroadcast);
+        imageReceiver = new ImageReceiver(context, cleaner, images, this::sendBroadcast);
+        recovery = new RangeRecovery(context, exchange, destination, cleaner, imageReceiver);
         restore = new ShardRestore(context, source, destination, cleaner);
     }
 
@@ -54,7 +65,7 @@ public final class Moves {
 
     public void handleMessage(ShardLink link, MoveMessage message, long nowNs) {
         switch (message) {
-            case MoveMessage.ClaimReport report -> handleClaimReport(link.getShardId(), report);
+            case MoveMessage.Broadcast broadcast -> handleBroadcast(link.getShardId(), broadcast, nowNs);
             case MoveMessage.Progress progress -> source.handleProgress(progress, nowNs);
             case MoveMessage.Activated activated -> source.handleActivated(activated.moveId(), nowNs);
             case MoveMessage.Refusal refusal -> source.handleRefusal(refusal, nowNs);
@@ -90,7 +101,23 @@ public final class Moves {
         return source.getWait(link).combineWith(destination.getWait(link));
     }
 
-    public void handleClaimReport(int senderShardId, MoveMessage.ClaimReport report) {
+    public void handleBroadcast(int senderShardId, MoveMessage.Broadcast message, long nowNs) {
+        switch (message) {
+            case MoveMessage.ClaimReport report -> handleClaimReport(senderShardId, report);
+            case MoveMessage.ImageRequest request -> imageSender.handleRequest(senderShardId, request, nowNs);
+            case MoveMessage.ImageChunk chunk -> imageReceiver.handleChunk(senderShardId, chunk);
+        }
+    }
+
+    private void sendBroadcast(int shardId, MoveMessage.Broadcast message) {
+        if (shardId == links.getLocalShardId()) {
+            localMessages.add(message);
+        } else {
+            links.broadcastAfterCommit(shardId, message);
+        }
+    }
+
+    private void handleClaimReport(int senderShardId, MoveMessage.ClaimReport report) {
         if (report.isRecovering()) {
             // The sender may have lost chunks that it acknowledged.
             source.stopCopyTo(senderShardId);
@@ -107,6 +134,7 @@ public final class Moves {
         return source.getRange() == null
                         && destination.getRange() == null
                         && cleaner.isIdle()
+                        && imageSender.isIdle()
                         && !ownership.isRecovering()
                 ? Math.min(conflicts.getNextCheckNs(), exchange.getNextSendNs())
                 : nextStepNs;
@@ -117,7 +145,7 @@ public final class Moves {
         source.continueMove(nowNs);
         destination.applyParkedChunks();
         if (ownership.isRecovering()) {
-            recovery.continueRecovery();
+            recovery.continueRecovery(nowNs);
         } else {
             conflicts.requestDueReports(nowNs);
         }
@@ -126,6 +154,10 @@ public final class Moves {
             handleMessage(parked.link(), parked.message(), nowNs);
         }
         exchange.sendRequests(nowNs);
+        imageSender.continueTransfers(nowNs);
+        while (!localMessages.isEmpty()) {
+            handleBroadcast(links.getLocalShardId(), localMessages.removeFirst(), nowNs);
+        }
         if (!cleaner.isIdle()) {
             cleaner.deleteNextRows();
         }
@@ -139,6 +171,7 @@ public final class Moves {
     /** Releases what a copy holds, when the leader steps down. */
     public void close() {
         source.stopCopy();
+        imageSender.close();
     }
 
     public RangeStatus getStatus() {
@@ -152,7 +185,8 @@ public final class Moves {
                 recovering,
                 ownership.isRestoring(),
                 recovering ? exchange.getAwaitedShardIds() : List.of(),
-                conflicts.getConflictingShardIds());
+                conflicts.getConflictingShardIds(),
+                imageReceiver.getLostArrivals());
     }
 
     private boolean canStartMove() {

@@ -1,9 +1,11 @@
 package io.hotshard.engine.move;
 
+import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.move.MoveTable.Garbage;
 import io.hotshard.protocol.ShardRange;
+import io.hotshard.storage.results.ResultStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -13,11 +15,16 @@ import org.jspecify.annotations.Nullable;
 final class RangeCleaner {
     private final MoveTable table;
     private final EffectWriter effects;
+    private final ResultStore results;
+    private final RangeImages images;
+    private final BatchFormat imageRows = new BatchFormat();
     private final Predicate<ShardRange> hasLentRows;
     private final List<ShardRange> ranges = new ArrayList<>();
     private @Nullable RangeScan scan;
 
-    RangeCleaner(MoveContext context) {
+    RangeCleaner(MoveContext context, RangeImages images) {
+        this.results = context.results();
+        this.images = images;
         this.table = context.table();
         this.effects = context.effects();
         this.hasLentRows = context.hasLentRows();
@@ -40,20 +47,39 @@ final class RangeCleaner {
         table.writeRecord(Garbage.class, new Garbage(ranges));
     }
 
+    /** Also keeps an image of the rows. */
+    void addMovedRange(ShardRange range, long moveId) {
+        images.startImage(range, moveId);
+        addRange(range);
+    }
+
     void deleteNextRows() {
+        ShardRange range = ranges.getFirst();
+        boolean keepsImage = images.isWriting(range);
+        if (keepsImage && results.isBacklogged()) {
+            return;
+        }
         if (scan == null) {
-            if (hasLentRows.test(ranges.getFirst())) {
+            if (hasLentRows.test(range)) {
                 // A recovery can release a range with lent rows, whose return would store them again.
                 return;
             }
-            scan = new RangeScan(effects.getRows(), ranges.getFirst());
+            scan = new RangeScan(effects.getRows(), range);
         }
         List<RowKey> keys = new ArrayList<>();
-        scan.visitNextRows((partitionHash, tableId, firstKey, secondKey, _, _) ->
-                keys.add(new RowKey(partitionHash, tableId, firstKey, secondKey)));
+        scan.visitNextRows((partitionHash, tableId, firstKey, secondKey, value, length) -> {
+            if (keepsImage) {
+                imageRows.putRow(partitionHash, tableId, firstKey, secondKey, value, 0, length);
+            }
+            return keys.add(new RowKey(partitionHash, tableId, firstKey, secondKey));
+        });
+        if (!imageRows.isEmpty()) {
+            images.addRows(range, imageRows.takeBatch());
+        }
         keys.forEach(key -> effects.setRow(key, null));
         if (scan.isComplete()) {
             scan = null;
+            images.finishImage(range);
             ranges.removeFirst();
             table.writeRecord(Garbage.class, isIdle() ? null : new Garbage(ranges));
         }

@@ -17,8 +17,8 @@ import org.slf4j.LoggerFactory;
  * Determines the ranges of a shard that may have lost any of its moves. It serves none until then.
  *
  * <p>The shard exchanges claims with all other shards, and takes over the newer ones. Each change starts a new round.
- * After a round without one, every other shard has seen the final claims and holds none that contradicts them. The
- * result gets a new generation, so that no copy of the lost history can supersede it.
+ * After a round without one, every other shard has seen the final claims and holds none that contradicts them. The shard
+ * then loads the ranges whose arrival it has lost. The result gets a new generation, so that no copy of the lost history can supersede it.
  */
 final class RangeRecovery {
     private static final Logger LOGGER = LoggerFactory.getLogger(RangeRecovery.class);
@@ -30,6 +30,7 @@ final class RangeRecovery {
     private final ClaimExchange exchange;
     private final MoveDestination destination;
     private final RangeCleaner cleaner;
+    private final ImageReceiver receiver;
     private final Consumer<IntPredicate> fenceCanceller;
 
     /** The shards and the claims of the current round. */
@@ -40,7 +41,12 @@ final class RangeRecovery {
     /** An older directory than that of another shard can lack a shard that must be asked. */
     private long minDirectoryVersion;
 
-    RangeRecovery(MoveContext context, ClaimExchange exchange, MoveDestination destination, RangeCleaner cleaner) {
+    RangeRecovery(
+            MoveContext context,
+            ClaimExchange exchange,
+            MoveDestination destination,
+            RangeCleaner cleaner,
+            ImageReceiver receiver) {
         this.shardId = context.links().getLocalShardId();
         this.table = context.table();
         this.ownership = context.ownership();
@@ -48,6 +54,7 @@ final class RangeRecovery {
         this.exchange = exchange;
         this.destination = destination;
         this.cleaner = cleaner;
+        this.receiver = receiver;
         this.fenceCanceller = context.fenceCanceller();
     }
 
@@ -55,18 +62,20 @@ final class RangeRecovery {
         minDirectoryVersion = Math.max(minDirectoryVersion, report.directoryVersion());
         metadata.raiseLastId(report.lastId());
         destination.fenceMoves(senderShardId, report.lastId());
+        receiver.addImages(senderShardId, report.imageMoveIds());
         ownership.visitSupersededClaims(report.claims(), (local, remote) -> {
             if (remote.getShardId() == shardId) {
                 metadata.inheritRange(remote.range(), report.bounds(), report.lastId(), report.idOriginMs());
+                metadata.raiseCatalogVersion(report.catalogVersion());
                 ownership.addPartner(senderShardId);
-                ownership.storeClaim(remote);
+                adoptClaim(remote);
             } else if (local.getShardId() != Frames.NO_SHARD) {
-                ownership.storeClaim(remote);
+                adoptClaim(remote);
             }
         });
     }
 
-    void continueRecovery() {
+    void continueRecovery(long nowNs) {
         Directory directory = ownership.getDirectory();
         List<Integer> shardIds = IntStream.range(0, directory.getShardCount())
                 .filter(ownership::isKnownShard)
@@ -78,29 +87,38 @@ final class RangeRecovery {
             exchange.startRound();
             exchange.requestReports(shardIds);
         } else if (exchange.getAwaitedShardIds().isEmpty() && directory.getVersion() >= minDirectoryVersion) {
-            finishRound();
+            finishRound(nowNs);
         }
     }
 
-    private void finishRound() {
+    private void adoptClaim(Claim claim) {
+        ownership.storeClaim(claim);
+        receiver.adoptClaim(claim);
+    }
+
+    private void finishRound(long nowNs) {
         // The owner has lost a move that was stored without a generation, or every node has lost the owner.
-        List<ShardRange> unownedRanges = roundClaims.stream()
+        List<Claim> orphanedClaims = roundClaims.stream()
                 .filter(claim -> claim.getShardId() != Frames.NO_SHARD)
                 .filter(claim ->
                         claim.generation() == Claim.NO_GENERATION || !ownership.isKnownShard(claim.getShardId()))
-                .map(Claim::range)
                 .toList();
-        if (!unownedRanges.isEmpty()) {
-            claimRanges(unownedRanges);
+        if (!orphanedClaims.isEmpty()) {
+            for (Claim claim : orphanedClaims) {
+                receiver.adoptClaim(new Claim(claim.range().withShardId(shardId), claim.generation()));
+            }
+            claimRanges(orphanedClaims.stream().map(Claim::range).toList());
             return;
         }
         destination.endInterruptedMove();
+        // The cleaner waits for fences.
+        fenceCanceller.accept(borrowerShardId -> !ownership.isKnownShard(borrowerShardId));
         List<ShardRange> ownedRanges = ownership.getOwnedRanges();
-        if (!cleaner.overlapsAny(ownedRanges)) {
+        if (receiver.loadRanges(nowNs) && !cleaner.overlapsAny(ownedRanges)) {
             claimRanges(ownedRanges);
             ownership.getUnownedRanges().forEach(cleaner::addRange);
             table.writeRecord(Conflicts.class, null);
-            fenceCanceller.accept(borrowerShardId -> !ownership.isKnownShard(borrowerShardId));
+            receiver.finishRecovery();
             ownership.finishRecovery();
             LOGGER.info("shardId={} has recovered with ranges={}", shardId, ownedRanges);
         }

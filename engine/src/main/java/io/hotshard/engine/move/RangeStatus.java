@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param restoring whether the shard serves nothing, because a restore from a backup has begun and not finished
  * @param awaitedShardIds the shards for whose answer the recovery waits
  * @param conflictingShardIds the shards that know of a move that this one has lost; only a recovery clears them
+ * @param lostArrivals the ranges whose arrival the last recovery found to be lost, each with the shard from whose image it
+ *     was loaded, or with NO_SHARD if it can lack rows
  */
 public record RangeStatus(
         List<ShardRange> owned,
@@ -26,4 +28,5 @@ public record RangeStatus(
         boolean recovering,
         boolean restoring,
         List<Integer> awaitedShardIds,
-        List<Integer> conflictingShardIds) {}
+        List<Integer> conflictingShardIds,
+        List<ShardRange> lostArrivals) {}

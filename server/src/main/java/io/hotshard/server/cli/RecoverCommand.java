@@ -3,6 +3,9 @@ package io.hotshard.server.cli;
 import static java.util.stream.Collectors.partitioningBy;
 
 import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.engine.move.RangeStatus;
+import io.hotshard.protocol.Frames;
+import io.hotshard.protocol.ShardRange;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.ClusterStatus;
 import io.hotshard.server.admin.ClusterStatus.ReplicaState;
@@ -16,6 +19,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +69,9 @@ final class RecoverCommand extends ClusterCommand {
                                     : " will serve once shards " + listOtherLeaderlessShardIds(result, shardIds)
                                             + " have leaders; see 'hotshard status'."));
             printAcceptedLosses(result, id);
+            findRecoveredRanges(result, id).stream()
+                    .flatMap(ranges -> ranges.lostArrivals().stream())
+                    .forEach(range -> getOutput().println(describeLostArrival(range)));
         }
         return SUCCESS;
     }
@@ -96,6 +103,14 @@ final class RecoverCommand extends ClusterCommand {
                                 "  Its lost transactions with IDs %016x to %016x can be APPLIED ON SHARD %d ONLY, if they"
                                         + " shared rows with it. Reconcile them.%n",
                                 loss.firstId(), loss.lastId(), loss.peerShardId()));
+    }
+
+    private static String describeLostArrival(ShardRange range) {
+        return "  It had lost the arrival of the partitions with hashes " + range.firstHash() + " to "
+                + range.lastHash() + ". "
+                + (range.shardId() == Frames.NO_SHARD
+                        ? "No shard has kept their rows, so THEY CAN BE EMPTY or outdated."
+                        : "They are as shard " + range.shardId() + " handed them over, without later transactions.");
     }
 
     /** Gives the replicas of nodes that have just started some time to open. */
@@ -151,11 +166,16 @@ final class RecoverCommand extends ClusterCommand {
     }
 
     private static boolean hasRecoveredRanges(ClusterSurvey survey, int shardId) {
+        return findRecoveredRanges(survey, shardId).isPresent();
+    }
+
+    private static Optional<RangeStatus> findRecoveredRanges(ClusterSurvey survey, int shardId) {
         return survey.reportsByNodeId().values().stream()
                 .flatMap(report -> report.findShard(shardId).stream())
-                .anyMatch(replica -> replica.ranges() != null
-                        && !replica.ranges().recovering()
-                        && !replica.history().witnesses().suspended());
+                .filter(replica -> !replica.history().witnesses().suspended())
+                .flatMap(replica -> Stream.ofNullable(replica.ranges()))
+                .filter(ranges -> !ranges.recovering())
+                .findFirst();
     }
 
     private static List<Integer> listOtherLeaderlessShardIds(ClusterSurvey survey, List<Integer> shardIds) {

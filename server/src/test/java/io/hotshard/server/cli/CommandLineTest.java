@@ -354,6 +354,32 @@ final class CommandLineTest {
     }
 
     @Test
+    void recoverNamesAndReloadsPartitionWhoseArrivalWasLost() throws IOException {
+        Map<String, Long> settings = Map.of("controlPollIntervalMs", 200L);
+        try (TestCluster cluster = new TestCluster(directory, 3, Transport.LOOPBACK, settings).startAllNodes()) {
+            cluster.fundWallets();
+            int shardId = cluster.admin.locatePartition("fan:1").shardId();
+            runToSuccess("isolate --cluster FILE fan:1");
+            cluster.close();
+            cluster.backUpShard(shardId);
+            cluster.startAllNodes();
+            runToSuccess("isolate --cluster FILE --undo fan:1");
+            cluster.close();
+            cluster.restoreShard(shardId);
+            for (int nodeId = 0; nodeId < 3; nodeId++) {
+                cluster.startNode(nodeId);
+            }
+            cluster.waitForStatus(status -> status.hasHistoryConflict(shardId));
+
+            String output = runToSuccess("recover --cluster FILE --accept-data-loss");
+
+            assertTrue(output.contains("They are as shard 3 handed them over"), output);
+            cluster.admin.waitUntilHealthy(TestCluster.TIMEOUT);
+            assertEquals(TestCluster.getFundedBalances(), cluster.readBalances());
+        }
+    }
+
+    @Test
     void addsNodeWithCertificateAndRemovesAnother() throws IOException {
         Map<String, Long> settings = Map.of("controlPollIntervalMs", 200L, "balanceDelayMs", 0L);
         try (TestCluster cluster = new TestCluster(directory, 3, Transport.TLS, settings).startAllNodes()) {

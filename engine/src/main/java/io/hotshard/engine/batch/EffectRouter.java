@@ -1,12 +1,10 @@
-package io.hotshard.cluster.backup;
+package io.hotshard.engine.batch;
 
-import io.hotshard.engine.batch.EffectSink;
-import io.hotshard.engine.batch.SystemTables;
 import org.jspecify.annotations.Nullable;
 
 /** Passes each effect to the sink that a function chooses, or drops it. */
 @FunctionalInterface
-interface EffectRouter extends EffectSink {
+public interface EffectRouter extends EffectSink {
     /** The tableId with which a request result is routed. */
     int RESULT = -1;
 
