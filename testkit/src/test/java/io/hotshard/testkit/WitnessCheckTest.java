@@ -3,9 +3,11 @@ package io.hotshard.testkit;
 import static io.hotshard.testkit.CounterApplication.READ;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.cluster.ShardReplica;
+import io.hotshard.cluster.backup.BackupMessage;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.tree.ControlMessage;
 import io.hotshard.engine.history.HistoryPosition;
@@ -14,6 +16,7 @@ import io.hotshard.engine.history.WitnessStatus;
 import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.testkit.CounterApplication.CounterId;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -107,6 +110,17 @@ final class WitnessCheckTest {
         test.cluster.runFor(SETTLING_MS);
 
         assertTrue(sendIdCall().awaitCounts().getLast() > lostId);
+    }
+
+    @Test
+    void refusesBackupAfterLoss() {
+        loseIncrement();
+        List<BackupMessage> replies = new ArrayList<>();
+
+        getLeader().deliverInput(replica -> replica.receiveBackupRequest(new BackupMessage.GetBarrier(), replies::add));
+        test.waitUntil(() -> !replies.isEmpty());
+
+        assertInstanceOf(BackupMessage.Refusal.class, replies.getFirst());
     }
 
     @Test

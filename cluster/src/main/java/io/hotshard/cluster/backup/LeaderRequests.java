@@ -97,6 +97,9 @@ final class LeaderRequests {
         if (ranges.restoring()) {
             return "the shard's restore has not finished";
         }
+        if (engine.getHistoryStatus().witnesses().suspended()) {
+            return "the shard has lost commits, or has yet to check that it has not";
+        }
         boolean hasLostHistory = ranges.recovering()
                 || !ranges.conflictingShardIds().isEmpty()
                 || !engine.getHistoryStatus().conflictingShardIds().isEmpty();

@@ -391,7 +391,9 @@ public final class Executor {
                 Outcome.NOT_APPLIED,
                 ownership.isRestoring()
                         ? "the cluster is being restored from a backup"
-                        : "the partition is moving or has moved",
+                        : ownership.isSuspended()
+                                ? "the shard may have lost commits; see 'hotshard status'"
+                                : "the partition is moving or has moved",
                 REDIRECT_DELAY_MS,
                 Frames.NO_NODE,
                 directory.get().getVersion(),
