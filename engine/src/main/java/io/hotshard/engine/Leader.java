@@ -134,6 +134,7 @@ final class Leader {
                 loans::hasLentRows,
                 loans::findOldestLoanId,
                 loans::cancelFences,
+                pipeline::runAfterCommit,
                 context.writeLimits()));
         this.executor = new Executor(context, directory, pipeline, metadata, ownership, loans, callStatistics);
         this.linkUser = new LinkDispatcher(loans, moves, executor);

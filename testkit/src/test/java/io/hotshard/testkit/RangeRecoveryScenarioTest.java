@@ -19,6 +19,7 @@ import io.hotshard.engine.move.MoveMessage.Abort;
 import io.hotshard.engine.move.MoveMessage.Activate;
 import io.hotshard.engine.move.MoveMessage.Begin;
 import io.hotshard.engine.move.MoveMessage.Chunk;
+import io.hotshard.engine.move.MoveMessage.ClaimReport;
 import io.hotshard.engine.move.MoveMessage.ImageChunk;
 import io.hotshard.engine.move.RangeStatus;
 import io.hotshard.protocol.Directory;
@@ -343,6 +344,21 @@ final class RangeRecoveryScenarioTest {
         recoverShards(copyShard(HOME));
         assertTrue(scenario.getLeader(HOME).findStatus().rowCount() < 50);
         assertSingleOwner(THIRD, 2);
+    }
+
+    @Test
+    void reportsNoConflictAsDeposedLeader() {
+        ReplicaHost deposedLeader = scenario.getLeader(THIRD);
+        scenario.isolateLeader(THIRD);
+        scenario.waitForSuccessor(deposedLeader);
+        startMove(HOME, THIRD);
+        scenario.waitUntil(() -> range.overlapsAny(getRanges(THIRD).owned()));
+        int reportCount = network.findSentFrames(ClaimReport.class).size();
+
+        scenario.cluster.runFor(1200);
+
+        assertTrue(network.findSentFrames(ClaimReport.class).size() > reportCount);
+        assertEquals(List.of(), deposedLeader.findStatus().ranges().conflictingShardIds());
     }
 
     @Test

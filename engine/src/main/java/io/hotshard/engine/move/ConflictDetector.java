@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +27,12 @@ final class ConflictDetector {
     private final ClaimExchange exchange;
     private final MoveSource source;
     private final MoveDestination destination;
+    private final Consumer<Runnable> afterCommit;
     private final SortedSet<Integer> conflictingShardIds = new TreeSet<>();
+
+    /** A deposed leader lacks its successor's moves too, so only the commit of a conflict proves a loss. */
+    private final SortedSet<Integer> committedShardIds = new TreeSet<>();
+
     private final Set<Integer> answeredShardIds = new HashSet<>();
     private long nextCheckNs;
     private int partnerIndex;
@@ -35,12 +41,14 @@ final class ConflictDetector {
         this.shardId = context.links().getLocalShardId();
         this.table = context.table();
         this.ownership = context.ownership();
+        this.afterCommit = context.afterCommit();
         this.exchange = exchange;
         this.source = source;
         this.destination = destination;
         Conflicts stored = table.readRecord(Conflicts.class);
         if (stored != null && !ownership.isRecovering()) {
             conflictingShardIds.addAll(stored.shardIds());
+            committedShardIds.addAll(stored.shardIds());
         }
         exchange.requestReports(ownership.getPartnerShardIds());
     }
@@ -51,7 +59,7 @@ final class ConflictDetector {
 
     /** Includes a successor that the directory has lost, since a recovery of this shard takes its range back. */
     List<Integer> getConflictingShardIds() {
-        SortedSet<Integer> shardIds = new TreeSet<>(conflictingShardIds);
+        SortedSet<Integer> shardIds = new TreeSet<>(committedShardIds);
         if (!ownership.isRecovering()) {
             shardIds.addAll(ownership.findUnknownSuccessorShardIds());
         }
@@ -107,8 +115,11 @@ final class ConflictDetector {
 
     private void addConflict(int otherShardId, Claim claim) {
         if (conflictingShardIds.add(otherShardId)) {
-            LOGGER.error("shardId={} lacks the move behind {} of shardId={}", shardId, claim, otherShardId);
             table.writeRecord(Conflicts.class, new Conflicts(List.copyOf(conflictingShardIds)));
+            afterCommit.accept(() -> {
+                committedShardIds.add(otherShardId);
+                LOGGER.error("shardId={} lacks the move behind {} of shardId={}", shardId, claim, otherShardId);
+            });
         }
     }
 }

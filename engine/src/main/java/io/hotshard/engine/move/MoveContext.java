@@ -16,6 +16,7 @@ import java.util.function.ToLongFunction;
  *
  * @param oldestLoanId returns the least ID of a loan of a range's rows, or Long.MAX_VALUE if none is lent
  * @param fenceCanceller ends the wait for the fence replies of the matching shards
+ * @param afterCommit runs an action once the present state has committed and a quorum has confirmed the leader
  */
 public record MoveContext(
         MoveTable table,
@@ -27,4 +28,5 @@ public record MoveContext(
         Predicate<ShardRange> hasLentRows,
         ToLongFunction<ShardRange> oldestLoanId,
         Consumer<IntPredicate> fenceCanceller,
+        Consumer<Runnable> afterCommit,
         WriteLimits limits) {}
