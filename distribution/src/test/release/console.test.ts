@@ -4,7 +4,7 @@ import { join } from "node:path";
 import { after, before, beforeEach, describe, test, type TestContext } from "node:test";
 import { chromium, type Browser, type Page } from "playwright-core";
 import { HotshardClient, type Ticketing } from "../../../../clients/typescript/src/index.js";
-import { REPOSITORY_ROOT, runProgram } from "../../../../clients/typescript/test/local-cluster.js";
+import { REPOSITORY_ROOT, runProgram, waitUntil } from "../../../../clients/typescript/test/local-cluster.js";
 import type { Snapshot } from "../../../../server/src/main/resources/io/hotshard/server/console/snapshot.js";
 import { findProgram, ReleaseCluster } from "./release-cluster.js";
 
@@ -80,6 +80,7 @@ describe("the web console", { skip }, () => {
       shardId: 499,
       leaderNodeId: null,
       replies: null,
+      shardRefusalsPerSecond: null,
     };
     const page = await createPage(context);
     await page.route("**/v1/console/snapshot", (route) => route.fulfill({ json: snapshot }));
@@ -97,6 +98,73 @@ describe("the web console", { skip }, () => {
     assert.ok(pageHeight < 1500, `pageHeight=${pageHeight}`);
     await page.setViewportSize({ width: 400, height: 800 });
     await page.waitForFunction(() => document.documentElement.scrollWidth <= 400);
+  });
+
+  /** Opens the 1,000-node snapshot, in which two shards have no leader, with a hot partition on an overloaded shard. */
+  async function openOverloadedSnapshot(context: TestContext): Promise<Page> {
+    const snapshot = JSON.parse(await readFile(LARGE_SNAPSHOT_FILE, "utf8")) as Snapshot;
+    snapshot.hotPartitions[0] = {
+      partition: "event:42",
+      callsPerSecond: 480_000,
+      shardId: 2,
+      leaderNodeId: 2,
+      replies: { okPerSecond: 357_660, rejectionsPerSecond: 122_391, errorsPerSecond: 537, p50Ms: 31, p99Ms: 1_200 },
+      shardRefusalsPerSecond: 118_000,
+    };
+    const page = await createPage(context);
+    await page.route("**/v1/console/snapshot", (route) => route.fulfill({ json: snapshot }));
+    await page.goto(formatSignedInUrl(0));
+    await waitForText(page, "#hot-partitions tr", /event:42/);
+    return page;
+  }
+
+  test("includes the shard's refusals in a hot partition's errors", async (context) => {
+    const page = await openOverloadedSnapshot(context);
+    assert.equal(await page.locator("#hot-partitions td").nth(4).textContent(), "≤ 118,537");
+  });
+
+  test("shows no lag for a shard without a leader, and no rate for an unreachable node", async (context) => {
+    const page = await openOverloadedSnapshot(context);
+    const tile = await page.locator("#tiles > div", { hasText: "Replica lag" }).textContent();
+    assert.equal(tile, "Replica lag–unknown for 2 shards without a leader");
+    assert.match((await page.locator(".replicas > span").first().getAttribute("title")) ?? "", /lag unknown$/);
+    assert.match((await page.locator("#node-grid > .unavailable").first().getAttribute("title")) ?? "", /–$/);
+  });
+
+  test("cuts off no number at any width", async (context) => {
+    const page = await openOverloadedSnapshot(context);
+    for (const width of [320, 390, 641, 768, 901, 1101, 1440]) {
+      await page.setViewportSize({ width, height: 800 });
+      const overflowingTables = await page.evaluate(() =>
+        [...document.querySelectorAll(".scroll")]
+          .filter((container) => container.scrollWidth > container.clientWidth)
+          .map((container) => container.querySelector("tbody")?.id),
+      );
+      assert.deepEqual(overflowingTables, [], `width=${width}`);
+    }
+  });
+
+  test("shows the pause of its own node long before the snapshot's timeout", async (context) => {
+    const page = await createPage(context);
+    await page.goto(formatSignedInUrl(0));
+    await waitForText(page, "#health", /Healthy/);
+    await waitForText(page, "#node-grid", /\+ directory/);
+    context.after(() => cluster.signalNode(0, "SIGCONT"));
+    cluster.signalNode(0, "SIGSTOP");
+    await waitForText(page, "#health", /Disconnected/);
+    assert.match(await page.locator("#connection-error").innerText(), /no answer within 1000 ms/);
+    cluster.signalNode(0, "SIGCONT");
+    await waitForText(page, "#health", /Healthy/);
+  });
+
+  test("stays connected while a snapshot is slow and its node is live", async (context) => {
+    const page = await createPage(context);
+    let probeCount = 0;
+    await page.route("**/health/live", (route) => route.fulfill({ json: { probeCount: ++probeCount } }));
+    await page.route("**/v1/console/snapshot", () => undefined);
+    await page.goto(formatSignedInUrl(0));
+    await waitUntil("the page has sent 8 probes", () => probeCount >= 8);
+    assert.doesNotMatch((await page.locator("#connection-error").textContent()) ?? "", /no answer/);
   });
 
   test("keeps the hot partition in view through an outage, with advice at the top of a phone", async (context) => {

@@ -241,7 +241,7 @@ public final class ShardEngine implements StateMachine {
     /** Executes calls and drives the replica. Returns the monotonic time by which to call it again. */
     public long poll() {
         long nowNs = context.clock().getMonotonicNs();
-        callStatistics.advanceTime(nowNs);
+        callStatistics.advanceTime(nowNs, queue.getRefusedCallCount());
         if (leader != null) {
             leader.runSlice(canExecute(leader, nowNs));
         }

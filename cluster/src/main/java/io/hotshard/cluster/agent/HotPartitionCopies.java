@@ -15,7 +15,14 @@ import java.util.stream.Stream;
  * them while the shard is down.
  */
 final class HotPartitionCopies {
+    /** A leader measures no hot partition at the start of its term, or just before an outage, although the calls continue. */
+    static final long DELETION_DELAY_MS = 5_000;
+
+    /** The local leader of term has measured no hot partition since startMs. */
+    private record IdlePeriod(long term, long startMs) {}
+
     private final PeerNetwork network;
+    private final Map<Integer, IdlePeriod> idlePeriodsByShardId = new TreeMap<>();
     private final Map<Integer, HotPartitions> copiesByShardId = new TreeMap<>();
 
     HotPartitionCopies(PeerNetwork network) {
@@ -27,6 +34,7 @@ final class HotPartitionCopies {
     }
 
     void putCopy(HotPartitions copy) {
+        idlePeriodsByShardId.remove(copy.shardId());
         if (copy.rates().isEmpty()) {
             copiesByShardId.remove(copy.shardId());
         } else {
@@ -34,16 +42,34 @@ final class HotPartitionCopies {
         }
     }
 
-    void sendCopies(ShardStatus status, ClusterState state) {
+    /** Stores a local leader's measurement. Returns whether it changed the copy, which the other nodes then need. */
+    boolean recordMeasurement(HotPartitions measurement, long nowMs) {
+        int shardId = measurement.shardId();
+        if (measurement.rates().isEmpty()) {
+            if (!copiesByShardId.containsKey(shardId)) {
+                return false;
+            }
+            IdlePeriod period = idlePeriodsByShardId.merge(
+                    shardId,
+                    new IdlePeriod(measurement.term(), nowMs),
+                    (earlier, later) -> earlier.term() == later.term() ? earlier : later);
+            if (nowMs - period.startMs() < DELETION_DELAY_MS) {
+                return false;
+            }
+        }
+        putCopy(measurement);
+        return true;
+    }
+
+    void sendCopies(ShardStatus status, ClusterState state, long nowMs) {
         List<HotPartitions.Rate> rates = status.engine().hotPartitions().stream()
                 .map(hot -> new HotPartitions.Rate(hot.partition(), hot.callsPerSecond()))
                 .toList();
-        if (!status.serving() || (rates.isEmpty() && !copiesByShardId.containsKey(status.shardId()))) {
-            return;
-        }
         HotPartitions copy =
                 new HotPartitions(status.shardId(), status.replica().term(), rates);
-        putCopy(copy);
+        if (!status.serving() || !recordMeasurement(copy, nowMs)) {
+            return;
+        }
         byte[] frame = copy.encodeFrame();
         Stream.of(status.shardId(), DirectoryShard.SHARD_ID)
                 .flatMap(shardId -> Stream.ofNullable(state.findShard(shardId)))

@@ -222,7 +222,7 @@ public final class NodeAgent {
                 ShardStatus status = replica.getStatus();
                 host.executeTask(() -> {
                     reports.addStatus(status, state, getTimeMs());
-                    hotPartitions.sendCopies(status, state);
+                    hotPartitions.sendCopies(status, state, getTimeMs());
                 });
             });
         }

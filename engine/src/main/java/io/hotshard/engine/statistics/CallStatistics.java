@@ -20,9 +20,10 @@ public final class CallStatistics {
     private long timeNs;
     private long failedScheduledCallCount;
 
-    public void advanceTime(long nowNs) {
+    /** refusedCallCount is the shard's total so far. */
+    public void advanceTime(long nowNs, long refusedCallCount) {
         timeNs = nowNs;
-        partitions.advanceWindow(nowNs);
+        partitions.advanceWindow(nowNs, refusedCallCount);
     }
 
     /** Returns the start of the executor's current slice. */

@@ -2,8 +2,12 @@ package io.hotshard.engine.statistics;
 
 import org.jspecify.annotations.Nullable;
 
-/** A partition such as event:42. callsPerSecond is estimated from samples, and replies are counted exactly. */
-public record HotPartition(String partition, long callsPerSecond, Replies replies) {
+/**
+ * A partition such as event:42. callsPerSecond is estimated from samples, and replies are counted exactly.
+ *
+ * @param shardRefusalsPerSecond covers all partitions of the shard, because clients and queues report refusals without one
+ */
+public record HotPartition(String partition, long callsPerSecond, Replies replies, long shardRefusalsPerSecond) {
     /** The latencies are null if no reply was released. */
     public record Replies(
             long okPerSecond,

@@ -35,6 +35,7 @@ final class HotPartitionTracker {
 
     private List<HotPartition> hotPartitions = List.of();
     private long windowStartNs;
+    private long windowStartRefusedCallCount;
 
     void addSample(PartitionKind kind, long hash, long nowNs) {
         int sampleCount = ++partitionsByHash.computeIfAbsent(hash, _ -> new Partition(kind, hash)).sampleCount;
@@ -55,7 +56,7 @@ final class HotPartitionTracker {
         return null;
     }
 
-    void advanceWindow(long nowNs) {
+    void advanceWindow(long nowNs, long refusedCallCount) {
         if (nowNs - windowStartNs < WINDOW_NS) {
             return;
         }
@@ -64,14 +65,17 @@ final class HotPartitionTracker {
                 .sorted(Comparator.comparingLong(counted -> -estimateCallsPerSecond(counted, nowNs)))
                 .limit(MAX_HOT_PARTITIONS)
                 .toList();
+        long refusalsPerSecond =
+                Math.round(1e9 * (refusedCallCount - windowStartRefusedCallCount) / (nowNs - windowStartNs));
         hotPartitions = busiest.stream()
-                .map(counted -> summarizePartition(counted, nowNs))
+                .map(counted -> summarizePartition(counted, refusalsPerSecond, nowNs))
                 .toList();
         countedPartitions.clear();
         busiest.forEach(
                 counted -> countedPartitions.add(new CountedPartition(counted.hash(), new ReplyCounter(), nowNs)));
         partitionsByHash.clear();
         windowStartNs = nowNs;
+        windowStartRefusedCallCount = refusedCallCount;
     }
 
     List<HotPartition> getHotPartitions() {
@@ -85,11 +89,12 @@ final class HotPartitionTracker {
                 : Math.round(1e9 * SAMPLE_INTERVAL * partition.sampleCount / (nowNs - windowStartNs));
     }
 
-    private HotPartition summarizePartition(CountedPartition counted, long nowNs) {
+    private HotPartition summarizePartition(CountedPartition counted, long refusalsPerSecond, long nowNs) {
         Partition partition = partitionsByHash.get(counted.hash());
         return new HotPartition(
                 partition.kind.formatPartition(partition.hash),
                 estimateCallsPerSecond(counted, nowNs),
-                counted.counter().computeRates((nowNs - counted.startNs()) / 1e9));
+                counted.counter().computeRates((nowNs - counted.startNs()) / 1e9),
+                refusalsPerSecond);
     }
 }

@@ -47,7 +47,7 @@ final class CallStatisticsTest {
     @Test
     void countsRareRepliesOfHotPartitionExactlyUntilItCools() {
         for (long nowNs = 0; nowNs <= 2_000 * MS; nowNs += 100 * MS) {
-            statistics.advanceTime(nowNs);
+            statistics.advanceTime(nowNs, 118 * nowNs / MS);
             addReply(batch, BUY, 42, nowNs, OK);
             addReply(batch, REFUND, 42, nowNs, OK);
             addReply(batch, BUY, 42, nowNs, ERROR);
@@ -63,8 +63,9 @@ final class CallStatisticsTest {
         assertEquals("event:42", hot.partition());
         assertEquals(5_030.0, (double) hot.callsPerSecond(), 1_000.0);
         assertEquals(new HotPartition.Replies(20, 5_000, 10, 2.048 * 1.5, 2.048 * 1.99), hot.replies());
+        assertEquals(118_000, hot.shardRefusalsPerSecond());
 
-        statistics.advanceTime(3_000 * MS);
+        statistics.advanceTime(3_000 * MS, 236_000);
         assertEquals(List.of(), statistics.getHotPartitions());
     }
 

@@ -80,7 +80,7 @@ public record ClusterStatus(
      *
      * @param leaderNodeId null while no replica serves
      * @param voterSets the voters that the replicas have logged: one set, or two during a joint change
-     * @param neededNodeIds the nodes that must return before the shard can elect a leader
+     * @param neededNodeIds the nodes that must return before the shard can elect a leader, if they have all restarted
      * @param problem what is wrong and what to do, or null
      */
     public record ShardSummary(
@@ -145,13 +145,20 @@ public record ClusterStatus(
         }
     }
 
-    /** While the shard has no leader, leaderNodeId and replies are null, and callsPerSecond is the last known rate. */
+    /**
+     * A hot partition.
+     *
+     * @param leaderNodeId null while the shard has no leader
+     * @param replies null until the present leader has measured the partition; callsPerSecond is then the last known rate
+     * @param shardRefusalsPerSecond the refused calls of all the shard's partitions; null if replies is
+     */
     public record HotPartitionSummary(
             String partition,
             long callsPerSecond,
             int shardId,
             @Nullable Integer leaderNodeId,
-            HotPartition.@Nullable Replies replies) {}
+            HotPartition.@Nullable Replies replies,
+            @Nullable Long shardRefusalsPerSecond) {}
 
     /** shardId has lost committed history on which dependentShardIds depend, or that a witness has recorded. */
     public record HistoryConflict(int shardId, List<Integer> dependentShardIds) {}
@@ -159,13 +166,13 @@ public record ClusterStatus(
     /** An isolated partition. automatic tells whether the controller, and not an operator, isolated it. */
     public record IsolationSummary(String partition, int shardId, boolean automatic) {}
 
-    /** One replica. caughtUp and lagEntries are the leader's view. */
+    /** One replica. caughtUp and lagEntries are the leader's view; lagEntries is null without one. */
     public record ReplicaSummary(
             int nodeId,
             ReplicaState state,
             boolean verified,
             boolean caughtUp,
-            long lagEntries,
+            @Nullable Long lagEntries,
             long commitIndex,
             long lastTerm,
             long lastIndex) {

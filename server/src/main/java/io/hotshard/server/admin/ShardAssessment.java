@@ -106,19 +106,38 @@ final class ShardAssessment {
     }
 
     Stream<HotPartitionSummary> listHotPartitions() {
-        if (leader != null) {
-            int leaderNodeId = leader.nodeId();
-            return leader.engine().hotPartitions().stream()
-                    .map(hot -> new HotPartitionSummary(
-                            hot.partition(), hot.callsPerSecond(), shardId, leaderNodeId, hot.replies()));
+        if (leader == null) {
+            return listLastHotPartitions(
+                    reportsByNodeId.values().stream().flatMap(report -> report.lastHotPartitions().stream()), null);
         }
-        return reportsByNodeId.values().stream()
-                .flatMap(report -> report.lastHotPartitions().stream())
+        int leaderNodeId = leader.nodeId();
+        if (leader.engine().hotPartitions().isEmpty()) {
+            // Only the leader's own copy is certain to be deleted. Another node can have missed the deletion.
+            long term = leader.replica().term();
+            return listLastHotPartitions(
+                    Objects.requireNonNull(reportsByNodeId.get(leaderNodeId)).lastHotPartitions().stream()
+                            .filter(copy -> copy.term() < term),
+                    leaderNodeId);
+        }
+        return leader.engine().hotPartitions().stream()
+                .map(hot -> new HotPartitionSummary(
+                        hot.partition(),
+                        hot.callsPerSecond(),
+                        shardId,
+                        leaderNodeId,
+                        hot.replies(),
+                        hot.shardRefusalsPerSecond()));
+    }
+
+    private Stream<HotPartitionSummary> listLastHotPartitions(
+            Stream<HotPartitions> copies, @Nullable Integer leaderNodeId) {
+        return copies
                 .filter(copy -> copy.shardId() == shardId)
                 .max(Comparator.comparingLong(HotPartitions::term))
                 .stream()
                 .flatMap(copy -> copy.rates().stream())
-                .map(rate -> new HotPartitionSummary(rate.partition(), rate.callsPerSecond(), shardId, null, null));
+                .map(rate -> new HotPartitionSummary(
+                        rate.partition(), rate.callsPerSecond(), shardId, leaderNodeId, null, null));
     }
 
     private ShardSummary summarizeOutage() {
@@ -203,9 +222,9 @@ final class ShardAssessment {
 
     private String describeOutage(List<Integer> neededNodeIds) {
         if (!neededNodeIds.isEmpty()) {
-            return "unavailable until it has " + (neededNodeIds.size() == 1 ? "node " : "nodes ")
-                    + neededNodeIds.stream().map(String::valueOf).collect(Collectors.joining(" and "))
-                    + " back: it needs a majority of verified replicas, or else all replicas"
+            return "unavailable until it has " + formatNodes(neededNodeIds) + " back"
+                    + describeSufficientSubset(neededNodeIds)
+                    + ": it needs a majority of verified replicas, or else all replicas"
                     + replicas.stream()
                             .filter(replica -> replica.state() == ReplicaState.CLOSED)
                             .map(replica -> "; " + describeDegradedReplica(replica))
@@ -223,6 +242,36 @@ final class ShardAssessment {
                         + " serving, so check the route to that node's httpUrl")
                 .findFirst()
                 .orElse("electing a leader; if this lasts, check that its nodes can reach each other");
+    }
+
+    /** A node that was only paused or cut off is still verified, so fewer than neededNodeIds can complete a majority. */
+    private String describeSufficientSubset(List<Integer> neededNodeIds) {
+        List<Integer> verifiedNodeIds = selectNodeIds(ReplicaSummary::verified);
+        List<Integer> unreachableNodeIds =
+                selectNodeIds(replica -> replica.state() == ReplicaState.UNREACHABLE && isVoter(replica.nodeId()));
+        long sufficientCount = 0;
+        for (List<Integer> voters : voterSets) {
+            long missingCount = voters.size() / 2
+                    + 1
+                    - voters.stream().filter(verifiedNodeIds::contains).count();
+            if (missingCount > 0) {
+                long nonVoterCount = unreachableNodeIds.stream()
+                        .filter(nodeId -> !voters.contains(nodeId))
+                        .count();
+                sufficientCount = Math.max(sufficientCount, missingCount + nonVoterCount);
+            }
+        }
+        if (sufficientCount > unreachableNodeIds.size() || sufficientCount == neededNodeIds.size()) {
+            return "";
+        }
+        return ", or just " + (sufficientCount < unreachableNodeIds.size() ? sufficientCount + " of " : "")
+                + (unreachableNodeIds.equals(neededNodeIds) ? "them" : formatNodes(unreachableNodeIds))
+                + " if not restarted";
+    }
+
+    private static String formatNodes(List<Integer> nodeIds) {
+        return (nodeIds.size() == 1 ? "node " : "nodes ")
+                + nodeIds.stream().map(String::valueOf).collect(Collectors.joining(" and "));
     }
 
     private boolean isReportedAsLeader(int nodeId) {
@@ -274,7 +323,10 @@ final class ShardAssessment {
 
     private ReplicaSummary summarizeReplica(int nodeId) {
         Optional<FollowerStatus> leaderView = findLeaderView(nodeId);
-        long lagEntries = leaderView.map(FollowerStatus::lagEntries).orElse(0L);
+        boolean isLeader = leader != null && leader.nodeId() == nodeId;
+        Long lagEntries = isLeader
+                ? Long.valueOf(0)
+                : leaderView.map(FollowerStatus::lagEntries).orElse(null);
         ReplicaStatus replica =
                 findReplicaReport(nodeId).map(ShardStatus::replica).orElse(null);
         if (replica == null) {
@@ -282,7 +334,7 @@ final class ShardAssessment {
             return new ReplicaSummary(nodeId, state, false, false, lagEntries, 0, 0, 0);
         }
         boolean outdated = leader == null && isOutdated(nodeId);
-        boolean caughtUp = (leader != null && leader.nodeId() == nodeId)
+        boolean caughtUp = isLeader
                 || leaderView
                         .filter(view -> view.reachable() && view.caughtUp() && !isStalled(nodeId))
                         .isPresent();

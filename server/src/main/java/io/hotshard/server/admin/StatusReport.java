@@ -79,9 +79,13 @@ public final class StatusReport {
     private static String formatHotPartition(HotPartitionSummary hot) {
         HotPartition.Replies replies = hot.replies();
         String callRate = formatCount(hot.callsPerSecond());
+        if (hot.leaderNodeId() == null) {
+            return HOT_PARTITION_ROW.formatted(
+                    hot.partition(), hot.shardId(), "none", callRate, "-", "-", "all", "-", "-");
+        }
         return replies == null
                 ? HOT_PARTITION_ROW.formatted(
-                        hot.partition(), hot.shardId(), "none", callRate, "-", "-", "all", "-", "-")
+                        hot.partition(), hot.shardId(), hot.leaderNodeId(), callRate, "-", "-", "-", "-", "-")
                 : HOT_PARTITION_ROW.formatted(
                         hot.partition(),
                         hot.shardId(),
@@ -89,9 +93,16 @@ public final class StatusReport {
                         callRate,
                         formatCount(replies.okPerSecond()),
                         formatCount(replies.rejectionsPerSecond()),
-                        formatCount(replies.errorsPerSecond()),
+                        formatErrorRate(replies.errorsPerSecond(), hot.shardRefusalsPerSecond()),
                         formatLatency(replies.p50Ms()),
                         formatLatency(replies.p99Ms()));
+    }
+
+    /** Refusals are counted per shard, so their sum with a partition's errors is an upper bound. */
+    private static String formatErrorRate(long errorsPerSecond, @Nullable Long shardRefusalsPerSecond) {
+        return shardRefusalsPerSecond == null || shardRefusalsPerSecond == 0
+                ? formatCount(errorsPerSecond)
+                : "<=" + formatCount(errorsPerSecond + shardRefusalsPerSecond);
     }
 
     private static String formatCount(long count) {
@@ -130,6 +141,6 @@ public final class StatusReport {
     private static String formatReplica(ReplicaSummary replica) {
         return replica.nodeId() + " " + replica.state().name().toLowerCase(Locale.ROOT)
                 + (replica.hasOpenState() && !replica.verified() ? " unverified" : "")
-                + (replica.lagEntries() > 0 ? " lag=" + replica.lagEntries() : "");
+                + (replica.lagEntries() != null && replica.lagEntries() > 0 ? " lag=" + replica.lagEntries() : "");
     }
 }

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * The one judgement of a cluster's health, which the status command, the console and /health all show.
  *
  * @param summary a few words that name no key and quote no error, such as "2 shards unavailable"
- * @param problems what is wrong and what to do, most severe first
+ * @param problems what is wrong and what to do, most severe first, and within a severity the directory first
  */
 public record Verdict(Health health, String summary, List<String> problems) {
     static final Verdict UNKNOWN = new Verdict(Health.UNAVAILABLE, "no node gave its status", List.of());
@@ -46,7 +46,9 @@ public record Verdict(Health health, String summary, List<String> problems) {
         Health shardHealth = shards.stream().map(ShardSummary::health).reduce(Health.HEALTHY, Health::selectWorse);
         Stream<String> shardProblems = shards.stream()
                 .filter(shard -> shard.problem() != null)
-                .sorted(Comparator.comparing(ShardSummary::health).reversed())
+                .sorted(Comparator.comparing(ShardSummary::health)
+                        .thenComparing(shard -> shard.shardId() == DirectoryShard.SHARD_ID)
+                        .reversed())
                 .map(shard -> StatusReport.formatShardName(shard.shardId()) + ": " + shard.problem());
         Stream<String> nodeProblems = nodeIdsWithoutApplication.stream()
                 .map(nodeId -> "node " + nodeId + " has yet to get the application, so it neither leads nor forwards"

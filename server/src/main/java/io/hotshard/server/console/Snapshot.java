@@ -27,7 +27,7 @@ record Snapshot(
         List<NodeCell> nodes,
         List<ShardCell> shards,
         List<ShardSummary> worstShards) {
-    static final int VERSION = 2;
+    static final int VERSION = 3;
 
     enum ReplyKind {
         OK,
@@ -47,14 +47,21 @@ record Snapshot(
 
     record ReplyRate(String function, String status, ReplyKind kind, double perSecond) {}
 
-    record NodeCell(int nodeId, String address, Health health, int leaderCount, long repliesPerSecond) {}
+    /** leaderCount excludes the directory. */
+    record NodeCell(
+            int nodeId,
+            String address,
+            Health health,
+            int leaderCount,
+            boolean leadsDirectory,
+            long repliesPerSecond) {}
 
-    /** lagEntries is that of the shard's slowest replica. */
+    /** lagEntries is that of the shard's slowest replica, or null while no leader measures it. */
     record ShardCell(
             int shardId,
             Health health,
             @Nullable Integer leaderNodeId,
             long repliesPerSecond,
             int queuedCallCount,
-            long lagEntries) {}
+            @Nullable Long lagEntries) {}
 }

@@ -1,5 +1,6 @@
 package io.hotshard.server.console;
 
+import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.server.admin.ClusterStatus;
 import io.hotshard.server.admin.ClusterStatus.NodeSummary;
 import io.hotshard.server.admin.ClusterStatus.ReplicaSummary;
@@ -16,6 +17,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -35,7 +37,7 @@ final class SnapshotBuilder {
     private static final Comparator<ShardCell> WORST_FIRST = Comparator.comparing(ShardCell::health)
             // Some queueing and lag are normal under load. Ordering by them would reshuffle the rows every second.
             .thenComparingInt(shard -> shard.queuedCallCount() / 1_000)
-            .thenComparingLong(shard -> shard.lagEntries() / 100)
+            .thenComparingLong(shard -> Objects.requireNonNullElse(shard.lagEntries(), 0L) / 100)
             .thenComparingInt(shard -> Long.SIZE - Long.numberOfLeadingZeros(shard.repliesPerSecond()))
             .reversed();
 
@@ -103,6 +105,7 @@ final class SnapshotBuilder {
                 status.nodes().stream().filter(NodeSummary::reachable).toList();
         return new Maintenance(
                 nodes.stream()
+                        .filter(SnapshotBuilder::hasApplication)
                         .map(NodeSummary::applicationVersion)
                         .distinct()
                         .sorted()
@@ -138,17 +141,17 @@ final class SnapshotBuilder {
                 counts.getShardRate(shard.shardId()),
                 shard.queuedCallCount(),
                 shard.replicas().stream()
-                        .mapToLong(ReplicaSummary::lagEntries)
-                        .max()
-                        .orElse(0));
+                        .flatMap(replica -> Stream.ofNullable(replica.lagEntries()))
+                        .max(Comparator.naturalOrder())
+                        .orElse(null));
     }
 
     private static List<NodeCell> createNodeCells(ClusterStatus status, IntervalCounts counts) {
         Map<Integer, Integer> leaderCounts = new HashMap<>();
         Set<Integer> degradedNodeIds = new HashSet<>();
-        for (ShardSummary shard : status.shards()) {
+        for (ShardSummary shard : status.listAllShards()) {
             Integer leaderNodeId = shard.leaderNodeId();
-            if (leaderNodeId != null) {
+            if (leaderNodeId != null && shard.shardId() != DirectoryShard.SHARD_ID) {
                 leaderCounts.merge(leaderNodeId, 1, Integer::sum);
             }
             for (ReplicaSummary replica : shard.replicas()) {
@@ -158,12 +161,14 @@ final class SnapshotBuilder {
                 }
             }
         }
+        ShardSummary directory = status.directory();
         return status.nodes().stream()
                 .map(node -> new NodeCell(
                         node.nodeId(),
                         node.address(),
                         getNodeHealth(node, degradedNodeIds),
                         leaderCounts.getOrDefault(node.nodeId(), 0),
+                        directory != null && Objects.equals(directory.leaderNodeId(), node.nodeId()),
                         counts.getNodeRate(node.nodeId())))
                 .toList();
     }
@@ -172,6 +177,10 @@ final class SnapshotBuilder {
         if (!node.reachable()) {
             return Health.UNAVAILABLE;
         }
-        return degradedNodeIds.contains(node.nodeId()) ? Health.DEGRADED : Health.HEALTHY;
+        return degradedNodeIds.contains(node.nodeId()) || !hasApplication(node) ? Health.DEGRADED : Health.HEALTHY;
+    }
+
+    private static boolean hasApplication(NodeSummary node) {
+        return node.applicationVersion() != null && node.applicationVersion() >= 0;
     }
 }

@@ -7,10 +7,12 @@ import { createElement, getElement } from "./dom.js";
 import { findEvents } from "./events.js";
 import { renderHealth, renderSnapshot } from "./views.js";
 
-const SNAPSHOT_VERSION = 2;
+const SNAPSHOT_VERSION = 3;
 const TOKEN_KEY = "token";
 const DEFAULT_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 8000;
+const LIVENESS_INTERVAL_MS = 200;
+const LIVENESS_TIMEOUT_MS = 1000;
 const MAX_EVENTS = 50;
 
 const charts = new Charts();
@@ -69,6 +71,28 @@ async function refreshDashboard(token) {
   }
 }
 
+/**
+ * A snapshot is also slow while another node is paused, so only a liveness probe shows that the serving node is.
+ * @param {string} token
+ * @param {AbortSignal} refreshEnd aborted when the snapshot's request has ended
+ */
+async function monitorServingNode(token, refreshEnd) {
+  const error = new Error(`no answer within ${LIVENESS_TIMEOUT_MS} ms`);
+  for (await sleep(LIVENESS_INTERVAL_MS); !refreshEnd.aborted; await sleep(LIVENESS_INTERVAL_MS)) {
+    const timer = setTimeout(() => refreshEnd.aborted || showConnectionError(error, token), LIVENESS_TIMEOUT_MS);
+    // The snapshot's request reports a failed connection.
+    await fetch("/health/live", { cache: "no-store", signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) })
+      .then((response) => response.text())
+      .catch(() => undefined);
+    clearTimeout(timer);
+  }
+}
+
+/** @param {number} durationMs */
+function sleep(durationMs) {
+  return new Promise((resolve) => setTimeout(resolve, durationMs));
+}
+
 /** @param {Snapshot} snapshot */
 function showSnapshot(snapshot) {
   if (snapshot.version !== SNAPSHOT_VERSION) {
@@ -112,8 +136,11 @@ for (;;) {
   storeFragmentToken();
   const token = await obtainToken();
   const intervalMs = latestSnapshot?.intervalMs ?? DEFAULT_INTERVAL_MS;
-  const interval = new Promise((resolve) => setTimeout(resolve, intervalMs));
+  const interval = sleep(intervalMs);
+  const refreshEnd = new AbortController();
+  void monitorServingNode(token, refreshEnd.signal);
   await refreshDashboard(token).catch((/** @type {unknown} */ error) => showConnectionError(error, token));
+  refreshEnd.abort();
   if (sessionStorage.getItem(TOKEN_KEY) !== null) {
     await interval;
   }

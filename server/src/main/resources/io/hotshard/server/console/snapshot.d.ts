@@ -20,6 +20,7 @@ export interface NodeCell {
   address: string;
   health: Health;
   leaderCount: number;
+  leadsDirectory: boolean;
   repliesPerSecond: number;
 }
 
@@ -29,7 +30,7 @@ export interface ShardCell {
   leaderNodeId: number | null;
   repliesPerSecond: number;
   queuedCallCount: number;
-  lagEntries: number;
+  lagEntries: number | null;
 }
 
 export interface ReplicaSummary {
@@ -37,7 +38,7 @@ export interface ReplicaSummary {
   state: string;
   verified: boolean;
   caughtUp: boolean;
-  lagEntries: number;
+  lagEntries: number | null;
 }
 
 export interface ShardSummary {
@@ -60,6 +61,7 @@ export interface HotPartition {
     p50Ms: number | null;
     p99Ms: number | null;
   } | null;
+  shardRefusalsPerSecond: number | null;
 }
 
 export interface Snapshot {

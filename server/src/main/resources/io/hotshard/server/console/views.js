@@ -2,7 +2,7 @@
 
 /** @import { ClusterEvent } from "./events.js" */
 /** @import { Health, HotPartition, ReplicaSummary, ReplyRate, ShardCell, ShardSummary, Snapshot } from "./snapshot.js" */
-/** @typedef {{name: string, health: Health, repliesPerSecond: number, detail: string, address?: string}} Cell */
+/** @typedef {{name: string, health: Health, repliesPerSecond: number | null, details: string[], address?: string}} Cell */
 import { createElement, formatCompact, formatCount, formatQuantity, formatTime, getElement, sumBy } from "./dom.js";
 
 const MAX_HOT_PARTITIONS = 5;
@@ -24,7 +24,11 @@ export function renderSnapshot(snapshot, events) {
     snapshot.nodes.map((node) => ({
       ...node,
       name: `Node ${node.nodeId}`,
-      detail: node.health === "UNAVAILABLE" ? "unreachable" : `leads ${formatCount(node.leaderCount)}`,
+      repliesPerSecond: snapshot.traffic && node.health !== "UNAVAILABLE" ? node.repliesPerSecond : null,
+      details: [
+        node.health === "UNAVAILABLE" ? "unreachable" : `leads ${formatCount(node.leaderCount)}`,
+        ...(node.leadsDirectory ? ["+ directory"] : []),
+      ],
     })),
   );
   renderGrid(
@@ -32,7 +36,8 @@ export function renderSnapshot(snapshot, events) {
     snapshot.shards.map((shard) => ({
       ...shard,
       name: `Shard ${shard.shardId}`,
-      detail: shard.leaderNodeId === null ? "no leader" : `on node ${shard.leaderNodeId}`,
+      repliesPerSecond: snapshot.traffic && shard.repliesPerSecond,
+      details: [shard.leaderNodeId === null ? "no leader" : `on node ${shard.leaderNodeId}`],
     })),
   );
 }
@@ -90,6 +95,7 @@ function renderTiles({ traffic, nodes, shards }) {
     countCells(shards, "UNAVAILABLE") > 0
       ? "calls to unavailable shards fail"
       : `${formatRate((rate) => rate.kind === "ERROR")} errors`;
+  const unknownLagCount = shards.filter((shard) => shard.lagEntries === null && shard.health !== "HEALTHY").length;
   getElement("tiles").replaceChildren(
     createTile(
       "Results per second",
@@ -104,11 +110,13 @@ function renderTiles({ traffic, nodes, shards }) {
     ),
     createTile(
       "Replica lag",
-      formatMax((shard) => shard.lagEntries),
-      "log entries, slowest replica",
+      unknownLagCount > 0 || shards.length === 0 ? NO_VALUE : formatMax((shard) => shard.lagEntries ?? 0),
+      unknownLagCount > 0
+        ? `unknown for ${formatQuantity(unknownLagCount, "shard")} without a leader`
+        : "log entries, slowest replica",
     ),
     createCountTile("Nodes reachable", nodes),
-    createCountTile("Shards with a leader", shards),
+    createCountTile("Shards available", shards),
   );
 }
 
@@ -158,20 +166,24 @@ function renderHotPartitions({ hotPartitions, shards }) {
 }
 
 /** @param {HotPartition} hotPartition */
-function createHotPartitionRow({ partition, callsPerSecond, shardId, leaderNodeId, replies }) {
+function createHotPartitionRow({ partition, callsPerSecond, shardId, leaderNodeId, replies, shardRefusalsPerSecond }) {
   if (replies === null || leaderNodeId === null) {
-    const text = `shard ${shardId} has no leader: all calls wait or fail (last rate ${formatCount(callsPerSecond)}/s)`;
-    return createRow(partition, createElement("span", "dot unavailable", text), null, null, null, null, null);
+    const [className, state] =
+      leaderNodeId === null
+        ? ["unavailable", "has no leader: all calls wait or fail"]
+        : ["neutral", `has a new leader, node ${leaderNodeId}`];
+    const text = `shard ${shardId} ${state} (last rate ${formatCount(callsPerSecond)}/s)`;
+    return createRow(partition, createElement("span", `dot ${className}`, text), null, null, null, null, null);
   }
   const { okPerSecond, rejectionsPerSecond, errorsPerSecond, p50Ms, p99Ms } = replies;
-  const row = createRow(
-    partition,
-    `shard ${shardId} on node ${leaderNodeId}`,
-    okPerSecond,
-    rejectionsPerSecond,
-    errorsPerSecond,
-  );
-  row.append(...[p50Ms, p99Ms].map((latencyMs) => createElement("td", "number", formatLatency(latencyMs))));
+  const row = createRow(partition, `shard ${shardId} on node ${leaderNodeId}`, okPerSecond, rejectionsPerSecond);
+  const errors = createElement("td", "number", formatCount(errorsPerSecond));
+  // Refusals are counted per shard, so their sum with a partition's errors is an upper bound.
+  if (shardRefusalsPerSecond) {
+    errors.textContent = `≤ ${formatCount(errorsPerSecond + shardRefusalsPerSecond)}`;
+    errors.title = `Includes ${formatCount(shardRefusalsPerSecond)}/s refused for all partitions of shard ${shardId}`;
+  }
+  row.append(errors, ...[p50Ms, p99Ms].map((latencyMs) => createElement("td", "number", formatLatency(latencyMs))));
   return row;
 }
 
@@ -211,9 +223,9 @@ function renderEvents(events) {
 }
 
 /** @param {Snapshot} snapshot */
-function renderWorstShards({ worstShards, shards }) {
+function renderWorstShards({ worstShards, shards, traffic }) {
   const rows = worstShards.map((summary) =>
-    createShardRow(summary, /** @type {ShardCell} */ (shards[summary.shardId])),
+    createShardRow(summary, /** @type {ShardCell} */ (shards[summary.shardId]), traffic !== null),
   );
   renderRows("worst-shards", rows, "No shard is known");
   getElement("shard-table-note").textContent =
@@ -222,12 +234,12 @@ function renderWorstShards({ worstShards, shards }) {
       : "worst and busiest first";
 }
 
-/** @type {(summary: ShardSummary, cell: ShardCell) => HTMLElement} */
-function createShardRow({ rowCount, term, replicas, problem }, cell) {
+/** @type {(summary: ShardSummary, cell: ShardCell, hasRates: boolean) => HTMLElement} */
+function createShardRow({ rowCount, term, replicas, problem }, cell, hasRates) {
   const figures = [cell.queuedCallCount, cell.lagEntries, rowCount, term];
   return createRow(
     String(cell.shardId),
-    cell.repliesPerSecond,
+    hasRates ? cell.repliesPerSecond : null,
     ...figures.map((figure) => (cell.leaderNodeId === null ? null : figure)),
     createElement("div", "replicas", ...replicas.map((replica) => createReplicaBadge(replica, cell.leaderNodeId))),
     createElement("span", `dot ${cell.health.toLowerCase()}`, problem ?? "healthy"),
@@ -237,7 +249,8 @@ function createShardRow({ rowCount, term, replicas, problem }, cell) {
 /** @type {(replica: ReplicaSummary, leaderNodeId: number | null) => HTMLElement} */
 function createReplicaBadge({ nodeId, state, verified, caughtUp, lagEntries }, leaderNodeId) {
   const badge = createElement("span", "", String(nodeId));
-  badge.title = `Node ${nodeId}: ${state.toLowerCase()}, ${formatCount(lagEntries)} entries behind`;
+  const lag = lagEntries === null ? "lag unknown" : `${formatCount(lagEntries)} entries behind`;
+  badge.title = `Node ${nodeId}: ${state.toLowerCase()}, ${lag}`;
   if (nodeId === leaderNodeId) {
     badge.className = "leader";
   } else if (state === "UNREACHABLE") {
@@ -252,23 +265,25 @@ function createReplicaBadge({ nodeId, state, verified, caughtUp, lagEntries }, l
 function renderGrid(id, cells) {
   const grid = getElement(id);
   const hasLabels = cells.length <= MAX_LARGE_CELLS;
-  const maxRate = Math.max(1, ...cells.map((cell) => cell.repliesPerSecond));
+  const maxRate = Math.max(1, ...cells.map((cell) => cell.repliesPerSecond ?? 0));
   grid.className = `grid ${hasLabels ? "large" : cells.length <= MAX_MEDIUM_CELLS ? "medium" : "small"}`;
   // Elements are reused, because replacing one would close its tooltip.
   if (grid.childElementCount !== cells.length) {
     grid.replaceChildren(...cells.map(() => createElement("div", "")));
   }
-  cells.forEach(({ name, health, repliesPerSecond, detail, address }, index) => {
+  cells.forEach(({ name, health, repliesPerSecond, details, address }, index) => {
     const element = /** @type {HTMLElement} */ (grid.children[index]);
-    const rate = `${formatCompact(repliesPerSecond)}/s`;
+    const rate = repliesPerSecond === null ? NO_VALUE : `${formatCompact(repliesPerSecond)}/s`;
     element.className = health.toLowerCase();
-    element.title = [name, address, health.toLowerCase(), detail, rate].filter(Boolean).join(" · ");
-    element.style.setProperty("--load", String(health === "HEALTHY" ? Math.sqrt(repliesPerSecond / maxRate) : 1));
+    element.title = [name, address, health.toLowerCase(), details.join(" "), rate].filter(Boolean).join(" · ");
+    element.style.setProperty(
+      "--load",
+      String(health === "HEALTHY" ? Math.sqrt((repliesPerSecond ?? 0) / maxRate) : 1),
+    );
     if (hasLabels) {
       element.replaceChildren(
         createElement("strong", "", name),
-        createElement("span", "", detail),
-        createElement("span", "", rate),
+        ...[...details, rate].map((line) => createElement("span", "", line)),
       );
     }
   });
@@ -302,10 +317,15 @@ function createRow(...values) {
 /** @type {(id: string, rows: HTMLElement[], emptyText: string) => void} */
 function renderRows(id, rows, emptyText) {
   const body = getElement(id);
+  const headings = [...(body.closest("table")?.querySelectorAll("th") ?? [])];
+  // On a narrow screen, each cell shows its column's heading.
+  for (const row of rows) {
+    headings.forEach((heading, index) => row.children[index]?.setAttribute("data-label", heading.textContent));
+  }
   body.replaceChildren(...rows);
   if (rows.length === 0) {
     const cell = createElement("td", "empty", emptyText);
-    cell.setAttribute("colspan", String(body.closest("table")?.querySelectorAll("th").length));
+    cell.setAttribute("colspan", String(headings.length));
     body.append(createElement("tr", "", cell));
   }
 }

@@ -36,9 +36,9 @@ final class RecoverCommandTest {
     @Test
     void trustsBareMajorityOfVerifiedReplicasAndTheMostRecentLog() {
         List<ReplicaSummary> replicas = List.of(
-                new ReplicaSummary(0, FOLLOWER, true, false, 0, 0, 1, 5),
-                new ReplicaSummary(1, FOLLOWER, false, false, 0, 0, 1, 9),
-                new ReplicaSummary(2, FOLLOWER, false, false, 0, 0, 2, 7));
+                new ReplicaSummary(0, FOLLOWER, true, false, null, 0, 1, 5),
+                new ReplicaSummary(1, FOLLOWER, false, false, null, 0, 1, 9),
+                new ReplicaSummary(2, FOLLOWER, false, false, null, 0, 2, 7));
         ShardSummary shard = new ShardSummary(0, Health.UNAVAILABLE, null, 0, 0, 0, replicas, VOTERS, List.of(), null);
         assertEquals(List.of(2, 0), ForcedElection.selectForcedNodeIds(shard));
     }
@@ -46,16 +46,16 @@ final class RecoverCommandTest {
     @Test
     void trustsDamagedReplicaWithTheMostRecentLog() {
         List<ReplicaSummary> replicas = List.of(
-                new ReplicaSummary(0, FOLLOWER, false, false, 0, 0, 1, 5),
-                new ReplicaSummary(1, FOLLOWER, false, false, 0, 0, 1, 6),
-                new ReplicaSummary(2, REJOINING, false, false, 0, 0, 1, 9));
+                new ReplicaSummary(0, FOLLOWER, false, false, null, 0, 1, 5),
+                new ReplicaSummary(1, FOLLOWER, false, false, null, 0, 1, 6),
+                new ReplicaSummary(2, REJOINING, false, false, null, 0, 1, 9));
         ShardSummary shard = new ShardSummary(0, Health.UNAVAILABLE, null, 0, 0, 0, replicas, VOTERS, List.of(), null);
         assertEquals(List.of(2, 1), ForcedElection.selectForcedNodeIds(shard));
     }
 
     private static List<Integer> selectTrustedNodeIds(List<List<Integer>> voterSets, ReplicaState... states) {
         List<ReplicaSummary> replicas = IntStream.range(0, states.length)
-                .mapToObj(nodeId -> new ReplicaSummary(nodeId, states[nodeId], false, false, 0, 0, 0, 0))
+                .mapToObj(nodeId -> new ReplicaSummary(nodeId, states[nodeId], false, false, null, 0, 0, 0))
                 .toList();
         return ForcedElection.selectForcedNodeIds(
                 new ShardSummary(0, Health.UNAVAILABLE, null, 0, 0, 0, replicas, voterSets, List.of(), null));

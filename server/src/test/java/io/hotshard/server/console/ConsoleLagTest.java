@@ -1,6 +1,7 @@
 package io.hotshard.server.console;
 
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -10,15 +11,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Only a shard's leader knows the lag of its replicas. */
 final class ConsoleLagTest {
     @Test
-    @ExpectedToFail(
-            value = "the snapshot has lagEntries=0 for an unknown lag",
-            withExceptions = AssertionFailedError.class)
     void showsNoLagForShardWithoutLeader() throws IOException {
         try (MockCluster cluster = new MockCluster(3)) {
             cluster.unreachableNodeIds.addAll(List.of(0, 1));
@@ -31,6 +27,11 @@ final class ConsoleLagTest {
                     .required(0);
 
             assertFalse(shard.path("lagEntries").isNumber(), shard::toString);
+            admin.getClusterStatus()
+                    .shards()
+                    .getFirst()
+                    .replicas()
+                    .forEach(replica -> assertNull(replica.lagEntries()));
         }
     }
 }

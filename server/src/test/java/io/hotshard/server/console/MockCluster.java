@@ -15,6 +15,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -50,6 +51,14 @@ final class MockCluster implements AutoCloseable {
     /** Whether the reports lack the fields that the release a1e7bf5d does not have. */
     volatile boolean isOlderRelease;
 
+    /** The nodes whose replica of the directory has not caught up. */
+    final Set<Integer> laggingDirectoryNodeIds = ConcurrentHashMap.newKeySet();
+
+    /** The term of each node's copy of shard 0's hot partitions. The leaders' term is 1. */
+    final Map<Integer, Integer> hotCopyTermsByNodeId = new ConcurrentHashMap<>();
+
+    volatile boolean hasMeasuredHotPartitions = true;
+    volatile long shardRefusalsPerSecond;
     volatile boolean hasDirectoryLeader = true;
     volatile int reportedLeaderNodeId = -1;
 
@@ -118,10 +127,14 @@ final class MockCluster implements AutoCloseable {
                 .filter(peerId -> peerId != nodeId && !mutuallyDisconnectedNodeIds.containsAll(List.of(nodeId, peerId)))
                 .boxed()
                 .toList();
+        String hotCopy =
+                hotCopyTermsByNodeId.containsKey(nodeId) ? """
+                {"shardId": 0, "term": %d, "rates": [{"partition": "event:42", "callsPerSecond": 80000}]}""".formatted(hotCopyTermsByNodeId.get(nodeId)) : "";
         return """
                 {"nodeId": %d, "applicationVersion": %d, "partitionKinds": [], "closedShards": [], "quarantines": [],
-                 "lastHotPartitions": [], "httpErrorCounts": {}, "connectedNodeIds": %s,
-                 "shards": [%s]}""".formatted(nodeId, nodeIdsWithoutApplication.contains(nodeId) ? -1 : 0, connectedNodeIds, replicas);
+                 "lastHotPartitions": [%s], "httpErrorCounts": {}, "connectedNodeIds": %s,
+                 "shards": [%s]}""".formatted(
+                nodeId, nodeIdsWithoutApplication.contains(nodeId) ? -1 : 0, hotCopy, connectedNodeIds, replicas);
     }
 
     private String formatReplica(int shardId, int nodeId) {
@@ -134,7 +147,11 @@ final class MockCluster implements AutoCloseable {
                 && (hasDirectoryLeader || shardId != DirectoryShard.SHARD_ID);
         String followers = reachableNodeIds.stream()
                 .filter(followerNodeId -> leading && followerNodeId != nodeId)
-                .map("{\"nodeId\": %d, \"reachable\": true, \"verified\": true, \"caughtUp\": true}"::formatted)
+                .map(followerNodeId -> "{\"nodeId\": %d, \"reachable\": true, \"verified\": true, \"caughtUp\": %b}"
+                        .formatted(
+                                followerNodeId,
+                                shardId != DirectoryShard.SHARD_ID
+                                        || !laggingDirectoryNodeIds.contains(followerNodeId)))
                 .collect(Collectors.joining(","));
         return """
                 {"shardId": %d, "nodeId": %d, "serving": %b, "rowCount": 1000000, "engine": %s,
@@ -161,23 +178,23 @@ final class MockCluster implements AutoCloseable {
     private String formatEngine(int shardId, long seconds) {
         long okCount = seconds * getOkRate(shardId);
         long rejectionRate = shardId == HOT_SHARD_ID ? HOT_REJECTIONS_PER_SECOND : 0;
+        String hotPartition = """
+                {"partition": "event:%d", "callsPerSecond": %d, "shardRefusalsPerSecond": %d, "replies":
+                 {"okPerSecond": %d, "rejectionsPerSecond": %d, "p50Ms": 1.5, "p99Ms": 2}}""".formatted(
+                shardId, getOkRate(shardId) + rejectionRate, shardRefusalsPerSecond, getOkRate(shardId), rejectionRate);
         return """
                 {"failingScheduledCalls": {"callCount": %d, "lastError": "expireHold threw"},
                  "earlyGrants": {"awaitedShardIds": []},
                  "batchCount": %d, "latencies": {"purchaseSeats":
                   {"bucketCounts": [0, 0, 0, 0, %d, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0]}},
                  "replyCounts": {"purchaseSeats": {"OK": %d, "SOLD_OUT": %d}}, "refusedCallCount": %d,
-                 "hotPartitions": [{"partition": "event:%d", "callsPerSecond": %d, "replies":
-                  {"okPerSecond": %d, "rejectionsPerSecond": %d, "p50Ms": 1.5, "p99Ms": 2}}]}""".formatted(
+                 "hotPartitions": [%s]}""".formatted(
                         failingScheduledCallCount.get(),
                         seconds,
                         okCount,
                         okCount,
                         seconds * rejectionRate,
                         seconds,
-                        shardId,
-                        getOkRate(shardId) + rejectionRate,
-                        getOkRate(shardId),
-                        rejectionRate);
+                        hasMeasuredHotPartitions ? hotPartition : "");
     }
 }
