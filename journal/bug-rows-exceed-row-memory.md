@@ -15,7 +15,7 @@ and the disk thread allocated from another. The loader now calls `malloc_trim` f
 
 **Cost.** A follower that had rows loads the checkpoint after the transfer, which takes as long as at a restart. Meanwhile it applies nothing,
 and its backup sessions end. Memory that has been returned comes back in small pages. A row of 15 to 108 bytes without a key has a block of
-its own. Small machines look up more results on disk. None of these was timed.
+its own. Small machines look up more results on disk, and with 8 GiB the filter for old IDs has 16 to 36 MiB instead of 80. None of these was timed.
 
 **Not fixed.** A partition whose few rows have keys still rounds its leaf up to whole cache lines. No node ran under a real memory limit.
 

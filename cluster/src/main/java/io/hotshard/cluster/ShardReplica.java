@@ -9,7 +9,9 @@ import io.hotshard.engine.ShardEngine;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.context.EngineContext;
+import io.hotshard.engine.heap.HeapAccount;
 import io.hotshard.engine.heap.HeapAccounts;
+import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.engine.history.WitnessReply;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Clock;
@@ -52,6 +54,7 @@ public final class ShardReplica implements AutoCloseable {
     private final Clock clock;
     private final SegmentedLog log;
     private final ShardStore store;
+    private final HeapAccount logCacheHeap;
     private final DiskMonitor disk;
     private final ResourceMonitor resources;
     private final WitnessLink witnesses;
@@ -137,6 +140,7 @@ public final class ShardReplica implements AutoCloseable {
                 load::getCompetingCallsPerSecond,
                 RETAINED_CHECKPOINT_INTERVALS * options.minCheckpointIntervalBytes());
         this.leadership = new LeadershipPolicy(engine, resources, load);
+        this.logCacheHeap = environment.heapBudget().openAccount(HeapPool.LOG_CACHES);
     }
 
     /**
@@ -252,6 +256,7 @@ public final class ShardReplica implements AutoCloseable {
         long nowNs = clock.getMonotonicNs();
         resources.checkResources(nowNs);
         resources.checkNodeBudgets(context.nodeId(), replica);
+        replica.setMaxCachedBytes(logCacheHeap.getShareBytes());
         leadership.poll(nowNs);
         long deadlineNs = engine.poll();
         if (engine.isBetweenBatches()) {
@@ -404,6 +409,7 @@ public final class ShardReplica implements AutoCloseable {
     @Override
     public void close() {
         context.heap().closeAccounts();
+        logCacheHeap.close();
         checkpoints.close();
         disk.close();
         resources.chargeNodeBudget(0);

@@ -10,6 +10,7 @@ import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.context.EngineContext;
 import io.hotshard.engine.execution.Executor;
+import io.hotshard.engine.heap.HeapAccount;
 import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.engine.history.Histories;
 import io.hotshard.engine.history.WitnessCheck;
@@ -57,6 +58,8 @@ final class Leader {
     private final Clock clock;
     private final Replica replica;
     private final StreamReceiver<ClientConnection> queue;
+    private final HeapAccount queueHeap;
+    private final long maxQueuedBytes;
     private final ShardMetadata metadata;
     private final CommitPipeline pipeline;
     private final Histories histories;
@@ -93,6 +96,8 @@ final class Leader {
         this.replica = replica;
         this.directory = directory;
         this.queue = queue;
+        this.maxQueuedBytes = context.maxQueuedBytes();
+        this.queueHeap = context.heap().openAccount(HeapPool.CALL_QUEUES);
         this.metadata = new ShardMetadata(
                 context.store().getRows(),
                 context.store().getResults(),
@@ -246,6 +251,7 @@ final class Leader {
 
     /** Releases committed batches, executes calls for one slice, and closes the open batch if it is due. */
     void runSlice(boolean canExecute) {
+        queue.setMaxQueuedBytes(Math.min(maxQueuedBytes, queueHeap.getShareBytes()));
         long nowNs = clock.getMonotonicNs();
         loans.setTime(nowNs);
         links.applyReceivedFrames(linkUser, nowNs);

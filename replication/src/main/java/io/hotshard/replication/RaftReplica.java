@@ -54,6 +54,7 @@ public final class RaftReplica implements Replica {
     private boolean started;
     private long confirmedRoundOfEarlierTerms;
     private long releasedIndex;
+    private long maxCachedBytes = RaftLog.MAX_CACHED_BYTES;
     private long compactionDeadlineNs;
 
     /**
@@ -276,6 +277,9 @@ public final class RaftReplica implements Replica {
         if (role instanceof Leader leader) {
             index = leader.limitReleasableIndex(index);
         }
+        if (index < applier.getCommitIndex() && log.getBytesAfter(index) > maxCachedBytes) {
+            index = applier.getCommitIndex();
+        }
         if (index > releasedIndex) {
             releasedIndex = index;
             log.releaseCache(index);
@@ -438,6 +442,11 @@ public final class RaftReplica implements Replica {
     @Override
     public void setEntrySpaceBytes(long byteCount) {
         context.setEntrySpaceBytes(Math.clamp(byteCount, 0, MAX_ENTRY_SPACE_BYTES));
+    }
+
+    @Override
+    public void setMaxCachedBytes(long maxCachedBytes) {
+        this.maxCachedBytes = maxCachedBytes;
     }
 
     @Override

@@ -153,6 +153,9 @@ public interface Replica {
      */
     void setFreeingSpace(boolean freeingSpace);
 
+    /** Lowers the size of the log's end above which committed entries are read from disk, and not kept in memory. */
+    void setMaxCachedBytes(long maxCachedBytes);
+
     /** Sets whether a follower asks its leader for the permission to delete its checkpoint before it has the next one. */
     void setDiscardRequested(boolean requested);
 

@@ -167,6 +167,20 @@ final class ReplicationTest {
     }
 
     @Test
+    void readsEntriesForSlowFollowerFromDiskAboveMaxCachedBytes() {
+        leader.replica.setMaxCachedBytes(SendWindow.MAX_BYTES / 2);
+        follower.setLogStalled(true);
+        long index = 0;
+        for (int count = 0; count < 4; count++) {
+            index = leader.appendBatch(SendWindow.MAX_BYTES / 2);
+        }
+        cluster.runForMs(20);
+        assertNull(leader.log.findCachedEntry(index - 1));
+        follower.setLogStalled(false);
+        cluster.waitUntilConverged();
+    }
+
+    @Test
     void appliesInSlices() {
         follower.store.applyCostNs = 120_000;
         follower.setPaused(true);

@@ -72,7 +72,7 @@ final class FairQueue<C extends StreamConnection> {
     }
 
     private final QueueTotals totals;
-    private final long maxTotalBytes;
+    private final int maxQuarterCount;
     private final Consumer<QueuedFrame<C>> onFrameRemoved;
     private final IdentityHashMap<C, Backlog<C>> backlogsByConnection = new IdentityHashMap<>();
     private final ArrayDeque<Backlog<C>> serviceOrder = new ArrayDeque<>();
@@ -81,12 +81,12 @@ final class FairQueue<C extends StreamConnection> {
     /**
      * Creates a queue.
      *
-     * @param maxTotalBytes the size of all the shard's queues at which this one accepts nothing
+     * @param maxQuarterCount the quarters of maxQueuedBytes in all the shard's queues at which this one accepts nothing
      * @param onFrameRemoved called once for each offered frame, when its last call has been started or refused
      */
-    FairQueue(QueueTotals totals, long maxTotalBytes, Consumer<QueuedFrame<C>> onFrameRemoved) {
+    FairQueue(QueueTotals totals, int maxQuarterCount, Consumer<QueuedFrame<C>> onFrameRemoved) {
         this.totals = totals;
-        this.maxTotalBytes = maxTotalBytes;
+        this.maxQuarterCount = maxQuarterCount;
         this.onFrameRemoved = onFrameRemoved;
     }
 
@@ -157,7 +157,10 @@ final class FairQueue<C extends StreamConnection> {
         if (frame.calls.getTimeoutMs() < 0) {
             return TIMED_OUT;
         }
-        return hasCapacity(totals.queuedBytes, backlog == null ? 0 : backlog.byteCount, maxTotalBytes)
+        return hasCapacity(
+                        totals.queuedBytes,
+                        backlog == null ? 0 : backlog.byteCount,
+                        totals.maxQueuedBytes / 4 * maxQuarterCount)
                 ? null
                 : QUEUE_FULL;
     }

@@ -38,7 +38,7 @@ final class PriorityQueues<C extends StreamConnection> {
 
     PriorityQueues(QueueTotals totals) {
         this.totals = totals;
-        this.sharedQueue = new FairQueue<>(totals, totals.maxQueuedBytes, frame -> countSharedCalls(frame, -1));
+        this.sharedQueue = new FairQueue<>(totals, 4, frame -> countSharedCalls(frame, -1));
     }
 
     boolean isEmpty() {
@@ -114,7 +114,7 @@ final class PriorityQueues<C extends StreamConnection> {
         FairQueue<C> queue = hotQueuesBySlot.get(slot);
         if (queue == null) {
             // The last quarter of the bytes is kept for the shared queues.
-            queue = new FairQueue<>(totals, totals.maxQueuedBytes / 4 * 3, unused -> {});
+            queue = new FairQueue<>(totals, 3, unused -> {});
             hotQueuesBySlot.set(slot, queue);
             hotQueues.add(new HotQueue<>(slot, queue));
         }

@@ -2,8 +2,8 @@ package io.hotshard.transport;
 
 /** The state that all queues of one receiver share. */
 final class QueueTotals {
-    final long maxQueuedBytes;
     final AnswerScheduler answers;
+    long maxQueuedBytes;
     long queuedBytes;
     int queuedCallCount;
     long refusedCallCount;

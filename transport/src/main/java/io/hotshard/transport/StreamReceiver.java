@@ -74,6 +74,11 @@ public final class StreamReceiver<C extends StreamConnection> {
         return totals.refusedCallCount;
     }
 
+    /** Calls that are already queued stay. */
+    public void setMaxQueuedBytes(long maxQueuedBytes) {
+        totals.maxQueuedBytes = maxQueuedBytes;
+    }
+
     /** Sets the usual time between two commits. */
     public void setIntervalNs(long intervalNs) {
         answers.setIntervalNs(intervalNs);

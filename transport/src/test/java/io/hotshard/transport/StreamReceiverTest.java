@@ -34,8 +34,8 @@ final class StreamReceiverTest {
     private static final int ARGUMENT_BYTES = 12;
     private static final int CALL_BYTES = 27 + ARGUMENT_BYTES;
     private static final long SENDER_CLOCK_OFFSET_NS = 123_456 * MS;
-    private static final int HOT = 2;
-    private static final int OTHER = 3;
+    private static final int HOT = 102;
+    private static final int OTHER = 103;
     private static final long HOT_PARTITION = 42;
 
     private static final class Group {

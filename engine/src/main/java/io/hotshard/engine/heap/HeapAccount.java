@@ -32,7 +32,12 @@ public final class HeapAccount implements AutoCloseable {
 
     /** Returns the bytes below which this account has capacity whatever the others hold. It falls as accounts open. */
     public long getReservedBytes() {
-        return pool.limitBytes / 2 / Math.max(1, pool.accountCount.get());
+        return getShareBytes() / 2;
+    }
+
+    /** Returns an equal part of the pool, for a user that limits itself and charges nothing. It falls as accounts open. */
+    public long getShareBytes() {
+        return pool.limitBytes / Math.max(1, pool.accountCount.get());
     }
 
     public long getUsedBytes() {

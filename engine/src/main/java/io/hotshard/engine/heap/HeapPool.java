@@ -2,13 +2,17 @@ package io.hotshard.engine.heap;
 
 /**
  * One use of a node's heap. Pools are independent, so work that releases the bytes of one never waits for another.
- * Together they leave most of the heap to the queues, the log caches and the one call that each leader executes.
+ * Their limits add up to about the whole heap, but an account alone can fill only half of a pool that has no shares.
  */
 public enum HeapPool {
     /** The effects, replies and undo logs of uncommitted batches. */
     BATCHES(6),
     /** Calls that have left the queue, and wait for rows or for the disk. */
     WAITING_CALLS(10),
+    /** Calls in the leaders' queues, in equal shares. */
+    CALL_QUEUES(20),
+    /** Committed entries that replicas keep in memory until they have applied or sent them, in equal shares. */
+    LOG_CACHES(20),
     /** Pages of exports, from their execution until their connection has sent them. */
     EXPORTS(3),
     /** Requests for pages that wait for their execution. */

@@ -37,6 +37,8 @@ final class FrameRouter {
     private static final Logger LOGGER = LoggerFactory.getLogger(FrameRouter.class);
     private static final long MAX_QUEUED_CLIENT_BYTES = 16L * Frames.MAX_CLIENT_FRAME_BYTES;
     private static final long MAX_QUEUED_PEER_BYTES = 2L * Frames.MAX_NODE_FRAME_BYTES;
+    /** A node with more replicas divides the bounds of this many among them. */
+    private static final int MAX_UNDIVIDED_REPLICA_COUNT = 4;
     /** The heap that a queued frame occupies besides its content. */
     private static final int FRAME_OVERHEAD_BYTES = 64;
 
@@ -141,7 +143,7 @@ final class FrameRouter {
                 deliverClientInput(route.replica(), connection, frame, input);
             });
         } else {
-            String message = "more than " + MAX_QUEUED_CLIENT_BYTES + " bytes of calls wait for the shard's thread";
+            String message = route.queuedClientBytes() + " bytes of calls wait for the shard's thread";
             CallError error = new CallError(
                     ErrorCode.OVERLOADED, Outcome.NOT_APPLIED, message, OVERLOAD_RETRY_DELAY_MS, Frames.NO_NODE, 0);
             connection.sendFrame(ReplyFrame.refuseFrame(frame, error));
@@ -246,8 +248,9 @@ final class FrameRouter {
         return isReserved;
     }
 
-    private static boolean reserveBytes(AtomicLong queuedBytes, byte[] frame, long maxBytes) {
-        if (queuedBytes.get() >= maxBytes) {
+    private boolean reserveBytes(AtomicLong queuedBytes, byte[] frame, long maxBytes) {
+        int replicaCount = Math.max(MAX_UNDIVIDED_REPLICA_COUNT, replicas.size());
+        if (queuedBytes.get() * replicaCount >= maxBytes * MAX_UNDIVIDED_REPLICA_COUNT) {
             return false;
         }
         queuedBytes.addAndGet((long) frame.length + FRAME_OVERHEAD_BYTES);

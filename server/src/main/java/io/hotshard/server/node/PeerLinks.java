@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
@@ -34,6 +35,9 @@ import org.slf4j.LoggerFactory;
 
 /** The links from this node to all others. Thread-safe. */
 final class PeerLinks implements PeerNetwork {
+    private static final long MAX_HANDED_OFF_BYTES = 4L * Frames.MAX_NODE_FRAME_BYTES;
+
+    private final AtomicLong handedOffBytes = new AtomicLong();
     private final int nodeId;
     private final LocalProcess process;
     private final NodeLoop loop;
@@ -160,8 +164,23 @@ final class PeerLinks implements PeerNetwork {
         } else if (loop.isCurrentThread()) {
             getLink(peerNodeId).sendFrame(parts);
         } else {
-            loop.execute(() -> getLink(peerNodeId).sendFrame(parts));
+            return handOffFrame(peerNodeId, parts);
         }
+        return true;
+    }
+
+    /** A link sees no frame that waits for the peer loop, so those have a bound of their own, for all peers together. */
+    private boolean handOffFrame(int peerNodeId, byte[][] parts) {
+        if (handedOffBytes.get() >= MAX_HANDED_OFF_BYTES) {
+            router.getDroppedFrames().countFrames(DroppedFrames.Reason.SEND_QUEUE_FULL, 1);
+            return false;
+        }
+        int frameBytes = Frames.countBytes(parts);
+        handedOffBytes.addAndGet(frameBytes);
+        loop.execute(() -> {
+            handedOffBytes.addAndGet(-frameBytes);
+            getLink(peerNodeId).sendFrame(parts);
+        });
         return true;
     }
 

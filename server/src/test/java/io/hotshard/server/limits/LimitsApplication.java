@@ -22,7 +22,10 @@ public final class LimitsApplication implements Application {
 
     public record Receipt(@PartitionId long ownerId, @Key long callNumber, int executionCount) {}
 
-    public record Request(long ownerId, long callNumber, byte[] padding) {}
+    /** Takes one byte in a frame, and about twenty when it is decoded. */
+    public record Filler(boolean value) {}
+
+    public record Request(long ownerId, long callNumber, List<Filler> padding) {}
 
     /** isConsistent is false if a read saw a part of a write. */
     public record Reply(boolean isConsistent, byte[] padding) {}

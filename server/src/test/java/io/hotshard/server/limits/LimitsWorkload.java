@@ -10,12 +10,14 @@ import io.hotshard.api.RequestId;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.client.HotshardClient;
+import io.hotshard.server.limits.LimitsApplication.Filler;
 import io.hotshard.server.limits.LimitsApplication.Receipt;
 import io.hotshard.server.limits.LimitsApplication.Reply;
 import io.hotshard.server.limits.LimitsApplication.Request;
 import io.hotshard.server.limits.LimitsApplication.SharedDocument;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -32,7 +34,8 @@ final class LimitsWorkload implements AutoCloseable {
     private static final int READS_PER_WRITE = 4;
     private static final int EXPORT_COUNT = 4;
     private static final Duration RETRY_DELAY = Duration.ofMillis(200);
-    private static final byte[] PADDING = new byte[Limits.MAX_ARGUMENT_BYTES - LimitsApplication.OVERHEAD_BYTES];
+    private static final List<Filler> PADDING =
+            Collections.nCopies(Limits.MAX_ARGUMENT_BYTES - LimitsApplication.OVERHEAD_BYTES, new Filler(true));
 
     private final HotshardClient client;
     private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();

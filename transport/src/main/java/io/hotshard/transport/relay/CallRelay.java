@@ -52,7 +52,7 @@ final class CallRelay {
         if (CallFrame.isProbe(calls.payload())) {
             refuseFrame(client, calls, "the relay is running");
         } else {
-            relay.receiveCalls(client, calls.payload(), nowNs);
+            relay.receiveCalls(client, calls.payload(), relaysByShardId.size(), nowNs);
         }
     }
 

@@ -42,6 +42,7 @@ final class ShardRelay {
 
     private static final long REVIEW_INTERVAL_NS = 50_000_000;
     private static final long MAX_QUEUED_BYTES = 16L << 20;
+    private static final long MAX_NODE_QUEUED_BYTES = 4 * MAX_QUEUED_BYTES;
     private static final byte[] NO_REPLY =
             new CallError(ErrorCode.UNAVAILABLE, Outcome.UNKNOWN, "the relay got no reply").encodeReply();
     private static final CallError NOT_FORWARDED =
@@ -104,7 +105,9 @@ final class ShardRelay {
         return forwardedCalls.isExhausted() ? lastContactNs : lastContactNs + SESSION_TIMEOUT_NS;
     }
 
-    void receiveCalls(StreamConnection client, byte[] frame, long nowNs) {
+    /** relayCount is the number of shards for which this node relays. */
+    void receiveCalls(StreamConnection client, byte[] frame, int relayCount, long nowNs) {
+        receiver.setMaxQueuedBytes(Math.min(MAX_QUEUED_BYTES, MAX_NODE_QUEUED_BYTES / relayCount));
         if (!hasCalls()) {
             lastContactNs = nowNs;
             tracker.restartWait(nowNs);

@@ -205,6 +205,35 @@ final class RelayRouterTest {
         }
     }
 
+    @Test
+    void boundsQueuedCallsOfAllShards() {
+        int shardCount = 64;
+        int callsPerShard = 64;
+        int argumentBytes = 64 * 1024;
+        router.updateDirectory(new Directory(
+                2,
+                Collections.nCopies(8, ""),
+                Collections.nCopies(shardCount, List.of(0, 1, 2)),
+                RangeMap.divideEqually(shardCount),
+                new RelayCandidates(List.of(), List.of(RELAY_NODE_ID), List.of())));
+        Client client = new Client();
+
+        for (int index = 0; index < shardCount * callsPerShard; index++) {
+            ByteWriter calls = new ByteWriter();
+            CallFrame.writeHeader(calls, index % shardCount, Priority.NORMAL, 2_000);
+            CallFrame.writeCall(calls, CLIENT_CALL_ID, 100, 0, 0, 0, new byte[argumentBytes]);
+            byte[] frame =
+                    new RelayFrame(Kind.CLIENT_CALLS, index % shardCount, 0, 0, calls.toByteArray()).encodeFrame();
+            router.receiveClientFrame(client, frame, error -> {
+                throw error;
+            });
+        }
+        host.advanceMs(60);
+
+        long queuedBytes = (long) (shardCount * callsPerShard - client.replies.size()) * argumentBytes;
+        assertTrue(queuedBytes > 0 && queuedBytes <= 64L << 20, "queuedBytes=" + queuedBytes);
+    }
+
     private static Directory createDirectory(int nodeCount, List<Integer> spareNodeIds) {
         return createDirectory(nodeCount, 0, spareNodeIds);
     }
