@@ -30,9 +30,14 @@ Leader and follower each copy a fragmented frame once more. The replication prot
 - Rejected by reasoning: counting a connection's bytes as a sign of life hides a stalled replica on a live node. Fragments without a
   window leave the other shards' heartbeats behind 8 MiB. A backoff in the leader ends with its term, or alternates between two leaders.
 - With two fragments in a window, which the last could exceed, another shard lost its leader at 10 Mbit/s.
+- The first version kept its shortest round trip for ever, so a route that became longer left the window at its minimum. It also
+  ignored the acknowledgements of a restarted follower. `UnfinishedIsolationTest` and `LinkMemoryTest` failed.
+- Doubling the window once per round trip was too slow for 30 MB/s at 200 ms. Faster growth after short delays caused elections at
+  10 Mbit/s, so it now depends on the interval between acknowledgements.
 
 ## Limits
 - Frames below a quarter of the window are not paced, and neither are those of loans and moves.
+- A leader whose processor is slow keeps leading while it sends heartbeats. That was not addressed.
 - Links below 10 Mbit/s were not tested.
 
 ## Tests

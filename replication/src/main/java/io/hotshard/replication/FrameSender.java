@@ -17,6 +17,8 @@ final class FrameSender {
     /** The window grows while fragments are queued for less than this fraction of the election timeout. */
     private static final int QUEUE_DELAYS_PER_ELECTION_TIMEOUT = 4;
 
+    private static final int FAST_GROWTH_FACTOR = 8;
+
     private record SentFragment(long sequence, int byteCount, long sendTimeNs) {}
 
     private final ReplicaContext context;
@@ -30,12 +32,14 @@ final class FrameSender {
     private long frameId;
     private long unacknowledgedBytes;
     private long windowBytes = MIN_WINDOW_BYTES;
-    private long minRoundTripNs = Long.MAX_VALUE;
+    private long baseRoundTripNs = Long.MAX_VALUE;
     private long probeDeadlineNs;
+    private long lastAcknowledgementNs;
 
     FrameSender(ReplicaContext context, int nodeId) {
         this.context = context;
         this.nodeId = nodeId;
+        lastAcknowledgementNs = context.getNowNs();
     }
 
     void sendFrame(byte[][] parts) {
@@ -50,26 +54,38 @@ final class FrameSender {
     /** sequence is that of the last fragment that the follower has received. Earlier ones have arrived or are lost. */
     void handleAcknowledgement(long sequence) {
         long acknowledgedBytes = 0;
-        long roundTripNs = 0;
+        SentFragment lastFragment = null;
         while (!unacknowledgedFragments.isEmpty()
                 && unacknowledgedFragments.element().sequence() <= sequence) {
-            SentFragment fragment = unacknowledgedFragments.remove();
-            acknowledgedBytes += fragment.byteCount();
-            roundTripNs = context.getNowNs() - fragment.sendTimeNs();
+            lastFragment = unacknowledgedFragments.remove();
+            acknowledgedBytes += lastFragment.byteCount();
         }
-        if (acknowledgedBytes == 0) {
+        if (lastFragment == null) {
             return;
         }
         unacknowledgedBytes -= acknowledgedBytes;
-        minRoundTripNs = Math.min(minRoundTripNs, roundTripNs);
-        boolean isDelayed =
-                roundTripNs - minRoundTripNs > context.electionTimeoutNs / QUEUE_DELAYS_PER_ELECTION_TIMEOUT;
-        windowBytes = Math.clamp(
-                windowBytes + (isDelayed ? -acknowledgedBytes / 2 : acknowledgedBytes),
-                MIN_WINDOW_BYTES,
-                SendWindow.MAX_BYTES);
+        adjustWindow(acknowledgedBytes, lastFragment);
+        lastAcknowledgementNs = context.getNowNs();
         probeDeadlineNs = context.getNowNs() + context.heartbeatIntervalNs;
         sendQueuedFrames();
+    }
+
+    private void adjustWindow(long acknowledgedBytes, SentFragment lastFragment) {
+        long roundTripNs = context.getNowNs() - lastFragment.sendTimeNs();
+        baseRoundTripNs = Math.min(baseRoundTripNs, roundTripNs);
+        long delayNs = roundTripNs - baseRoundTripNs;
+        long maxDelayNs = context.electionTimeoutNs / QUEUE_DELAYS_PER_ELECTION_TIMEOUT;
+        if (delayNs <= maxDelayNs) {
+            // The interval between acknowledgements shows whether the link could drain a far larger window in time.
+            double drainNs = (double) (context.getNowNs() - lastAcknowledgementNs) * windowBytes / acknowledgedBytes;
+            int factor = FAST_GROWTH_FACTOR * drainNs <= maxDelayNs ? FAST_GROWTH_FACTOR : 1;
+            windowBytes = Math.min(windowBytes + factor * acknowledgedBytes, SendWindow.MAX_BYTES);
+        } else if (windowBytes > MIN_WINDOW_BYTES) {
+            windowBytes = Math.max(windowBytes - acknowledgedBytes / 2, MIN_WINDOW_BYTES);
+        } else {
+            // The window cannot remove this delay, which may come from a longer route or a busy follower.
+            baseRoundTripNs = roundTripNs;
+        }
     }
 
     /** Sends a small fragment beyond the window in place of a heartbeat. Returns the time by which to call it again. */

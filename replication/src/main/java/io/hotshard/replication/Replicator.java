@@ -295,6 +295,8 @@ final class Replicator {
     }
 
     void handleResponse(AppendResponse response) {
+        // A restarted follower is adopted only by its answer to a whole frame, which can wait behind the fragments.
+        frameSender.handleAcknowledgement(response.fragmentSequence());
         Identity sender = response.header().identity();
         if (sender.incarnation() != identity.incarnation()) {
             // A delayed response of a process that has stopped must neither supersede nor promote its successor.
@@ -327,7 +329,6 @@ final class Replicator {
         durableIndex = Math.max(durableIndex, response.durableIndex());
         window.removeThrough(durableIndex);
         updateNextIndex(response);
-        frameSender.handleAcknowledgement(response.fragmentSequence());
         if (durableIndex >= context.checkpoints.getCheckpointPosition().index()) {
             retentionDeadlineNs = context.getNowNs() + FULL_DISK_RETENTION_NS;
             if (isCaughtUp()) {
