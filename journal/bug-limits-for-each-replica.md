@@ -8,17 +8,18 @@
 | A replica's log cache | 64 MiB | The same, with a pool of its own |
 | Frames for a replica's thread | 16 MiB of clients, 64 MiB of peers | Four times that for the node, in equal shares |
 | A relay's queue | 16 MiB for each shard | 64 MiB for the node, in equal shares |
+| Clients' incomplete frames | 1 MiB for each connection | 96 MiB for the node. The connections that have sent nothing for the longest time close. |
 | Frames for the peer loop | None | 128 MiB for the node |
 
 Equal shares keep the queue's fairness among partitions and connections, which a pool that refuses whole frames would lose.
 
 **Cost.** Up to four replicas, nearly nothing changes. With more, a busy shard cannot use the shares of idle ones.
 
-**Still bounded only for each user.** A client's incomplete frame takes up to 1 MiB, and a peer's unsent frames 32 MiB until its
+**Still bounded only for each user.** A peer's unsent frames take up to 32 MiB, until its
 connection times out after 3 s. Each replica has `resultMemoryBytes`, as the manual says. The pools' limits add up to about the whole heap,
 so they are no proof that it suffices.
 
-**Tests.** `QueueShareTest`, `HandOffLimitTest`, `RelayRouterTest.boundsQueuedCallsOfAllShards` and
+**Tests.** `QueueShareTest`, `HandOffLimitTest`, `PartialFramesTest`, `RelayRouterTest.boundsQueuedCallsOfAllShards` and
 `ReplicationTest.readsEntriesForSlowFollowerFromDiskAboveMaxCachedBytes`.
 
 `MixedLimitsTest` mixes calls at all limits with faults on real processes, and found no bug. A variant with twice the calls and 24 shards also

@@ -23,6 +23,11 @@ public final class FrameDecoder extends ByteToMessageDecoder {
         maxFrameBytes = newMaxFrameBytes;
     }
 
+    /** Returns the received part of the next frame. */
+    public int getBufferedBytes() {
+        return actualReadableBytes();
+    }
+
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
         if (failed) {

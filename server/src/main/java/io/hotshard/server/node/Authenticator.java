@@ -1,6 +1,7 @@
 package io.hotshard.server.node;
 
 import io.hotshard.api.ErrorCode;
+import io.hotshard.client.net.FrameDecoder;
 import io.hotshard.engine.heap.HeapBudget;
 import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.protocol.FrameType;
@@ -11,6 +12,7 @@ import io.hotshard.server.config.Credentials;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.Setting;
 import io.hotshard.server.net.ConnectionLimit;
+import io.hotshard.server.net.PartialFrameLimit;
 import io.hotshard.server.net.UnsentByteLimit;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.socket.SocketChannel;
@@ -24,6 +26,10 @@ final class Authenticator {
     /** Most unsent bytes are in direct memory, so a larger heap is no reason to hold more. */
     private static final long MAX_UNSENT_BYTES = 80L << 20;
 
+    /** What the queues of two leaders accept by default. */
+    private static final long MAX_PARTIAL_FRAME_BYTES = 96L << 20;
+
+    private final PartialFrameLimit partialFrameLimit = new PartialFrameLimit(MAX_PARTIAL_FRAME_BYTES);
     private final NodeIdentity identity;
     private final Credentials credentials;
     private final long helloTimeoutMs;
@@ -104,6 +110,8 @@ final class Authenticator {
                 connection.setAdministrator(administrator);
                 router.subscribeToDirectory(connection);
                 channel.pipeline().replace(this, null, new ClientHandler(connection, router, peers.getRelay()));
+                FrameDecoder decoder = channel.pipeline().get(FrameDecoder.class);
+                channel.pipeline().addLast(partialFrameLimit.createHandler(decoder::getBufferedBytes));
             }
         }
 
