@@ -12,6 +12,8 @@ import java.io.IOException;
 /** All that one or more generators observed: the input of the audit and the report. */
 public final class RunResult implements AutoCloseable {
     private static final int FORMAT_VERSION = 3;
+    /** The format of the release b3c411d. */
+    private static final int FIRST_RELEASE_VERSION = 2;
 
     public final Measurements measurements;
     public final History history = new History();
@@ -49,14 +51,14 @@ public final class RunResult implements AutoCloseable {
 
     private synchronized void mergeMeasurements(DataInput input) throws IOException {
         int version = input.readInt();
-        if (version != FORMAT_VERSION) {
+        if (version != FORMAT_VERSION && version != FIRST_RELEASE_VERSION) {
             throw new IOException("result version=" + version + " is not the supported version=" + FORMAT_VERSION);
         }
         startWallMs = input.readLong();
         faultPeriod = FaultPeriod.readFrom(input);
         generatorCount += input.readInt();
         threadCount += input.readInt();
-        measurements.mergeFrom(input);
+        measurements.mergeFrom(input, version == FIRST_RELEASE_VERSION);
         violations.mergeFrom(input);
     }
 

@@ -187,12 +187,15 @@ public final class Measurements {
         }
     }
 
-    public void mergeFrom(DataInput input) throws IOException {
+    /** With isFirstRelease, input has the format of b3c411d, which lacks the latencies by shard. */
+    public void mergeFrom(DataInput input, boolean isFirstRelease) throws IOException {
         String otherError = input.readUTF();
         firstError = firstError.isEmpty() ? otherError : firstError;
-        shardLatencies.mergeFrom(input);
+        if (!isFirstRelease) {
+            shardLatencies.mergeFrom(input);
+        }
         for (Tally tally : allTallies) {
-            tally.mergeFrom(input);
+            tally.mergeFrom(input, isFirstRelease);
         }
         for (BitSet bits : List.of(paidMilliseconds, backlogMilliseconds)) {
             byte[] bytes = new byte[input.readInt()];

@@ -104,11 +104,22 @@ public final class Tally {
     }
 
     public void mergeFrom(DataInput input) throws IOException {
-        for (int index = 0; index < counts.length; index++) {
+        mergeFrom(input, false);
+    }
+
+    /** With isFirstRelease, a period's tally in input lacks STEAL_MS, HIGH_PRIORITY and CLIENT_GAP. */
+    void mergeFrom(DataInput input, boolean isFirstRelease) throws IOException {
+        boolean isFirstReleasePeriod = isFirstRelease && histograms.length == Latency.values().length;
+        int counterCount = isFirstReleasePeriod ? Counter.STEAL_MS.ordinal() : counts.length;
+        for (int index = 0; index < counterCount; index++) {
             counts[index] += input.readLong();
         }
-        for (Histogram histogram : histograms) {
-            histogram.add(readHistogram(input));
+        for (int index = 0; index < histograms.length; index++) {
+            boolean isAbsent = isFirstReleasePeriod
+                    && (index == Latency.HIGH_PRIORITY.ordinal() || index == Latency.CLIENT_GAP.ordinal());
+            if (!isAbsent) {
+                histograms[index].add(readHistogram(input));
+            }
         }
     }
 

@@ -1,8 +1,10 @@
 package io.hotshard.bench.run;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.hotshard.bench.generator.RunResult;
 import io.hotshard.bench.workload.Json;
 import io.hotshard.bench.workload.RunPlan;
+import io.hotshard.bench.workload.WorkloadFile;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -23,7 +25,10 @@ public record StateDirectory(Path path) {
         if (!Files.exists(getPlanFile())) {
             throw new IOException(getPlanFile() + " does not exist; run --step load first");
         }
-        return Json.MAPPER.readValue(getPlanFile().toFile(), RunPlan.class);
+        JsonNode plan = Json.MAPPER.readTree(getPlanFile().toFile());
+        // The plan of an earlier release lacks the keys that were added since.
+        WorkloadFile.fillWorkloadDefaults(plan.path("workload"));
+        return Json.MAPPER.treeToValue(plan, RunPlan.class);
     }
 
     /** Records that the data is no longer as loaded, which the audit of a second run would rely on. */

@@ -47,7 +47,7 @@ public final class WorkloadFile {
                 root.withObject("/background/events").put("skew", 0);
             }
         }
-        fillDefaults(root, DEFAULTS.path("workload"));
+        fillWorkloadDefaults(root);
         return new WorkloadFile(nameOrPath, root);
     }
 
@@ -85,12 +85,17 @@ public final class WorkloadFile {
     }
 
     public Workload parseWorkload() {
-        fillDefaults(root, DEFAULTS.path("workload"));
+        fillWorkloadDefaults(root);
         try {
             return Json.MAPPER.treeToValue(root, Workload.class);
         } catch (JsonProcessingException exception) {
             throw new IllegalArgumentException("workload " + source + ": " + Json.describeError(exception), exception);
         }
+    }
+
+    /** Adds each key that workload lacks, with its default. */
+    public static void fillWorkloadDefaults(JsonNode workload) {
+        fillDefaults(workload, DEFAULTS.path("workload"));
     }
 
     private static void fillDefaults(JsonNode node, JsonNode defaults) {
