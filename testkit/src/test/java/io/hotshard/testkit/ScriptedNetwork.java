@@ -32,7 +32,7 @@ final class ScriptedNetwork implements SimulatedNetwork.FrameFilter {
             long sequence = header.stream().sequence();
             ByteWriter writer = new ByteWriter();
             Frames.writeHeader(writer, FrameType.LOANS, Frames.getShardId(bytes));
-            new LinkHeader(senderShardId, header.history(), new StreamHeader(0, sequence, sequence, 0, 0), false)
+            new LinkHeader(senderShardId, header.history(), new StreamHeader(0, sequence, sequence, 0, 0, false), false)
                     .encode(writer);
             messages.forEach(message -> message.encode(writer));
             return new PeerFrame(senderNodeId, receiverNodeId, senderShardId, messages, writer.toByteArray());

@@ -88,7 +88,7 @@ final class DecoderFuzzTest {
             new LinkHeader(
                             2,
                             new HistoryHeader(position, position, HistoryPosition.NONE, 11),
-                            new StreamHeader(3, 9, 7, 5, 1),
+                            new StreamHeader(3, 9, 7, 5, 1, true),
                             false)
                     .encode(writer);
             message.encode(writer);

@@ -35,6 +35,9 @@ final class ReceiveBuffer {
     /** The bytes that were dropped for lack of capacity. No gap is reported until {@link #takeDroppedBytes}. */
     private long droppedBytes;
 
+    /** Whether the next request is the first for dropped segments. */
+    private boolean isDropUnreported;
+
     ReceiveBuffer(HeapAccount account) {
         this.account = account;
     }
@@ -110,6 +113,7 @@ final class ReceiveBuffer {
     long takeDroppedBytes() {
         long byteCount = droppedBytes;
         droppedBytes = 0;
+        isDropUnreported = true;
         renewRequest();
         return byteCount;
     }
@@ -129,6 +133,13 @@ final class ReceiveBuffer {
         }
         requestedSequence = nextSequence;
         return countMissingSegments();
+    }
+
+    /** Returns true once after {@link #takeDroppedBytes}. */
+    boolean takeDropReport() {
+        boolean isUnreported = isDropUnreported;
+        isDropUnreported = false;
+        return isUnreported;
     }
 
     void renewRequest() {

@@ -4,6 +4,7 @@ import io.hotshard.engine.heap.HeapAccount;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
 
 /** The segments of a link's outgoing stream that the other leader has not acknowledged. */
 final class SendBuffer {
@@ -19,6 +20,7 @@ final class SendBuffer {
     private final BooleanSupplier tryAdmitSegment;
     private final HeapAccount copyAccount;
     private final List<Segment> segments = new ArrayList<>();
+    private final RetransmissionDelay retransmissionDelay = new RetransmissionDelay();
     private long firstSequence;
     private long firstUnsentSequence;
 
@@ -65,11 +67,20 @@ final class SendBuffer {
         return firstUnsentSequence > startSequence;
     }
 
-    /** Repeats those of segmentCount segments from startSequence on that are sent and unacknowledged. */
-    void retransmitSegments(long startSequence, long segmentCount) {
-        long sequence = Math.max(startSequence, firstSequence);
-        long endSequence = Math.min(startSequence + segmentCount, firstUnsentSequence);
-        if (sequence < endSequence && window.isExpired()) {
+    /** Repeats the segments that header requests, if they are sent and unacknowledged, and unlikely to be in transit. */
+    void retransmitSegments(StreamHeader header, long nowNs) {
+        retransmissionDelay.recordAcknowledgement(firstSequence, nowNs);
+        long sequence = Math.max(header.acknowledgedSequence(), firstSequence);
+        long endSequence = Math.min(header.acknowledgedSequence() + header.missingCount(), firstUnsentSequence);
+        if (sequence >= endSequence) {
+            return;
+        }
+        if (!header.hasDroppedSegments()
+                && !retransmissionDelay.tryAdmitRepetition(
+                        sequence, endSequence, countBytes(sequence, endSequence), nowNs)) {
+            return;
+        }
+        if (window.isExpired()) {
             // The segments must be charged again.
             markAllUnsent();
             return;
@@ -102,6 +113,12 @@ final class SendBuffer {
     /** Their numbers are not reused, since a segment from before the first contact can still reach any leader. */
     void discardSegments() {
         acknowledgeSegments(firstSequence + segments.size());
+    }
+
+    private long countBytes(long startSequence, long endSequence) {
+        return LongStream.range(startSequence, endSequence)
+                .map(sequence -> getSegment(sequence).maxBytes())
+                .sum();
     }
 
     private boolean transmitSegment(long sequence) {

@@ -12,7 +12,8 @@ import java.util.List;
  *
  * <p>Acknowledgements travel only in frames that are sent anyway. A loss is detected by the side that waits: it probes
  * the other shard's replicas, and the probe and its answer reveal a gap in either stream, or a new leader. A segment is
- * repeated only on request, so a slow leader receives none twice.
+ * repeated only on request, so a slow leader receives none twice. On a slow network, {@link RetransmissionDelay}
+ * limits the copies.
  *
  * <p>Large streams are also acknowledged in frames of their own, and {@link FlowControl} bounds their memory.
  */
@@ -174,7 +175,7 @@ public final class ShardLink {
         if (header.isProbe()) {
             incoming.renewRequest();
         }
-        outgoing.retransmitSegments(stream.acknowledgedSequence(), stream.missingCount());
+        outgoing.retransmitSegments(stream, nowNs);
         if (header.isProbe() || incoming.hasUnrequestedGap()) {
             scheduleAnswer();
         } else if (outgoing.hasUnsentSegments()) {
@@ -312,7 +313,8 @@ public final class ShardLink {
                 sequence,
                 outgoing.getFirstSequence(),
                 incoming.acknowledgeSegments(),
-                incoming.requestMissingSegments());
+                incoming.requestMissingSegments(),
+                incoming.takeDropReport());
     }
 
     private byte[] encodeFrame(StreamHeader stream, boolean isProbe, Segment segment) {

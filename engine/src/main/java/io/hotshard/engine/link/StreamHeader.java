@@ -11,13 +11,19 @@ import io.hotshard.api.codec.ByteWriter;
  * @param firstRetainedSequence the sender's lower segments are acknowledged or discarded
  * @param acknowledgedSequence the sender has processed the receiver's lower segments; their effects may not commit
  * @param missingCount the number of segments from acknowledgedSequence on that the receiver must send again
+ * @param hasDroppedSegments whether the sender has dropped the missing segments itself, so that they are not in transit
  */
 public record StreamHeader(
-        long receiverTerm, long sequence, long firstRetainedSequence, long acknowledgedSequence, long missingCount) {
+        long receiverTerm,
+        long sequence,
+        long firstRetainedSequence,
+        long acknowledgedSequence,
+        long missingCount,
+        boolean hasDroppedSegments) {
     static final long UNKNOWN_TERM = 0;
 
     /** For a frame outside the streams. */
-    static final StreamHeader NONE = new StreamHeader(UNKNOWN_TERM, 0, 0, 0, 0);
+    static final StreamHeader NONE = new StreamHeader(UNKNOWN_TERM, 0, 0, 0, 0, false);
 
     static StreamHeader decode(ByteReader reader) {
         return new StreamHeader(
@@ -25,7 +31,8 @@ public record StreamHeader(
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),
-                reader.readVarLong());
+                reader.readVarLong(),
+                reader.readBoolean());
     }
 
     void encode(ByteWriter writer) {
@@ -34,6 +41,7 @@ public record StreamHeader(
         writer.writeVarLong(firstRetainedSequence);
         writer.writeVarLong(acknowledgedSequence);
         writer.writeVarLong(missingCount);
+        writer.writeBoolean(hasDroppedSegments);
     }
 
     boolean isAddressedTo(long term) {
