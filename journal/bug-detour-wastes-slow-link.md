@@ -1,4 +1,4 @@
-# The Java client's detours waste a very slow link (open)
+# The Java client's detours wasted a very slow link
 
 **Found by** independent testing of the fix for slow links, by a model.
 
@@ -11,6 +11,11 @@ and resends all calls, and discards the replies to the first attempts, so the li
 **Failed attempt.** The detour also waited for four times the follower's response time. Five runs then had 0, 0, 5, 40 and 46
 failures instead of 88. But a follower holds a probe before it offers a detour, so every real detour took 1.25 s, not 0.4 s.
 
-**Next.** Keep an abandoned attempt's call ID, so that its reply still completes the call, or subtract the hold from the response time.
+**Fix.** A probe's call ID holds its send time, and the follower's offer repeats it (`ProbeTiming`). The client subtracts the hold,
+and takes a detour only after the leader has been silent for four such round trips, or 250 ms if that is longer. An attempt that a
+change of destination supersedes also keeps its ID, so its result still completes the call. [Parked calls](bug-detour-repeats-parked-calls.md)
+caused needless detours too.
 
-**Test.** `SlowLinkDetourTest.acceptsLeaderReplyThatArrivesAfterDetourBegins` is expected to fail.
+**Cost.** Where a round trip takes over about 90 ms, a real detour starts later.
+
+**Tests.** `SlowLinkDetourTest`: `delaysDetourWithRoundTripTime`, `acceptsLeaderReplyThatArrivesAfterDetourBegins`.

@@ -3,12 +3,18 @@ package io.hotshard.cluster;
 import io.hotshard.engine.context.ClientConnection;
 import java.util.function.Consumer;
 
-/** A relay as a shard sees it: one client, which never has an administrator's rights. */
+/** A relay as a shard sees it: one client, with the rights of all clients of its session. */
 public final class RelayedConnection implements ClientConnection {
     private final Consumer<byte[]> replySender;
+    private final boolean isAdministrator;
 
     public RelayedConnection(Consumer<byte[]> replySender) {
+        this(replySender, false);
+    }
+
+    public RelayedConnection(Consumer<byte[]> replySender, boolean isAdministrator) {
         this.replySender = replySender;
+        this.isAdministrator = isAdministrator;
     }
 
     @Override
@@ -24,6 +30,6 @@ public final class RelayedConnection implements ClientConnection {
 
     @Override
     public boolean isAdministrator() {
-        return false;
+        return isAdministrator;
     }
 }

@@ -129,7 +129,9 @@ public final class ShardEngine implements StateMachine {
     /** A leader that has outlasted the hold is alive, so the client may be unable to reach it. */
     private void answerHeldProbe(ClientConnection connection, byte[] frame) {
         if (!isElected() && replica.getLeaderNodeId() != Frames.NO_NODE && connection.canUseRelay()) {
-            connection.sendFrame(RelayFrame.encodeNotice(RelayFrame.Kind.OFFER, context.shardId(), 0));
+            CallFrame probe = new CallFrame(frame);
+            probe.readNextCall();
+            connection.sendFrame(RelayFrame.encodeNotice(RelayFrame.Kind.OFFER, context.shardId(), probe.getCallId()));
         }
         dispatchClientFrame(connection, frame);
     }

@@ -34,6 +34,9 @@ public final class CallFrame {
      */
     public static final int PROBE_FUNCTION_ID = 0;
 
+    /** How long a follower withholds that answer. Well below the time after which a client regards a probe as lost. */
+    public static final long PROBE_HOLD_NS = 250_000_000;
+
     /**
      * Names no function. Its arguments are a {@link Fingerprinter fingerprint}:8 and minCatalogVersion:8. The reply
      * is the stored result of the request, REQUEST_ID_CONFLICT if that has another fingerprint, or UNKNOWN_FUNCTION if
@@ -208,9 +211,14 @@ public final class CallFrame {
 
     /** Returns a frame with one call of {@link #PROBE_FUNCTION_ID}, whose callId is negative. */
     public static byte[] encodeProbe(int shardId) {
+        return encodeProbe(shardId, -1);
+    }
+
+    /** Does the same with a negative callId of the sender's choice. */
+    public static byte[] encodeProbe(int shardId, int callId) {
         ByteWriter writer = new ByteWriter();
         writeHeader(writer, shardId, Priority.HIGH, PROBE_TIMEOUT_MS);
-        writeCall(writer, -1, PROBE_FUNCTION_ID, 0, 0, 0, new byte[0]);
+        writeCall(writer, callId, PROBE_FUNCTION_ID, 0, 0, 0, new byte[0]);
         return writer.toByteArray();
     }
 

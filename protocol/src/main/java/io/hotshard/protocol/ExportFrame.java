@@ -14,6 +14,10 @@ import io.hotshard.api.codec.ByteWriter;
  * </pre>
  */
 public record ExportFrame(int callId, int tableId, long partitionHash, long firstKey, long secondKey, long lastHash) {
+    public ExportFrame withCallId(int newCallId) {
+        return new ExportFrame(newCallId, tableId, partitionHash, firstKey, secondKey, lastHash);
+    }
+
     public byte[] encodeFrame(int shardId) {
         ByteWriter writer = new ByteWriter();
         Frames.writeHeader(writer, FrameType.EXPORT, shardId);

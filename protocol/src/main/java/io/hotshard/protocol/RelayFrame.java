@@ -3,7 +3,7 @@ package io.hotshard.protocol;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.MalformedDataException;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /**
  * A frame to or from a relay, or a notice about relays.
@@ -21,29 +21,33 @@ public record RelayFrame(Kind kind, int shardId, long argument, int crowdLoad, b
 
     public enum Kind {
         /** Leader to client: send the shard's calls through a relay. */
-        REDIRECT(null),
+        REDIRECT,
         /** Relay to client: send the shard's calls to its leader again. */
-        RELEASE(null),
+        RELEASE,
         /** Relay to client or node: use other relays for argument milliseconds. It still forwards what it has got. */
-        DECLINE(null),
+        DECLINE,
         /** Client to relay. argument is the node that the client believes to lead, or NO_NODE. */
-        CLIENT_CALLS(FrameType.CALLS),
+        CLIENT_CALLS(FrameType.CALLS, FrameType.EXPORT),
         /** Relay to replica. argument is the relay's session ID, within which it never reuses a call ID. */
-        CALLS(FrameType.CALLS),
+        CALLS(FrameType.CALLS, FrameType.EXPORT),
         /** Replica to relay. argument is the session ID of the calls. */
         REPLIES(FrameType.REPLIES),
         /** Node to node. payload holds LOANS frames with their source and target nodes. */
-        LINKS(null),
+        LINKS,
         /** Node to node: answer with PONG. Neither is forwarded, so they test the direct connection. */
-        PING(null),
-        PONG(null),
-        /** Follower to a client that probes it: the shard has a leader, to which this node can relay calls. */
-        OFFER(null);
+        PING,
+        PONG,
+        /** Follower to a client that probes it: the shard has a leader, to which this node can relay calls. argument is the probe's call ID. */
+        OFFER,
+        /** Like CALLS, in a session whose clients have all authenticated with the admin token. */
+        ADMIN_CALLS(FrameType.CALLS, FrameType.EXPORT);
 
-        private final @Nullable FrameType payloadType;
+        /** Empty if the payload is no frame. */
+        @SuppressWarnings("ImmutableEnumChecker") // List.of returns an immutable list.
+        private final List<FrameType> payloadTypes;
 
-        Kind(@Nullable FrameType payloadType) {
-            this.payloadType = payloadType;
+        Kind(FrameType... payloadTypes) {
+            this.payloadTypes = List.of(payloadTypes);
         }
     }
 
@@ -69,10 +73,10 @@ public record RelayFrame(Kind kind, int shardId, long argument, int crowdLoad, b
         long argument = reader.readLong();
         int crowdLoad = reader.readInt();
         byte[] payload = reader.readBytes(reader.getRemainingBytes());
-        if (kind.payloadType != null
-                && (Frames.getType(payload) != kind.payloadType || Frames.getShardId(payload) != shardId)) {
+        if (!kind.payloadTypes.isEmpty()
+                && (!kind.payloadTypes.contains(Frames.getType(payload)) || Frames.getShardId(payload) != shardId)) {
             throw new MalformedDataException("the payload of kind=" + kind + " is not a frame of type="
-                    + kind.payloadType + " for shardId=" + shardId);
+                    + kind.payloadTypes + " for shardId=" + shardId);
         }
         return new RelayFrame(kind, shardId, argument, crowdLoad, payload);
     }

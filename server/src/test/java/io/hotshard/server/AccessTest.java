@@ -111,6 +111,20 @@ final class AccessTest {
         assertNull(sendFrame(cluster.file.adminToken(), export));
     }
 
+    /** The tokens alternate, so each uses the relay while the other's session is open. */
+    @Test
+    void relaysExportsAndBulkCallsWithTheRightsOfEachToken() throws IOException {
+        byte[] export = createExport(0, Tables.WALLETS.getId());
+        for (int round = 0; round < 2; round++) {
+            assertNull(sendThroughRelay(cluster.file.adminToken(), export));
+            assertEquals(ErrorCode.PERMISSION_DENIED, sendThroughRelay(cluster.file.token(), export));
+            assertEquals(
+                    ErrorCode.INVALID_ARGUMENT, sendThroughRelay(cluster.file.adminToken(), createMalformedBulkCall()));
+            assertEquals(
+                    ErrorCode.PERMISSION_DENIED, sendThroughRelay(cluster.file.token(), createMalformedBulkCall()));
+        }
+    }
+
     @Test
     void refusesEveryOtherFrameTypeOfAClient() throws IOException {
         for (FrameType type : EnumSet.complementOf(EnumSet.copyOf(CLIENT_FRAME_TYPES))) {
@@ -185,6 +199,30 @@ final class AccessTest {
             replies.readNextReply();
             return replies.getError() == null ? null : replies.getError().code();
         }
+    }
+
+    private static ErrorCode sendThroughRelay(String token, byte[] frame) throws IOException {
+        try (FrameSocket socket = FrameSocket.connectClient(cluster.file, token)) {
+            socket.sendFrame(new RelayFrame(RelayFrame.Kind.CLIENT_CALLS, 0, 0, 0, frame).encodeFrame());
+            byte[] answer = socket.receiveFrame();
+            while (Frames.getType(answer) == FrameType.RELAY || !new ReplyFrame(answer).hasNextReply()) {
+                answer = socket.receiveFrame();
+            }
+            ReplyFrame replies = new ReplyFrame(answer);
+            replies.readNextReply();
+            return replies.getError() == null ? null : replies.getError().code();
+        }
+    }
+
+    /** The shard checks the token before it decodes the arguments. */
+    private static byte[] createMalformedBulkCall() {
+        RequestId requestId = RequestId.generate();
+        ByteWriter frame = new ByteWriter();
+        CallFrame.writeHeader(frame, 0, Priority.NORMAL, (int) TestCluster.TIMEOUT.toMillis());
+        CallFrame.writeCall(
+                frame, 1, Functions.LOAD_PAST_FANS.getId(), 0, requestId.highBits(), requestId.lowBits(), new byte[] {-1
+                });
+        return frame.toByteArray();
     }
 
     private static byte[] createExport(int shardId, int tableId) {

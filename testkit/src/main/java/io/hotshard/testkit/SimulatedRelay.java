@@ -57,8 +57,8 @@ final class SimulatedRelay implements RelayHost {
     }
 
     @Override
-    public Consumer<byte[]> openConnection(Consumer<byte[]> replySender) {
-        RelayedConnection connection = new RelayedConnection(replySender);
+    public Consumer<byte[]> openConnection(Consumer<byte[]> replySender, boolean isAdministrator) {
+        RelayedConnection connection = new RelayedConnection(replySender, isAdministrator);
         return frame -> {
             cluster.getRelayCounts().callFrameCount++;
             node.routeClientFrame(connection, frame);

@@ -14,8 +14,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** All replicas of one shard run with the default settings, and some of their links are slow or cut. */
 final class ImpairedLinkTest {
@@ -52,9 +50,6 @@ final class ImpairedLinkTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "an export has no route to a leader that its client cannot reach",
-            withExceptions = AssertionFailedError.class)
     void exportsWhileClientReachesOnlyFollowers() {
         requests.executeRequest(INCREMENT, createCommand(1, 0));
         List<Counter> expectedRows = requests.exportTable(COUNTERS);
@@ -67,6 +62,17 @@ final class ImpairedLinkTest {
         requests.executeRequest(CounterApplication.READ, createCommand(1, 0));
 
         assertEquals(expectedRows, assertDoesNotThrow(() -> requests.exportTable(COUNTERS)));
+    }
+
+    @Test
+    void startsDetourForExportAlone() {
+        requests.executeRequest(INCREMENT, createCommand(20, 60_000));
+        List<Counter> expectedRows = requests.exportTable(COUNTERS);
+        int leaderEndpoint = shard.findLeader().getNode().getEndpoint();
+
+        cluster.getClientEndpoints().forEach(endpoint -> cluster.getNetwork().blockLink(endpoint, leaderEndpoint));
+
+        assertEquals(expectedRows, requests.exportTable(COUNTERS));
     }
 
     private static Command createCommand(int rowCount, int paddingLength) {

@@ -24,7 +24,7 @@ public final class LeaderTracker<N extends ReplicaNode> {
     private static final long CONNECT_TIMEOUT_NS = MILLISECONDS.toNanos(25);
 
     /** The leader itself is probed only after this long, to test its connection. */
-    private static final long LEADER_PROBE_DELAY_NS = MILLISECONDS.toNanos(300);
+    public static final long LEADER_PROBE_DELAY_NS = MILLISECONDS.toNanos(300);
 
     /** Without a leader, an election is under way and ends soon. */
     private static final long MIN_ELECTION_PROBE_INTERVAL_NS = MILLISECONDS.toNanos(3);

@@ -8,6 +8,11 @@ public interface StreamConnection {
     /** Returns false while the sender is not reading its replies, or the connection is closed. */
     boolean isWritable();
 
+    /** Returns whether the client authenticated with the admin token. */
+    default boolean isAdministrator() {
+        return false;
+    }
+
     /** Reserves memory for replies that await their frame. Returns false if the node has too many unsent bytes. */
     default boolean tryReserveBytes(int byteCount) {
         return true;

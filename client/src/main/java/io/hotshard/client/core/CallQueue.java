@@ -136,6 +136,13 @@ final class CallQueue {
         }
     }
 
+    /** Removes call if it is queued after a lost attempt. Returns whether it was. */
+    boolean removeLostCall(PendingCall<?> call) {
+        boolean isRemoved = lostCalls.remove(call);
+        callCount -= isRemoved ? 1 : 0;
+        return isRemoved;
+    }
+
     void endBurst() {
         while (!newCalls.isEmpty()) {
             addToBacklog(newCalls.remove());

@@ -1,13 +1,15 @@
 package io.hotshard.client.core;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The unanswered calls of one connection, by call ID. An ID is never reused, so a late reply to an abandoned attempt
- * matches no call. The table picks IDs whose slot is free, so there are no collisions to resolve.
+ * matches no other call. The table picks IDs whose slot is free, so there are no collisions to resolve.
  */
 final class CallTable {
     /** Leaves room for the IDs that one more frame can take or skip. */
@@ -16,6 +18,9 @@ final class CallTable {
     private @Nullable PendingCall<?>[] slots = new PendingCall<?>[16];
     private int callCount;
     private int nextCallId;
+
+    /** The calls that have been routed anew while this connection may still deliver their results. */
+    private final Map<Integer, PendingCall<?>> supersededCallsById = new HashMap<>();
 
     /** Stores call under a new ID, which it assigns to call.callId. */
     void addCall(PendingCall<?> call) {
@@ -58,6 +63,20 @@ final class CallTable {
             }
         }
         return removedCalls;
+    }
+
+    /** Keeps the ID of call, which has been removed from this table, for {@link #removeSupersededCall}. */
+    void addSupersededCall(PendingCall<?> call) {
+        supersededCallsById.put(call.callId, call);
+    }
+
+    @Nullable
+    PendingCall<?> removeSupersededCall(int callId) {
+        return supersededCallsById.remove(callId);
+    }
+
+    void pruneSupersededCalls() {
+        supersededCallsById.values().removeIf(call -> call.isComplete);
     }
 
     /** Returns whether the connection must be replaced because its IDs are running out. */

@@ -248,15 +248,31 @@ public final class ClientCore {
         }
         PendingCall<?> call = node.getCalls().removeCall(reply.getCallId());
         if (call == null) {
+            handleSupersededReply(node, reply, nowNs);
             return;
         }
         routes.getRoute(call).recordReply(call, node, nowNs);
         if (error == null) {
-            CallLog.recordResult(call, nowNs);
-            releaseCall(call).reportResult(reply.getBody());
+            completeCall(call, reply, nowNs);
         } else {
             handleCallError(node, call, error, nowNs);
         }
+    }
+
+    /** The result of any attempt completes a call. An error does not, since the latest attempt can still succeed. */
+    private void handleSupersededReply(NodeConnection node, ReplyFrame reply, long nowNs) {
+        PendingCall<?> call = node.getCalls().removeSupersededCall(reply.getCallId());
+        if (call != null
+                && !call.isComplete
+                && reply.getError() == null
+                && routes.getRoute(call).withdrawCall(call)) {
+            completeCall(call, reply, nowNs);
+        }
+    }
+
+    private void completeCall(PendingCall<?> call, ReplyFrame reply, long nowNs) {
+        CallLog.recordResult(call, nowNs);
+        releaseCall(call).reportResult(reply.getBody());
     }
 
     private PendingCall<?> releaseFailedCall(PendingCall<?> call) {
@@ -350,6 +366,7 @@ public final class ClientCore {
             failUnsentCall(call, nowNs);
         }
         for (NodeConnection node : List.copyOf(pool.getNodes())) {
+            node.getCalls().pruneSupersededCalls();
             for (PendingCall<?> call : node.getCalls().removeCalls(candidate -> hasTimedOut(candidate, node, nowNs))) {
                 routes.getRoute(call).abandonAttempt(call);
                 if (call.deadlineNs > nowNs) {

@@ -45,6 +45,9 @@ final class DestinationTracker {
     /** Longer than a stall of a working leader, which would otherwise get its unanswered calls again. */
     private static final long DETOUR_DELAY_NS = MILLISECONDS.toNanos(250);
 
+    /** On a saturated link, the leader's bytes wait in the same queue as a follower's, and TCP sends them in bursts. */
+    private static final int DETOUR_DELAY_TO_ROUND_TRIP_RATIO = 4;
+
     private static final long DETOUR_PROBE_INTERVAL_NS = MILLISECONDS.toNanos(1_000);
     private static final long NO_DETOUR = Long.MAX_VALUE;
 
@@ -70,6 +73,9 @@ final class DestinationTracker {
     private boolean hasAdminCalls;
     private long nextDetourProbeNs = NO_DETOUR;
     private long waitStartNs;
+    /** Since when the leader has owed an answer. One that has answered a probe owes none until the next probe. */
+    private long leaderSilenceStartNs;
+
     private long meanAnswerWaitNs;
     private long handoverEndNs = Long.MIN_VALUE;
 
@@ -123,15 +129,12 @@ final class DestinationTracker {
 
     /** Sends a CALLS frame to the destination. */
     void sendCalls(byte[] frame, long nowNs) {
-        NodeConnection leader = leaderTracker.getLeader();
-        int leaderNodeId = leader == null ? Frames.NO_NODE : leader.getNodeId();
-        Objects.requireNonNull(getDestination())
-                .sendRequest(
-                        isRelayed()
-                                ? new RelayFrame(RelayFrame.Kind.CLIENT_CALLS, shardId, leaderNodeId, 0, frame)
-                                        .encodeFrame()
-                                : frame,
-                        nowNs);
+        Objects.requireNonNull(getDestination()).sendRequest(wrapIfRelayed(frame), nowNs);
+    }
+
+    /** Sends an EXPORT frame, which the destination does not acknowledge. */
+    void sendExport(byte[] frame) {
+        Objects.requireNonNull(getDestination()).sendFrame(wrapIfRelayed(frame));
     }
 
     /** Reports a frame from the destination. */
@@ -145,16 +148,16 @@ final class DestinationTracker {
     void restartWait(long nowNs) {
         leaderTracker.restartWait(nowNs);
         waitStartNs = nowNs;
+        leaderSilenceStartNs = nowNs;
         relayDeadlineNs = nowNs + getRelayTimeoutNs();
         relayProbed = false;
     }
 
-    /** A relayed call has only an application's rights. No node redirects an administrator, so this lasts. */
-    void useDirectPath(long nowNs) {
+    /** An export or a bulk call is relayed only as a detour. No node redirects an administrator, so this lasts. */
+    void avoidCrowdRelays(long nowNs) {
         hasAdminCalls = true;
         selectionEndNs = Long.MIN_VALUE;
-        if (relay != null) {
-            nextDetourProbeNs = NO_DETOUR;
+        if (relay != null && nextDetourProbeNs == NO_DETOUR) {
             releaseRelay(nowNs);
         }
     }
@@ -183,7 +186,7 @@ final class DestinationTracker {
             case OFFER -> {
                 if (relay == null
                         && !isClientOverloaded
-                        && nowNs - waitStartNs >= DETOUR_DELAY_NS
+                        && nowNs - leaderSilenceStartNs >= computeDetourDelayNs(notice, nowNs)
                         && !isLeaderSending(nowNs)) {
                     relay = node;
                     nodes.add(node);
@@ -220,6 +223,7 @@ final class DestinationTracker {
             restartWait(nowNs);
         } else if (error == null || error.code() != ErrorCode.UNAVAILABLE) {
             nextDetourProbeNs = NO_DETOUR;
+            leaderSilenceStartNs = nowNs + LeaderTracker.LEADER_PROBE_DELAY_NS;
         }
     }
 
@@ -234,6 +238,15 @@ final class DestinationTracker {
         return relay != null && relay.isReady();
     }
 
+    private byte[] wrapIfRelayed(byte[] frame) {
+        if (!isRelayed()) {
+            return frame;
+        }
+        NodeConnection leader = leaderTracker.getLeader();
+        int leaderNodeId = leader == null ? Frames.NO_NODE : leader.getNodeId();
+        return new RelayFrame(RelayFrame.Kind.CLIENT_CALLS, shardId, leaderNodeId, 0, frame).encodeFrame();
+    }
+
     private boolean expectsCrowd() {
         return !hasAdminCalls && pool.expectsCrowd(shardId);
     }
@@ -242,6 +255,11 @@ final class DestinationTracker {
         relay = null;
         selectionEndNs = Long.MIN_VALUE;
         handoverEndNs = nowNs + HANDOVER_DRAIN_NS;
+    }
+
+    private static long computeDetourDelayNs(RelayFrame offer, long nowNs) {
+        long roundTripNs = ProbeTiming.computeRoundTripNs((int) offer.argument(), nowNs);
+        return Math.max(DETOUR_DELAY_NS, DETOUR_DELAY_TO_ROUND_TRIP_RATIO * roundTripNs);
     }
 
     /** A detour would share the slow link, and the abandoned replies would still precede its own. */

@@ -140,7 +140,7 @@ final class NodeConnection implements ReplicaNode {
 
     @Override
     public void sendProbe(int shardId, long nowNs) {
-        sendRequest(CallFrame.encodeProbe(shardId), nowNs);
+        sendRequest(CallFrame.encodeProbe(shardId, ProbeTiming.createCallId(nowNs)), nowNs);
     }
 
     /** Sends a frame that the node answers or acknowledges promptly. */

@@ -38,6 +38,8 @@ public abstract sealed class PendingCall<T> permits FunctionCall, ExportCall {
     /** UNKNOWN from the first attempt that was sent and not definitely refused. It never changes back. */
     Outcome outcome = Outcome.NOT_APPLIED;
 
+    boolean isComplete;
+
     // The links of IncompleteCalls.
     @Nullable
     IncompleteCalls owner;
@@ -102,6 +104,7 @@ public abstract sealed class PendingCall<T> permits FunctionCall, ExportCall {
     }
 
     private void markComplete() {
+        isComplete = true;
         if (owner != null) {
             owner.removeCall(this);
         }

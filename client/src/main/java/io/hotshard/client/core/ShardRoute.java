@@ -90,7 +90,7 @@ final class ShardRoute {
     void enqueueCall(PendingCall<?> call, long nowNs) {
         call.shardId = shardId;
         if (call.requiresAdminToken()) {
-            tracker.useDirectPath(nowNs);
+            tracker.avoidCrowdRelays(nowNs);
         }
         getQueue(call.getPriority()).addCall(call, nowNs);
     }
@@ -147,6 +147,18 @@ final class ShardRoute {
         call.outcome = Outcome.UNKNOWN;
     }
 
+    /** Removes call, whose superseded attempt has a result. Returns false if it is neither in flight nor queued. */
+    boolean withdrawCall(PendingCall<?> call) {
+        for (NodeConnection node : tracker.getNodes()) {
+            if (node.getCalls().containsCall(call)) {
+                node.getCalls().removeCall(call.callId);
+                inFlightCount--;
+                return true;
+            }
+        }
+        return getQueue(call.getPriority()).removeLostCall(call);
+    }
+
     /** Sends what is due. Returns when to call it again. */
     long poll(long nowNs, int searchCount) {
         long wakeTimeNs = tracker.poll(nowNs, searchCount);
@@ -181,6 +193,7 @@ final class ShardRoute {
         for (NodeConnection node : tracker.getNodes()) {
             if (node != leader) {
                 for (PendingCall<?> call : node.getCalls().removeCalls(candidate -> candidate.shardId == shardId)) {
+                    node.getCalls().addSupersededCall(call);
                     abandonAttempt(call);
                     enqueueCall(call, nowNs);
                 }
@@ -222,7 +235,7 @@ final class ShardRoute {
         for (; call != null && leader.isWritable(); call = selectNextCall(nowNs)) {
             if (call instanceof ExportCall export) {
                 startAttempt(export, leader, nowNs);
-                leader.sendFrame(export.encodeAttempt());
+                tracker.sendExport(export.encodeAttempt());
             } else {
                 sendFrame(leader, call.getPriority(), nowNs);
             }

@@ -1,19 +1,18 @@
 package io.hotshard.client.core;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.RelayFrame;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class SlowLinkDetourTest {
     /** On a slow link, the reply to the detour's attempt queues behind the leader's, and can miss the deadline. */
     @Test
-    @ExpectedToFail(
-            value = "a detour discards the replies that the leader has sent",
-            withExceptions = AssertionFailedError.class)
     void acceptsLeaderReplyThatArrivesAfterDetourBegins() {
         FakeCluster cluster = FakeCluster.startConnected(ClientOptions.DEFAULT);
         cluster.leaderScript = attempt -> null;
@@ -31,5 +30,54 @@ final class SlowLinkDetourTest {
         cluster.advanceMs(1);
 
         assertEquals(attempt.message(), completion.result);
+        assertEquals(0, cluster.client.getPendingCallCount());
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 360, 2", "50, 410, 2", "500, 860, 1", "2000, 2360, 1", "500, 2360, 2"})
+    void delaysDetourWithRoundTripTime(int roundTripMs, int silenceMs, int expectedAttemptCount) {
+        FakeCluster cluster = startWithUnansweredCall();
+        cluster.nodeStates[0] = FakeCluster.NodeState.UNRESPONSIVE;
+        cluster.advanceMs(silenceMs);
+
+        sendOffer(cluster, roundTripMs);
+
+        assertEquals(expectedAttemptCount, cluster.attempts.size());
+    }
+
+    /** A call that waits for a loan gets no reply, although the leader is reachable. */
+    @Test
+    void takesDetourOnlyAfterLeaderStopsAnsweringProbes() {
+        FakeCluster cluster = startWithUnansweredCall();
+        cluster.advanceMs(350);
+        for (int round = 0; round < 100; round++) {
+            sendOffer(cluster, 0);
+            cluster.advanceMs(10);
+        }
+        assertEquals(1, cluster.attempts.size());
+
+        cluster.nodeStates[0] = FakeCluster.NodeState.UNRESPONSIVE;
+        cluster.advanceMs(550);
+        sendOffer(cluster, 0);
+
+        assertEquals(2, cluster.attempts.size());
+    }
+
+    private static FakeCluster startWithUnansweredCall() {
+        FakeCluster cluster = FakeCluster.startConnected(ClientOptions.DEFAULT);
+        cluster.leaderScript = attempt -> null;
+        cluster.submitCall(1);
+        cluster.advanceMs(1);
+        return cluster;
+    }
+
+    private static void sendOffer(FakeCluster cluster, int roundTripMs) {
+        long probeTimeNs = cluster.nowNs - CallFrame.PROBE_HOLD_NS - MILLISECONDS.toNanos(roundTripMs);
+        byte[] offer = RelayFrame.encodeNotice(RelayFrame.Kind.OFFER, 0, ProbeTiming.createCallId(probeTimeNs));
+        cluster.connections.stream()
+                .filter(connection -> connection.nodeId == 1)
+                .forEach(follower -> follower.sendToClient(offer));
+        // The offer and a relayed attempt arrive, but not that attempt's refusal.
+        cluster.advanceNs(2 * FakeCluster.ONE_WAY_DELAY_NS + 10);
     }
 }

@@ -121,9 +121,9 @@ final class RelayFuzzTest implements RelayHost {
     }
 
     @Override
-    public Consumer<byte[]> openConnection(Consumer<byte[]> replySender) {
+    public Consumer<byte[]> openConnection(Consumer<byte[]> replySender, boolean isAdministrator) {
         return frame -> {
-            recordFrame(FrameType.CALLS, frame);
+            recordFrame(Frames.getType(frame) == FrameType.EXPORT ? FrameType.EXPORT : FrameType.CALLS, frame);
             replySender.accept(
                     ReplyFrame.refuseFrame(frame, new CallError(ErrorCode.OVERLOADED, Outcome.NOT_APPLIED, "")));
         };

@@ -12,9 +12,6 @@ import java.util.function.BiConsumer;
  * reply, so holding them limits each client to four a second, and yet tells it of this replica's election at once.
  */
 public final class HeldProbes {
-    /** Well below the time after which a client regards a probe as lost. */
-    private static final long HOLD_NS = 250_000_000;
-
     private record Probe(byte[] frame, long releaseNs) {}
 
     /** Oldest first. */
@@ -23,7 +20,8 @@ public final class HeldProbes {
     /** Holds a CALLS frame if it is a probe and connection has no other. Returns whether it did. */
     public boolean holdProbe(ClientConnection connection, byte[] frame, long nowNs) {
         return CallFrame.isProbe(frame)
-                && probesByConnection.putIfAbsent(connection, new Probe(frame, nowNs + HOLD_NS)) == null;
+                && probesByConnection.putIfAbsent(connection, new Probe(frame, nowNs + CallFrame.PROBE_HOLD_NS))
+                        == null;
     }
 
     /** Passes the probes that are due by timeNs to handler. Returns when the next is due, or Long.MAX_VALUE. */

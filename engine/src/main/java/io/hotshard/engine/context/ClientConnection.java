@@ -4,11 +4,6 @@ import io.hotshard.transport.StreamConnection;
 
 /** The connection of a client or a relay to a leader. */
 public interface ClientConnection extends StreamConnection {
-    /** Returns whether the client authenticated with the admin token. */
-    default boolean isAdministrator() {
-        return false;
-    }
-
     /** Returns the bytes of the frames that were passed to sendFrame and are still in this process's memory. */
     default long getUnsentBytes() {
         return 0;

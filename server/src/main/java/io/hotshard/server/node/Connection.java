@@ -97,7 +97,7 @@ final class Connection implements ClientConnection {
 
     @Override
     public boolean canUseRelay() {
-        return !administrator;
+        return true;
     }
 
     @Override

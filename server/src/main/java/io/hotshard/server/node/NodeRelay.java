@@ -43,8 +43,8 @@ final class NodeRelay implements RelayHost {
     }
 
     @Override
-    public Consumer<byte[]> openConnection(Consumer<byte[]> replySender) {
-        RelayedConnection connection = new RelayedConnection(replySender);
+    public Consumer<byte[]> openConnection(Consumer<byte[]> replySender, boolean isAdministrator) {
+        RelayedConnection connection = new RelayedConnection(replySender, isAdministrator);
         return frame -> router.routeClientFrame(connection, frame);
     }
 

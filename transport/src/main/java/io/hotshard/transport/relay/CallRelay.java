@@ -5,6 +5,8 @@ import io.hotshard.api.Outcome;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
+import io.hotshard.protocol.FrameType;
+import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.RelayFrame;
 import io.hotshard.protocol.RelayFrame.Kind;
 import io.hotshard.protocol.ReplyFrame;
@@ -13,6 +15,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a {@link ShardRelay} for each shard to which clients send through this node, and tells clients when to stop
@@ -22,9 +25,12 @@ final class CallRelay {
     /** Short, because a leader that one relay cannot reach is usually about to be replaced. */
     private static final int UNREACHABLE_RETRY_DELAY_MS = 500;
 
+    /** A session has the rights of its clients, so administrators never share one with applications. */
+    private record RelayKey(int shardId, boolean isAdministrator) {}
+
     private final RelayContext context;
     private final RandomGenerator random;
-    private final Map<Integer, ShardRelay> relaysByShardId = new LinkedHashMap<>();
+    private final Map<RelayKey, ShardRelay> relaysByKey = new LinkedHashMap<>();
 
     CallRelay(RelayContext context, RandomGenerator random) {
         this.context = context;
@@ -39,25 +45,33 @@ final class CallRelay {
             refuseFrame(client, calls, "the relay's directory has no shardId=" + shardId);
             return;
         }
-        ShardRelay relay = relaysByShardId.get(shardId);
+        RelayKey key = new RelayKey(shardId, client.isAdministrator());
+        ShardRelay relay = relaysByKey.get(key);
         if (relay == null) {
-            relay = new ShardRelay(context, shardId, random.nextLong(), (int) calls.argument(), nowNs);
-            relaysByShardId.put(shardId, relay);
+            relay = new ShardRelay(
+                    context, shardId, key.isAdministrator(), random.nextLong(), (int) calls.argument(), nowNs);
+            relaysByKey.put(key, relay);
         }
         if (relay.isLeaderLocal()) {
             client.sendFrame(RelayFrame.encodeNotice(Kind.DECLINE, shardId, RelayContext.BUSY_RETRY_DELAY_MS));
         } else if (relay.isLeaderUnreachable(nowNs)) {
             client.sendFrame(RelayFrame.encodeNotice(Kind.DECLINE, shardId, UNREACHABLE_RETRY_DELAY_MS));
         }
-        if (CallFrame.isProbe(calls.payload())) {
+        if (Frames.getType(calls.payload()) == FrameType.EXPORT) {
+            relay.receiveExport(client, calls.payload(), nowNs);
+        } else if (CallFrame.isProbe(calls.payload())) {
             refuseFrame(client, calls, "the relay is running");
         } else {
-            relay.receiveCalls(client, calls.payload(), relaysByShardId.size(), nowNs);
+            relay.receiveCalls(client, calls.payload(), relaysByKey.size(), nowNs);
         }
     }
 
     void receiveReplies(int senderNodeId, RelayFrame replies, long nowNs) {
-        ShardRelay relay = relaysByShardId.get(replies.shardId());
+        passReplies(relaysByKey.get(new RelayKey(replies.shardId(), false)), senderNodeId, replies, nowNs);
+        passReplies(relaysByKey.get(new RelayKey(replies.shardId(), true)), senderNodeId, replies, nowNs);
+    }
+
+    private static void passReplies(@Nullable ShardRelay relay, int senderNodeId, RelayFrame replies, long nowNs) {
         // Call IDs start again in each session, so a reply to an earlier one must not be matched.
         if (relay != null && relay.getSessionId() == replies.argument()) {
             try {
@@ -69,13 +83,13 @@ final class CallRelay {
     }
 
     void handleDisconnect(int peerNodeId, long nowNs) {
-        relaysByShardId.values().forEach(relay -> relay.handleDisconnect(peerNodeId, nowNs));
+        relaysByKey.values().forEach(relay -> relay.handleDisconnect(peerNodeId, nowNs));
     }
 
     /** Returns when to call it again, or Long.MAX_VALUE. */
     long poll(long nowNs) {
         long deadlineNs = Long.MAX_VALUE;
-        for (Iterator<ShardRelay> relays = relaysByShardId.values().iterator(); relays.hasNext(); ) {
+        for (Iterator<ShardRelay> relays = relaysByKey.values().iterator(); relays.hasNext(); ) {
             ShardRelay relay = relays.next();
             if (nowNs >= relay.getExpiryNs()) {
                 relay.closeSession(nowNs);

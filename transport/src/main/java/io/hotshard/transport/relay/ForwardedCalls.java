@@ -30,6 +30,10 @@ final class ForwardedCalls {
         return callCount == 0;
     }
 
+    int getCallCount() {
+        return callCount;
+    }
+
     boolean isExhausted() {
         return nextCallId > MAX_CALL_ID;
     }

@@ -52,12 +52,16 @@ final class LeaderEndpoint {
             lastUseNsByRelayNodeId.put(relayNodeId, nowNs);
         }
         shard.recordReport(calls.crowdLoad() > 0, calls.payload().length, nowNs);
-        shard.ensureSession(relayNodeId, calls.argument()).callReceiver().accept(calls.payload());
+        shard.ensureSession(new SessionKey(relayNodeId, calls.kind() == Kind.ADMIN_CALLS), calls.argument())
+                .callReceiver()
+                .accept(calls.payload());
     }
 
     private Shard ensureShard(int shardId) {
         return shardsById.computeIfAbsent(shardId, Shard::new);
     }
+
+    private record SessionKey(int relayNodeId, boolean isAdministrator) {}
 
     private record Session(long sessionId, Consumer<byte[]> callReceiver) {}
 
@@ -65,7 +69,7 @@ final class LeaderEndpoint {
         private final int shardId;
         private final CrowdDetector detector = new CrowdDetector(context.framesPerSecond, 1);
         private final Set<StreamConnection> redirectedClients = new HashSet<>();
-        private final Map<Integer, Session> sessionsByRelayNodeId = new ConcurrentHashMap<>();
+        private final Map<SessionKey, Session> sessionsByKey = new ConcurrentHashMap<>();
         private long nextRedirectNs = Long.MIN_VALUE;
         /** The node's load as of the last frame, or 0 if this shard has no crowd. */
         private volatile int crowdLoad;
@@ -91,14 +95,14 @@ final class LeaderEndpoint {
         }
 
         /** Replies carry the session ID of their calls, even after the relay has started another session. */
-        Session ensureSession(int relayNodeId, long sessionId) {
-            Session session = sessionsByRelayNodeId.get(relayNodeId);
+        Session ensureSession(SessionKey key, long sessionId) {
+            Session session = sessionsByKey.get(key);
             if (session == null || session.sessionId() != sessionId) {
                 Consumer<byte[]> replySender = replies -> context.sendFrame(
-                        relayNodeId,
+                        key.relayNodeId(),
                         new RelayFrame(Kind.REPLIES, shardId, sessionId, crowdLoad, replies).encodeFrame());
-                session = new Session(sessionId, context.host.openConnection(replySender));
-                sessionsByRelayNodeId.put(relayNodeId, session);
+                session = new Session(sessionId, context.host.openConnection(replySender, key.isAdministrator()));
+                sessionsByKey.put(key, session);
             }
             return session;
         }

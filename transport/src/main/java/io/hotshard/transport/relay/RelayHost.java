@@ -26,10 +26,10 @@ public interface RelayHost {
     Catalog getCatalog();
 
     /**
-     * Opens a connection with an application's rights to the local replicas, and returns the consumer of its CALLS
-     * frames. Any thread can pass REPLIES frames to replySender.
+     * Opens a connection to the local replicas, and returns the consumer of its CALLS and EXPORT frames. Any thread can
+     * pass REPLIES frames to replySender.
      */
-    Consumer<byte[]> openConnection(Consumer<byte[]> replySender);
+    Consumer<byte[]> openConnection(Consumer<byte[]> replySender, boolean isAdministrator);
 
     /** Reports that a LOANS frame was dropped for lack of a path. */
     default void countUnroutableFrame() {}

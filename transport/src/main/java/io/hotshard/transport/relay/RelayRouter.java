@@ -86,7 +86,7 @@ public final class RelayRouter {
     public void receivePeerFrame(int senderNodeId, byte[] frame) {
         RelayFrame decoded = RelayFrame.decodeFrame(frame);
         switch (decoded.kind()) {
-            case CALLS -> endpoint.receiveCalls(senderNodeId, decoded, clock.getMonotonicNs());
+            case CALLS, ADMIN_CALLS -> endpoint.receiveCalls(senderNodeId, decoded, clock.getMonotonicNs());
             case REPLIES ->
                 callDriver.deliverInput(() -> calls.receiveReplies(senderNodeId, decoded, clock.getMonotonicNs()));
             case LINKS -> {

@@ -50,11 +50,13 @@ final class ShardRelay {
 
     private final RelayContext context;
     private final int shardId;
+    private final RelayFrame.Kind callKind;
     private final long sessionId;
     private final StreamReceiver<StreamConnection> receiver;
     private final StreamSender sender = new StreamSender();
     private final ForwardedCalls forwardedCalls;
     private final CallForwarder forwarder;
+    private final ExportForwarder exports;
     private final CrowdDetector detector;
     /** The clients that have sent calls since the last review. */
     private final Set<StreamConnection> recentClients = new LinkedHashSet<>();
@@ -72,13 +74,16 @@ final class ShardRelay {
     private long nextSweepNs = Long.MIN_VALUE;
     private int sweepCallIdLimit;
 
-    ShardRelay(RelayContext context, int shardId, long sessionId, int leaderNodeId, long nowNs) {
+    ShardRelay(
+            RelayContext context, int shardId, boolean isAdministrator, long sessionId, int leaderNodeId, long nowNs) {
         this.context = context;
         this.shardId = shardId;
+        this.callKind = isAdministrator ? RelayFrame.Kind.ADMIN_CALLS : RelayFrame.Kind.CALLS;
         this.sessionId = sessionId;
         this.receiver = new StreamReceiver<>(shardId, MAX_QUEUED_BYTES, context::isHighPriority);
         this.forwardedCalls = new ForwardedCalls(receiver);
         this.forwarder = new CallForwarder(shardId, receiver, sender, forwardedCalls);
+        this.exports = new ExportForwarder(shardId, forwardedCalls);
         // A follower that serves as a detour can have all the clients, and not only a relay's share.
         List<Integer> relayNodeIds = context.directory.getRelayNodeIds(shardId);
         int shareCount = relayNodeIds.contains(context.nodeId) ? relayNodeIds.size() : 1;
@@ -108,13 +113,15 @@ final class ShardRelay {
     /** relayCount is the number of shards for which this node relays. */
     void receiveCalls(StreamConnection client, byte[] frame, int relayCount, long nowNs) {
         receiver.setMaxQueuedBytes(Math.min(MAX_QUEUED_BYTES, MAX_NODE_QUEUED_BYTES / relayCount));
-        if (!hasCalls()) {
-            lastContactNs = nowNs;
-            tracker.restartWait(nowNs);
-        }
+        startWaitIfIdle(nowNs);
         receiver.offerFrame(client, frame, nowNs);
         detector.recordFrame(client, nowNs);
         recentClients.add(client);
+    }
+
+    void receiveExport(StreamConnection client, byte[] frame, long nowNs) {
+        startWaitIfIdle(nowNs);
+        exports.offerFrame(client, frame);
     }
 
     void receiveReplies(int senderNodeId, RelayFrame frame, long nowNs) {
@@ -167,6 +174,7 @@ final class ShardRelay {
             if (destination != null) {
                 Replica leader = destination;
                 boolean hasCrowd = detector.hasCrowd(nowNs);
+                exports.sendRequests(export -> leader.sendCalls(export, hasCrowd));
                 deadlineNs =
                         Math.min(deadlineNs, forwarder.sendDueBurst(calls -> leader.sendCalls(calls, hasCrowd), nowNs));
             }
@@ -177,11 +185,19 @@ final class ShardRelay {
     /** Answers every call. */
     void closeSession(long nowNs) {
         forwardedCalls.answerCallsBelow(Integer.MAX_VALUE, NO_REPLY);
+        exports.refuseRequests(NOT_FORWARDED);
         receiver.refuseAll(NOT_FORWARDED, nowNs);
     }
 
+    private void startWaitIfIdle(long nowNs) {
+        if (!hasCalls()) {
+            lastContactNs = nowNs;
+            tracker.restartWait(nowNs);
+        }
+    }
+
     private boolean hasCalls() {
-        return !receiver.isEmpty() || !forwardedCalls.isEmpty();
+        return !receiver.isEmpty() || !exports.isEmpty() || !forwardedCalls.isEmpty();
     }
 
     private long computeAnswerIntervalNs(long leaderIntervalNs) {
@@ -267,8 +283,7 @@ final class ShardRelay {
 
         void sendCalls(byte[] calls, boolean hasCrowd) {
             context.sendFrame(
-                    nodeId,
-                    new RelayFrame(RelayFrame.Kind.CALLS, shardId, sessionId, hasCrowd ? 1 : 0, calls).encodeFrame());
+                    nodeId, new RelayFrame(callKind, shardId, sessionId, hasCrowd ? 1 : 0, calls).encodeFrame());
         }
     }
 }

@@ -61,7 +61,7 @@ final class MockRelayHost implements RelayHost, Clock {
     }
 
     @Override
-    public Consumer<byte[]> openConnection(Consumer<byte[]> replySender) {
+    public Consumer<byte[]> openConnection(Consumer<byte[]> replySender, boolean isAdministrator) {
         throw new AssertionError("the node has no replica");
     }
 

@@ -1,0 +1,15 @@
+# A client repeated waiting calls through a follower although the leader answered
+
+**Found by** a model, in a trace of the loan messages behind the [retransmission storm](bug-loan-retransmission-storm.md).
+
+**Symptom.** A read that waited for a loan for over 350 ms was sent again about every 450 ms, also by a node's HTTP front end.
+Reads have no request ID, so each copy borrowed the rows again, and delayed the other calls further.
+
+**Cause.** A follower's offer started a detour once the leader had sent no reply to a call for 250 ms. The leader's answers to
+probes did not count, so a parked call looked like a cut link.
+
+**Fix.** After the leader has answered a probe, `DestinationTracker` counts its silence from the time of the next probe.
+
+**Cost.** If the link is cut while all calls are parked, the detour starts up to 300 ms later.
+
+**Test.** `SlowLinkDetourTest.takesDetourOnlyAfterLeaderStopsAnsweringProbes`.
