@@ -18,6 +18,8 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A backlog of scheduled calls is spread over time, but the calls that clients schedule never fall behind. */
 final class ScheduledCallPacingTest {
@@ -46,6 +48,41 @@ final class ScheduledCallPacingTest {
                 }
                 return Result.ok();
             });
+
+    private static final long DELAY_MS = 2_000;
+    private static final TransactionFunction<Counter, Empty> SCHEDULE_DELAYED_INCREMENTS = TransactionFunction.define(
+                    "scheduleDelayedIncrements", Counter.class, Empty.class)
+            .homeIn(KIND, Counter::id)
+            .writes((context, request) -> {
+                for (int index = 0; index < request.count(); index++) {
+                    context.schedule(context.getTimeMs() + DELAY_MS, INCREMENT, request);
+                }
+                return Result.ok();
+            });
+
+    /** Like the holds of a sell-out, the calls become due after the clients have stopped scheduling others. */
+    @Test
+    @ExpectedToFail(value = "all but 1,024 of the calls are paced", withExceptions = AssertionFailedError.class)
+    void runsDelayedBurstWithin200MsOfItsTime() {
+        long callsPerMs = 500;
+        int durationMs = 300;
+        var application =
+                new CatalogUpdateTest.Version(List.of(COUNTERS), List.of(INCREMENT, SCHEDULE_DELAYED_INCREMENTS));
+        try (SimulatedCluster cluster = new SimulatedCluster(1, application, ClusterOptions.createUnreplicated(1))) {
+            Requests requests = cluster.getRequests();
+            requests.executeRequest(SCHEDULE_DELAYED_INCREMENTS, new Counter(1, 0));
+            for (int ms = 0; ms < durationMs; ms++) {
+                var _ = requests.submitCall(
+                        SCHEDULE_DELAYED_INCREMENTS,
+                        new Counter(1, callsPerMs),
+                        requests.createRequestId(SCHEDULE_DELAYED_INCREMENTS));
+                cluster.runFor(1);
+            }
+            cluster.runFor(DELAY_MS + 200);
+
+            assertEquals(List.of(new Counter(1, callsPerMs * durationMs)), requests.exportTable(COUNTERS));
+        }
+    }
 
     @Test
     void boundsLoansOfCancellation() {
