@@ -21,3 +21,4 @@ added. Their rows go to the other shards, and fit only if those shards' nodes ha
 refuses growth until it is relieved. A backup that does not fit is refused while it loads, not before.
 
 **Tests.** `RestoreCapacityTest`, and `BackupCommandTest.restoresIsolationIntoClusterWithSameShards`.
+`UnlistedIsolationRestoreTest` shows what remains, and is expected to fail.
