@@ -3,6 +3,7 @@ package io.hotshard.transport.relay;
 import io.hotshard.protocol.Frames;
 import io.hotshard.transport.relay.RoutedLinkFrame.Reason;
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /**
  * Routes the frames between shards. A busy node divides the other nodes among its shard's relays ({@link RelaySelector}),
@@ -48,6 +49,7 @@ final class LinkRelay {
     private final MergedStreams streams;
     private final DirectPaths paths;
     private final Intermediaries intermediaries;
+    private final AnswerMonitor intermediaryAnswers;
     private final NodeTable<Peer> peers = new NodeTable<>(nodeId -> new Peer());
     private volatile long lastReturnPathExpiryNs = Long.MIN_VALUE;
 
@@ -61,6 +63,7 @@ final class LinkRelay {
         this.relays = relays;
         this.streams = new MergedStreams(context, relays);
         this.paths = paths;
+        this.intermediaryAnswers = new AnswerMonitor(paths);
         this.intermediaries = new Intermediaries(context, paths);
     }
 
@@ -102,8 +105,9 @@ final class LinkRelay {
             streams.addFrame(hopNodeId, wrapFrame(targetNodeId, Reason.MERGED, frame), false, nowNs);
             return;
         }
-        int intermediaryNodeId =
-                paths.isDirect(targetNodeId) ? Frames.NO_NODE : intermediaries.selectNodeId(targetNodeId, nowNs);
+        int intermediaryNodeId = paths.isDirect(targetNodeId)
+                ? Frames.NO_NODE
+                : selectResponsiveNodeId(() -> intermediaries.selectNodeId(targetNodeId, nowNs), nowNs);
         if (intermediaryNodeId != Frames.NO_NODE) {
             Reason reason = paths.recordDetour(targetNodeId, nowNs);
             streams.addFrame(intermediaryNodeId, wrapFrame(targetNodeId, reason, frame), false, nowNs);
@@ -113,7 +117,7 @@ final class LinkRelay {
     }
 
     void receiveFrames(int senderNodeId, int senderLoad, List<RoutedLinkFrame> frames, long nowNs) {
-        relays.recordAnswer(senderNodeId);
+        recordAnswer(senderNodeId);
         boolean isRelayOfSender = false;
         boolean isDetourOfSender = false;
         for (RoutedLinkFrame routed : frames) {
@@ -140,6 +144,12 @@ final class LinkRelay {
         if (decline != null) {
             context.sendFrame(senderNodeId, decline);
         }
+    }
+
+    /** Reports that nodeId has forwarded frames or answered a ping. */
+    void recordAnswer(int nodeId) {
+        relays.recordAnswer(nodeId);
+        intermediaryAnswers.recordAnswer(nodeId);
     }
 
     void handleDecline(int relayNodeId, long nowNs) {
@@ -175,6 +185,17 @@ final class LinkRelay {
         return streams.flushDueStreams(nowNs);
     }
 
+    /** No link tells a node that only forwards frames that its next hop is lost, so it must find that out itself. */
+    private int selectResponsiveNodeId(IntSupplier selector, long nowNs) {
+        int nodeId = selector.getAsInt();
+        if (nodeId == Frames.NO_NODE || intermediaryAnswers.tryUseNode(nodeId, nowNs)) {
+            return nodeId;
+        }
+        intermediaryAnswers.recordAnswer(nodeId);
+        paths.suspectPath(nodeId, nowNs);
+        return selector.getAsInt();
+    }
+
     private RoutedLinkFrame wrapFrame(int targetNodeId, Reason reason, byte[] frame) {
         return new RoutedLinkFrame(context.nodeId, targetNodeId, reason, 0, frame);
     }
@@ -182,7 +203,8 @@ final class LinkRelay {
     private void forwardFrame(int senderNodeId, RoutedLinkFrame routed, long nowNs) {
         int targetNodeId = routed.targetNodeId();
         int intermediaryNodeId = !paths.isDirect(targetNodeId) && routed.hopCount() < MAX_HOP_COUNT
-                ? intermediaries.selectForwardingNodeId(senderNodeId, targetNodeId, nowNs)
+                ? selectResponsiveNodeId(
+                        () -> intermediaries.selectForwardingNodeId(senderNodeId, targetNodeId, nowNs), nowNs)
                 : Frames.NO_NODE;
         if (intermediaryNodeId != Frames.NO_NODE) {
             streams.addFrame(intermediaryNodeId, routed, false, nowNs);

@@ -97,7 +97,7 @@ public final class RelayRouter {
             case PING -> paths.handlePing(senderNodeId);
             case PONG -> {
                 paths.handlePong(senderNodeId, clock.getMonotonicNs());
-                linkRelays.recordAnswer(senderNodeId);
+                links.recordAnswer(senderNodeId);
             }
             case DECLINE -> links.handleDecline(senderNodeId, clock.getMonotonicNs());
             default ->

@@ -10,20 +10,16 @@ import java.util.List;
  * One thread makes all calls but {@link #isActive}.
  */
 final class RelaySelector {
-    /** A relay through which no frame has come back for this long is pinged, and must answer within as long again. */
-    private static final long RELAY_TIMEOUT_NS = 100_000_000;
-
     private static final long FAILURE_RETRY_DELAY_NS = 5_000_000_000L;
 
     private static final class Relay {
-        long answerDeadlineNs = Long.MAX_VALUE;
-        boolean isPinged;
         long retryTimeNs = Long.MIN_VALUE;
     }
 
     private final RelayContext context;
     private final DirectPaths paths;
     private final CrowdDetector detector;
+    private final AnswerMonitor answers;
     private final NodeTable<Relay> relays = new NodeTable<>(nodeId -> new Relay());
     private RelayAssignment assignment = new RelayAssignment(List.of());
     private volatile boolean hasSale;
@@ -32,6 +28,7 @@ final class RelaySelector {
     RelaySelector(RelayContext context, DirectPaths paths) {
         this.context = context;
         this.paths = paths;
+        this.answers = new AnswerMonitor(paths);
         this.detector = CrowdDetector.createForLinks(context.framesPerSecond);
     }
 
@@ -90,9 +87,7 @@ final class RelaySelector {
 
     /** Reports that nodeId has forwarded frames or answered a ping. */
     void recordAnswer(int nodeId) {
-        Relay relay = relays.getValue(nodeId);
-        relay.answerDeadlineNs = Long.MAX_VALUE;
-        relay.isPinged = false;
+        answers.recordAnswer(nodeId);
     }
 
     void recordFailure(int nodeId, long nowNs) {
@@ -109,17 +104,10 @@ final class RelaySelector {
         if (nowNs < relay.retryTimeNs) {
             return false;
         }
-        if (nowNs >= relay.answerDeadlineNs) {
-            if (relay.isPinged) {
-                recordFailure(nodeId, relay.answerDeadlineNs);
-                return false;
-            }
-            // Not every frame has an answer, so the lack of one proves nothing.
-            paths.forcePing(nodeId, nowNs);
-            relay.isPinged = true;
-            relay.answerDeadlineNs = Long.MAX_VALUE;
+        if (!answers.tryUseNode(nodeId, nowNs)) {
+            recordFailure(nodeId, answers.getAnswerDeadlineNs(nodeId));
+            return false;
         }
-        relay.answerDeadlineNs = Math.min(relay.answerDeadlineNs, nowNs + RELAY_TIMEOUT_NS);
         return true;
     }
 

@@ -123,6 +123,17 @@ final class LinkRelayTest {
     }
 
     @Test
+    void stopsForwardingThroughNeighborThatIgnoresPing() {
+        RelayRouter router = createRouter(ORDINARY_NODE_ID);
+        for (int index = 0; index < 2; index++) {
+            assertEquals(4, forwardLinkFrame(router, 200, 200, TARGET_NODE_ID).nodeId());
+            host.advanceMs(100);
+        }
+
+        assertEquals(99, forwardLinkFrame(router, 200, 200, TARGET_NODE_ID).nodeId());
+    }
+
+    @Test
     void returnsNoFrameToItsSender() {
         RelayRouter router = createRouter(ORDINARY_NODE_ID);
         // This makes node 5 the return path to the target.
