@@ -14,11 +14,21 @@ node had left that list, so the other common neighbor was skipped. The next cand
 **Fix.** A node that forwards a frame follows a known return path, unless that leads to the sender. Otherwise it selects a neighbor of the
 target, however busy. A node remembers which intermediaries have failed, and not how many.
 
-**A failed attempt.** With only the second cause fixed, the oldest calls were still 1,595 and 1,673 ms old at the two checks. With both,
-they were 106 and 165 ms old.
+**Two incomplete attempts.** With only the second cause fixed, the oldest calls were still 1,595 and 1,673 ms old at the two checks. With both,
+seed 1 passed, but seed 2 had a call of 1,516 ms.
 
-**What remains.** In the first 1.7 s after the loss of five nodes, the slowest calls still took 912 ms, because a node learns of a lost
-neighbor only from a link's timeout.
+A trace on 500 nodes showed a third cause. A sale's relays 481 to 484 reached one shard through the lost nodes 1 to 4. A node that only
+forwards has no link whose timeout would tell it that, so the leader tried one relay after another for 1.6 s. Every node now pings an
+intermediary from which nothing has come back for 100 ms, and avoids it if the ping is ignored for as long (`AnswerMonitor`), as it did for relays.
+
+**Cost.** On 200 nodes, the median node has about 5% more packets, and its CPU use rises from about 24 to 26%.
+
+**What remains.** Seeds 1 and 2 pass on 200 nodes, but narrowly: two seconds after the loss, the oldest calls were 489 and 359 ms old,
+against a limit of 500.
+
+On 500 nodes, before the third fix, all steps ran in 17 minutes and the audit passed. Two checks failed, with calls of 567 ms after the
+overload and 1,691 ms after the loss. That run was not repeated. A run on 1,000 nodes was ended in its first simulated second: it had taken
+11 GB, with 14 GB available to it, and grows with the logs. It has still never reached its audit.
 
 **Tests.** `LinkRelayTest`: `forwardsToNeighborOfTargetAlthoughBothAreBusy`, `returnsNoFrameToItsSender`,
-`triesOtherCommonNeighborAfterFirstHasFailed`.
+`triesOtherCommonNeighborAfterFirstHasFailed`, `stopsForwardingThroughNeighborThatIgnoresPing`.
