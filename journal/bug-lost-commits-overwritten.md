@@ -15,7 +15,8 @@ uncommitted suffix.
 The log has a record for the commit index (`CommitRecorder`), and a replica starts with the last one. The existing comparison
 of timelines then refuses the other history on both sides, and `status` names the nodes. The argument is in
 [replication.md](replication.md#the-stored-commit-index). `recover` names every stopped node that may be newer. It also
-prints, for each shard that depends on lost history, the range of the lost transaction IDs (`AcceptedLoss`), which the leader logs too.
+prints, for each shard that depends on lost history, the range of the lost transaction IDs (`AcceptedLoss`), which the shard stores. A first
+version kept it in the leader's memory, and printed nothing in a real run in which the preferred node took over.
 It cannot name rows, because an owner keeps no record of which loan wrote a row.
 
 | Option (reasoned, not built) | Why not |

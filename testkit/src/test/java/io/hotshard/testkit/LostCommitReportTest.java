@@ -6,6 +6,7 @@ import static io.hotshard.testkit.Scenario.OWNER;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.cluster.ShardReplica;
 import io.hotshard.engine.history.AcceptedLoss;
 import io.hotshard.testkit.DataLossCluster.Backup;
 import java.util.List;
@@ -33,6 +34,10 @@ final class LostCommitReportTest {
     @Test
     void namesTransactionThatRecoveryLeftHalfApplied() {
         long transactionId = recoverWithoutPayment();
+        // The preferred node can take over before the command asks.
+        ReplicaHost firstLeader = scenario.getLeader(HOME);
+        firstLeader.deliverInput(ShardReplica::startDraining);
+        scenario.waitUntil(() -> !firstLeader.findStatus().serving());
 
         List<AcceptedLoss> losses = scenario.getHistoryStatus(HOME).acceptedLosses();
         assertEquals(

@@ -45,6 +45,7 @@ public final class Histories {
         this.dependencyLog = new DependencyLog(pipeline.getEffects());
         readDependencies(pipeline.getEffects().getRows()).forEach(this::ensurePeer);
         table.listShardIds(RowKind.CONFLICT).forEach(this::getPeer);
+        table.listShardIds(RowKind.ACCEPTED_LOSS).forEach(this::getPeer);
     }
 
     /** Returns, by shard ID, the positions of other shards on which a shard with these system rows depends. */

@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param conflictingShardIds the shards that depend on history that this one has lost
  * @param uncheckedShardIds the shards for which this leader has no result yet
- * @param acceptedLosses those that this leader has found after a recovery
+ * @param acceptedLosses the latest one for each shard, of any recovery
  */
 public record HistoryStatus(
         List<Integer> conflictingShardIds,

@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The HISTORY system table. Each row but that of {@link CheckedTimeline} holds one {@link HistoryPosition}. */
+/** The HISTORY system table. A row holds a {@link HistoryPosition}, a {@link CheckedTimeline} or an {@link AcceptedLoss}. */
 final class HistoryTable {
     /** A row's first key is the ordinal of its kind. */
     enum RowKind {
@@ -23,7 +23,9 @@ final class HistoryTable {
         /** By node ID: this shard's lost history that this witness has recorded. */
         WITNESS_CONFLICT,
         /** At key 0. */
-        CHECKED_TIMELINE
+        CHECKED_TIMELINE,
+        /** By shard ID. */
+        ACCEPTED_LOSS
     }
 
     /**
@@ -57,6 +59,18 @@ final class HistoryTable {
         scratch.clear();
         Codecs.getCodec(CheckedTimeline.class).encode(timeline, scratch);
         effects.putSystemRow(SystemTables.HISTORY, RowKind.CHECKED_TIMELINE.ordinal(), 0, scratch);
+    }
+
+    @Nullable
+    AcceptedLoss readAcceptedLoss(int peerShardId) {
+        ByteReader row = readRow(RowKind.ACCEPTED_LOSS, peerShardId);
+        return row == null ? null : Codecs.getCodec(AcceptedLoss.class).decode(row);
+    }
+
+    void writeAcceptedLoss(AcceptedLoss loss) {
+        scratch.clear();
+        Codecs.getCodec(AcceptedLoss.class).encode(loss, scratch);
+        effects.putSystemRow(SystemTables.HISTORY, RowKind.ACCEPTED_LOSS.ordinal(), loss.peerShardId(), scratch);
     }
 
     private @Nullable ByteReader readRow(RowKind kind, long key) {

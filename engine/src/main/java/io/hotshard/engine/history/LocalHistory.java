@@ -79,6 +79,10 @@ final class LocalHistory {
         return Terms.getRecoveryEpoch(lostPosition.term()) < Terms.getRecoveryEpoch(termStart.term());
     }
 
+    long getRecoveryEpoch() {
+        return Terms.getRecoveryEpoch(termStart.term());
+    }
+
     /** Returns at most the first ID that this shard lacks of the history through lostPosition. */
     long findFirstLostId(HistoryPosition lostPosition) {
         HistoryPosition termEnd = table.readPosition(RowKind.TERM_END, lostPosition.term());

@@ -60,6 +60,7 @@ public final class PeerHistory implements DependencyLog.Peer {
         this.pipeline = pipeline;
         this.unloggedPeers = unloggedPeers;
         dependency = loggedDependency;
+        acceptedLoss = table.readAcceptedLoss(peerShardId);
         HistoryPosition lostPosition = table.readPosition(RowKind.CONFLICT, peerShardId);
         if (localHistory.isLossAccepted(lostPosition)) {
             table.deletePosition(RowKind.CONFLICT, peerShardId);
@@ -157,9 +158,13 @@ public final class PeerHistory implements DependencyLog.Peer {
 
     private void recordAcceptedLoss(HistoryPosition lostPosition) {
         // A peer that has received no message depends only on the term.
-        if (acceptedLoss == null && lostPosition.lastId() > 0) {
-            acceptedLoss =
-                    new AcceptedLoss(peerShardId, localHistory.findFirstLostId(lostPosition), lostPosition.lastId());
+        if (lostPosition.lastId() > 0 && (acceptedLoss == null || acceptedLoss.lastId() != lostPosition.lastId())) {
+            acceptedLoss = new AcceptedLoss(
+                    peerShardId,
+                    localHistory.getRecoveryEpoch(),
+                    localHistory.findFirstLostId(lostPosition),
+                    lostPosition.lastId());
+            table.writeAcceptedLoss(acceptedLoss);
             LOGGER.warn(
                     "shardId={} was recovered without transactions that another has acted on: {}",
                     localShardId,

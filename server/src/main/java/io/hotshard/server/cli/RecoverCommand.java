@@ -6,6 +6,7 @@ import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.engine.move.RangeStatus;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ShardRange;
+import io.hotshard.replication.Terms;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.ClusterStatus;
 import io.hotshard.server.admin.ClusterStatus.ReplicaState;
@@ -68,7 +69,7 @@ final class RecoverCommand extends ClusterCommand {
                                     ? " serves again."
                                     : " will serve once shards " + listOtherLeaderlessShardIds(result, shardIds)
                                             + " have leaders; see 'hotshard status'."));
-            printAcceptedLosses(result, id);
+            printAcceptedLosses(result, id, findRecoveryEpoch(survey, id));
             findRecoveredRanges(result, id).stream()
                     .flatMap(ranges -> ranges.lostArrivals().stream())
                     .forEach(range -> getOutput().println(describeLostArrival(range)));
@@ -94,10 +95,20 @@ final class RecoverCommand extends ClusterCommand {
         return admin.waitForSurvey(isSettled, ELECTION_TIMEOUT);
     }
 
-    private void printAcceptedLosses(ClusterSurvey survey, int recoveredShardId) {
+    private static long findRecoveryEpoch(ClusterSurvey survey, int shardId) {
+        return survey.reportsByNodeId().values().stream()
+                .flatMap(report -> report.findShard(shardId).stream())
+                .mapToLong(replica -> Terms.getRecoveryEpoch(replica.replica().lastTerm()))
+                .max()
+                .orElse(0);
+    }
+
+    /** Omits the losses of the recoveries through previousEpoch. */
+    private void printAcceptedLosses(ClusterSurvey survey, int recoveredShardId, long previousEpoch) {
         survey.reportsByNodeId().values().stream()
                 .flatMap(report -> report.findShard(recoveredShardId).stream())
                 .flatMap(replica -> replica.history().acceptedLosses().stream())
+                .filter(loss -> loss.recoveryEpoch() > previousEpoch)
                 .forEach(loss -> getOutput()
                         .printf(
                                 "  Its lost transactions with IDs %016x to %016x can be APPLIED ON SHARD %d ONLY, if they"
