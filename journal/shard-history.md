@@ -52,7 +52,7 @@ therefore asks mostly the same nodes as its lost leader. The leader reports its 
 - **The check cannot be skipped.** Only a quorum without a verified majority can lose commits, and it starts a
   [timeline](replication.md). The log names the last timeline in which the wait ended, so every leader of a later one waits,
   and no other does. A timeline that starts within a term is logged as checked, because that leader has every commit. A
-  recovery waits for no witness, since it accepts every earlier loss.
+  recovery leaves no check open, since it accepts every earlier loss.
 - **Ranges.** A lost move is a lost position. In case no witness recorded it, the leader also waits for the newest directory
   among the replies, and for the claims of each shard to which that assigns one of its ranges. It reports no ranges
   meanwhile, or the controller would assign them back to it.

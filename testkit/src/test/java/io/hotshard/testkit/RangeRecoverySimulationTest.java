@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.Parameter;
@@ -63,7 +64,7 @@ final class RangeRecoverySimulationTest {
             backups.clear();
             backups.add(test.copyDisks());
             movePartitions();
-            loseHistory(random.nextBoolean() ? 0 : 50);
+            loseHistory();
             test.cluster.runFor(FIRST_CONTACT_MS);
             for (int attempt = 0; attempt < 3; attempt++) {
                 test.recoverShards();
@@ -78,7 +79,11 @@ final class RangeRecoverySimulationTest {
     @MethodSource("generateSeeds")
     void keepsRowsThatAreOlderThanAllCopies(long seed) {
         random = new SplittableRandom(seed);
-        test = new RestorableCluster(seed, random.nextInt(3, 8), 0, random.nextInt(1, 4), grantsEarly);
+        test = new RestorableCluster(seed, 3, 3, random.nextInt(1, 4), grantsEarly);
+        for (int nodeId = 3; nodeId < 6; nodeId++) {
+            assertEquals(
+                    "", test.runCommand(new Command.AddNode(SimulatedCluster.createNodeRecord(nodeId, nodeId, true))));
+        }
         test.cluster.getNetwork().setFrameFilter((_, _, frame) -> observeFrame(frame));
         movePartitions();
         List<Long> counts = incrementCounters();
@@ -86,8 +91,16 @@ final class RangeRecoverySimulationTest {
         backups.clear();
         backups.add(test.copyDisks());
         movePartitions();
+        test.cluster.runFor(FIRST_CONTACT_MS);
+        backups.add(test.copyDisks());
 
-        loseHistory(0);
+        // The general shards and the dedicated ones return to different times.
+        for (int firstNodeId : List.of(0, 3)) {
+            List<DiskImage> copies =
+                    backups.get(random.nextBoolean() ? random.nextInt(backups.size()) : backups.size() - 1);
+            IntStream.range(firstNodeId, firstNodeId + 3)
+                    .forEach(nodeId -> test.restoreNode(nodeId, copies.get(nodeId)));
+        }
         test.cluster.runFor(FIRST_CONTACT_MS);
         test.recoverUntilSettled();
 
@@ -116,7 +129,8 @@ final class RangeRecoverySimulationTest {
         }
     }
 
-    private void loseHistory(int emptyPercent) {
+    private void loseHistory() {
+        int emptyPercent = random.nextBoolean() ? 0 : 50;
         int intactPercent = random.nextBoolean() ? 0 : 40;
         int firstIndex = random.nextInt(backups.size());
         int endIndex = random.nextInt(firstIndex, backups.size()) + 1;
