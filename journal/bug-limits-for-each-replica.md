@@ -24,3 +24,4 @@ so they are no proof that it suffices.
 
 `MixedLimitsTest` mixes calls at all limits with faults on real processes, and found no bug. A variant with twice the calls and 24 shards also
 passed before this change, at 2 GB of resident memory. It is no worst case: an earlier form passed with `HeapAccount.hasCapacity` disabled.
+It passes with a heap of 128 MiB, and fails with 48 MiB, or if retries ignore their stored results.
