@@ -9,5 +9,9 @@ each write took about 1 s instead of 8 ms. Twelve builds of the ticketing jar di
 executed any ID up to 60 s after the upgrade. The cache charges a version for all that its initializer allocated. If they do not all
 fit, each write loads them in turn.
 
-**Not fixed.** The cache stays, because without it such a cluster can fail to start. `UpgradeReloadTest` counts the
-reloads, and is marked `@ExpectedToFail`.
+**Fix.** Those versions have not run since the upgrade, so the shards' greatest stored or expired timestamp bounds their IDs, without any node's
+clock. They are closed at that bound, within a few seconds of the start.
+
+**What remains.** Writes are slow until then, and so is a retry of an older ID.
+
+**Test.** `UpgradeReloadTest` counts the reloads.

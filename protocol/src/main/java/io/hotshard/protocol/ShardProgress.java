@@ -8,19 +8,21 @@ import io.hotshard.api.codec.ByteWriter;
  *
  * @param catalogVersion no lower version of the application starts a call on the shard any more
  * @param lastIdMs the greatest request ID timestamp that the shard can have admitted so far
+ * @param lastExecutedIdMs the greatest timestamp of a stored result, or of an expired one
  */
-public record ShardProgress(long catalogVersion, long lastIdMs, long expiryFloorMs) {
+public record ShardProgress(long catalogVersion, long lastIdMs, long lastExecutedIdMs, long expiryFloorMs) {
     public byte[] encodeReply() {
         ByteWriter writer = new ByteWriter();
         writer.writeByte(ReplyFrame.RESULT);
         writer.writeLong(catalogVersion);
         writer.writeLong(lastIdMs);
+        writer.writeLong(lastExecutedIdMs);
         writer.writeLong(expiryFloorMs);
         return writer.toByteArray();
     }
 
     public static ShardProgress decodeResult(byte[] result) {
         ByteReader reader = new ByteReader(result);
-        return new ShardProgress(reader.readLong(), reader.readLong(), reader.readLong());
+        return new ShardProgress(reader.readLong(), reader.readLong(), reader.readLong(), reader.readLong());
     }
 }

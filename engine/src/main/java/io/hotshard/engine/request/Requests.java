@@ -108,7 +108,11 @@ public final class Requests {
 
     /** Returns what the shard has admitted so far, if it now runs catalogVersion. */
     public ShardProgress describeProgress(long catalogVersion) {
-        return new ShardProgress(catalogVersion, metadata.getMaxAdmittedTimestampMs(), metadata.getExpiryFloorMs());
+        return new ShardProgress(
+                catalogVersion,
+                metadata.getMaxAdmittedTimestampMs(),
+                Math.max(results.getMaxTimestampMs(), metadata.getExpiryFloorMs()),
+                metadata.getExpiryFloorMs());
     }
 
     /** See {@link WaitingCalls#prefetchBucket}. */

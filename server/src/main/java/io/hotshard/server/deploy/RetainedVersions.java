@@ -102,6 +102,20 @@ record RetainedVersions(List<Entry> entries, long lastExpiredIdMs) {
         return addAbsent(versions, EXPIRED, true);
     }
 
+    /**
+     * Lowers the bounds of the entries that {@link #convertHistory} made. Those versions have not run since the upgrade,
+     * so all their results precede lastExecutedIdMs, and new requests need not load them.
+     */
+    RetainedVersions limitConvertedEntries(long lastExecutedIdMs) {
+        return new RetainedVersions(
+                entries.stream()
+                        .map(entry -> entry.closed() || entry.lastIdMs() == Long.MAX_VALUE
+                                ? entry
+                                : new Entry(entry.version(), Math.min(entry.lastIdMs(), lastExecutedIdMs), false))
+                        .toList(),
+                lastExpiredIdMs);
+    }
+
     /** Closes the entries of all but usedVersions at lastIdMs, and expires those that end below expiryFloorMs. */
     RetainedVersions closeEntries(Set<Version> usedVersions, long lastIdMs, long expiryFloorMs) {
         Map<Version, Entry> entriesByVersion = indexEntries();

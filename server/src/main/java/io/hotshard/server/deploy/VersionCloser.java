@@ -124,6 +124,7 @@ record VersionCloser(
                 .forEach(range ->
                         replies.add(caller.forwardCall(EncodedCall.createProgressQuery(range.firstHash()), null)));
         long lastIdMs = Long.MIN_VALUE;
+        long lastExecutedIdMs = 0;
         long expiryFloorMs = Long.MAX_VALUE;
         for (CompletableFuture<byte[]> reply : replies) {
             ShardProgress progress = ShardProgress.decodeResult(reply.get(TIMEOUT_SECONDS, TimeUnit.SECONDS));
@@ -131,9 +132,10 @@ record VersionCloser(
                 return retained;
             }
             lastIdMs = Math.max(lastIdMs, progress.lastIdMs());
+            lastExecutedIdMs = Math.max(lastExecutedIdMs, progress.lastExecutedIdMs());
             expiryFloorMs = Math.min(expiryFloorMs, progress.expiryFloorMs());
         }
-        return retained.closeEntries(used, lastIdMs, expiryFloorMs);
+        return retained.limitConvertedEntries(lastExecutedIdMs).closeEntries(used, lastIdMs, expiryFloorMs);
     }
 
     private void storePart(byte[] part) throws IOException {

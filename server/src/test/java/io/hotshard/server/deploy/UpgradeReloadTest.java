@@ -19,8 +19,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Counts the jar parts that new writes read after an upgrade from a1e7bf5d, whose jars exceed the version cache. */
 final class UpgradeReloadTest {
@@ -39,11 +37,9 @@ final class UpgradeReloadTest {
     private final VersionCache cache = new VersionCache(this::readPart, MAX_CACHE_BYTES);
 
     @Test
-    @ExpectedToFail(
-            value = "every converted version is closed at the time of the upgrade",
-            withExceptions = AssertionFailedError.class)
     void reloadsNoEarlierJarForNewWrites(@TempDir Path directory) throws IOException {
         RetainedVersions retained = RetainedVersions.convertHistory(createHistory(directory))
+                .limitConvertedEntries(UPGRADE_MS)
                 .closeEntries(Set.of(RUNNING), UPGRADE_MS + MAX_ID_LEAD_MS, UPGRADE_MS - RETENTION_MS);
         cache.updateVersions(retained, Map.of(RUNNING, LoadedApplication.loadFile(null)));
         // The first write may load each jar once.
