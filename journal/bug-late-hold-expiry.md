@@ -9,6 +9,13 @@ bought. A checkout is refused on time.
 **Cause.** Each call that a client schedules adds a permit to start one due call unpaced, but `DueCallPacer` keeps only 1,024
 permits. Holds that expire after their sale has ended are therefore paced like a backlog, at about 100,000/s.
 
-**Status.** Open.
+**Fix.** `ReservedPermits` counts the calls that clients have scheduled for each future 100 ms, and as many calls of that
+interval start unpaced, unless they borrow rows. A larger pool of permits was rejected: a cancellation's refunds would use those of the open holds.
+The same bursts were then at most 5 and 12 ms late, and a concurrent read took at most 24 ms.
 
-**Test.** `ScheduledCallPacingTest.runsDelayedBurstWithin200MsOfItsTime`.
+**Cost.** One lookup in a sorted map for each scheduled call, and at most 5 MB of heap per shard. The calls of a burst delay clients
+as the burst itself did.
+
+**Still open.** The counts are in the leader's memory, so a new leader paces the holds of its predecessor.
+
+**Test.** `ScheduledCallPacingTest.runsDelayedBurstWithin200MsOfItsTime`. Its variant with a restart is expected to fail.

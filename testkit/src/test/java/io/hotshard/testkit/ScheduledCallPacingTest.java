@@ -60,10 +60,19 @@ final class ScheduledCallPacingTest {
                 return Result.ok();
             });
 
-    /** Like the holds of a sell-out, the calls become due after the clients have stopped scheduling others. */
     @Test
-    @ExpectedToFail(value = "all but 1,024 of the calls are paced", withExceptions = AssertionFailedError.class)
     void runsDelayedBurstWithin200MsOfItsTime() {
+        checkDelayedBurst(false);
+    }
+
+    @Test
+    @ExpectedToFail(value = "a new leader has no reserved permits", withExceptions = AssertionFailedError.class)
+    void runsDelayedBurstWithin200MsOfItsTimeAfterRestart() {
+        checkDelayedBurst(true);
+    }
+
+    /** Like the holds of a sell-out, the calls become due after the clients have stopped scheduling others. */
+    private static void checkDelayedBurst(boolean restartsLeader) {
         long callsPerMs = 500;
         int durationMs = 300;
         var application =
@@ -78,7 +87,13 @@ final class ScheduledCallPacingTest {
                         requests.createRequestId(SCHEDULE_DELAYED_INCREMENTS));
                 cluster.runFor(1);
             }
-            cluster.runFor(DELAY_MS + 200);
+            cluster.runFor(100);
+            if (restartsLeader) {
+                SimulatedNode node = cluster.getShards().getFirst().findLeader().getNode();
+                node.crashProcess(false);
+                node.startProcess();
+            }
+            cluster.runFor(DELAY_MS + 100);
 
             assertEquals(List.of(new Counter(1, callsPerMs * durationMs)), requests.exportTable(COUNTERS));
         }

@@ -17,6 +17,9 @@ public final class DueCall extends FunctionCall {
     /** Whether an earlier attempt under this leader has failed. */
     public boolean isRetry;
 
+    /** Whether its permit was reserved for its time. Such a permit does not cover loans. */
+    public boolean isReserved;
+
     /** How many executions of this attempt have missed a row. */
     public int discardedExecutionCount;
 

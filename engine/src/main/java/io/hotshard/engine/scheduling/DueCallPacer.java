@@ -27,6 +27,10 @@ final class DueCallPacer {
         permitCount = Math.min(permitCount + 1, MAX_PERMIT_COUNT);
     }
 
+    boolean hasPermit() {
+        return permitCount > 0;
+    }
+
     /** Returns the time from which {@link #countStartableCalls} is positive. */
     long getNextStartNs() {
         return permitCount > 0 ? Long.MIN_VALUE : nextStartNs;

@@ -48,6 +48,7 @@ public final class Scheduler implements ScheduledCallEncoder {
     private final ShardMetadata metadata;
     private final CallStatistics statistics;
     private final DueCallPacer pacer = new DueCallPacer();
+    private final ReservedPermits reservedPermits = new ReservedPermits();
     private final ByteWriter scratch = new ByteWriter();
     /** The calls that have been handed out and have not ended. */
     private final Map<ScheduledCall, DueCall> startedCalls = new HashMap<>();
@@ -94,6 +95,7 @@ public final class Scheduler implements ScheduledCallEncoder {
         cursor.includeKey(key);
         if (!isExecutingDueCall) {
             pacer.addPermit();
+            reservedPermits.reservePermit(dueMs, metadata.getTimeMs());
         }
         return key;
     }
@@ -140,7 +142,10 @@ public final class Scheduler implements ScheduledCallEncoder {
         List<DueCall> calls = new ArrayList<>();
         dueRows.forEach((key, homeHash) -> {
             if (isServed.test(homeHash) && !startedCalls.containsKey(key)) {
-                DueCall call = new DueCall(key, pacer.chargeStart(nowNs), homeHash);
+                // The pacer's permits go first, or other calls could use them in addition.
+                boolean isReserved = !pacer.hasPermit() && reservedPermits.tryTakePermit(key.timeMs(), timeMs);
+                DueCall call = new DueCall(key, isReserved || pacer.chargeStart(nowNs), homeHash);
+                call.isReserved = isReserved;
                 call.isRetry = retriedRows.containsKey(key);
                 startedCalls.put(key, call);
                 calls.add(call);
@@ -155,7 +160,7 @@ public final class Scheduler implements ScheduledCallEncoder {
         isExecutingDueCall = true;
         execution.accept(call);
         isExecutingDueCall = false;
-        if (!call.hasPermit) {
+        if (!call.hasPermit || (call.isReserved && call.isParked())) {
             pacer.chargeExecution(startNs, clock.getMonotonicNs(), call.isParked());
         }
     }
