@@ -32,7 +32,16 @@ last resumption is now only reported.
 | 1 | 2 s | Unhealthy until it is started or removed |
 | 2 or more | 30 s | The same |
 
-A failover waits for nothing. A busy leader sends 32 small frames a second, and a node with changed records syncs one small file every 2 s.
+With real processes, 3 general and 3 reserved nodes shared 4 cores of a loaded machine. All were killed and started again, twice for each row.
+The figures are the time from the start to the first acknowledged write:
+
+| Reserved nodes that stay down | Before | After |
+|---|---|---|
+| 0 | 5.8 and 6.1 s | 6.1 and 6.3 s |
+| 1 | 5.0 and 5.2 s | 7.4 and 7.8 s |
+| 3 | 3.7 and 3.9 s | 34.1 and 34.9 s |
+
+A change of leader during the wait starts it again. An ordinary failover waits for nothing. A busy leader sends 32 small frames a second, and a node with changed records syncs one small file every 2 s.
 
 **What remains.** No running node can know of a loss if all witnesses were restored, as in a cluster of three nodes, or stay down for over
 30 s. A busy shard's last 250 ms are not witnessed.
