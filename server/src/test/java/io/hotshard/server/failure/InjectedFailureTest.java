@@ -6,6 +6,7 @@ import com.sun.tools.attach.AgentInitializationException;
 import com.sun.tools.attach.AgentLoadException;
 import com.sun.tools.attach.VirtualMachine;
 import io.hotshard.server.TestCluster;
+import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.config.LoopbackPorts;
 import io.hotshard.server.config.Setting;
 import io.hotshard.server.failure.FailureAgent.Kind;
@@ -141,7 +142,14 @@ final class InjectedFailureTest {
 
     /** Returns the node that has thrown, which is a leader. */
     private int injectDueFailure(String method, Kind kind) throws Exception {
-        int nodeId = cluster.getAdminClient().locatePartition("fan:1").leaderNodeId();
+        AdminClient admin = cluster.getAdminClient();
+        int shardId = admin.locatePartition("fan:1").shardId();
+        // A restarted node takes its leaderships back, so the shard can briefly have no leader.
+        int nodeId = admin.waitForStatus(
+                        status -> status.shards().get(shardId).leaderNodeId() != null, TestCluster.TIMEOUT)
+                .shards()
+                .get(shardId)
+                .leaderNodeId();
         injectFailure(nodeId, method, kind, 3);
         assertTrue(
                 waitUntil(() -> !readLogSinceFailure(nodeId).isEmpty(), TestCluster.TIMEOUT),
