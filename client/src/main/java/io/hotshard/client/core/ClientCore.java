@@ -396,14 +396,18 @@ public final class ClientCore {
     }
 
     private void failUnsentCall(PendingCall<?> call, long nowNs) {
-        // A timeout below a second ends the wait before the leader is overdue.
-        pool.refreshDirectory(nowNs);
         String message;
         if (pool.getDirectory() == null) {
             message = describeMissingDirectory();
         } else {
+            ShardRoute route = routes.getRoute(call);
+            // A timeout below a second ends the wait before the leader is overdue. If the shard answers, it is
+            // overloaded, and directory requests would add to the load.
+            if (!route.hasAnswerAfter(call.submittedNs)) {
+                pool.refreshDirectory(nowNs);
+            }
             message = "no leader of shard " + call.shardId + " accepted the call in time"
-                    + pool.describeFailures(routes.getRoute(call).getTracker().getNodes());
+                    + pool.describeFailures(route.getTracker().getNodes());
         }
         releaseFailedCall(call).reportError(ErrorCode.UNAVAILABLE, message);
     }

@@ -48,6 +48,7 @@ final class ShardRoute {
     private int inFlightCount;
     private long lastBurstTimeNs;
     private long lastReplyTimeNs;
+    private long lastAnswerTimeNs = Long.MIN_VALUE;
     private @Nullable NodeConnection lastDestination;
     /** When to take back the calls that former leaders have not answered. */
     private long reclaimTimeNs = Long.MAX_VALUE;
@@ -121,7 +122,12 @@ final class ShardRoute {
     void recordAcknowledgement(NodeConnection node, long nowNs) {
         if (node == tracker.getDestination()) {
             tracker.recordAnswer(nowNs);
+            lastAnswerTimeNs = nowNs;
         }
+    }
+
+    boolean hasAnswerAfter(long timeNs) {
+        return lastAnswerTimeNs > timeNs;
     }
 
     void recordReply(PendingCall<?> call, NodeConnection node, long nowNs) {

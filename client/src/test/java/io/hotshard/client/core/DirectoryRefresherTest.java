@@ -3,6 +3,7 @@ package io.hotshard.client.core;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotNull;
 
+import io.hotshard.api.Outcome;
 import io.hotshard.client.EchoApplication;
 import io.hotshard.client.EchoApplication.Message;
 import io.hotshard.client.core.FakeCluster.Completion;
@@ -30,6 +31,24 @@ final class DirectoryRefresherTest {
         cluster.advanceMs(400);
 
         assertNotNull(secondCall.result, () -> String.valueOf(secondCall.error));
+    }
+
+    @Test
+    void requestsNoDirectoryForTimeoutWhileShardAnswers() {
+        cluster.client.connectToAllNodes();
+        cluster.leaderScript = attempt -> null;
+        cluster.submitCall(1);
+        cluster.advanceMs(10);
+        cluster.writable = false;
+        cluster.directory = FakeCluster.createDirectory(2, RangeMap.divideEqually(1));
+        Completion unsentCall = cluster.submitCall(EchoApplication.ECHO, new Message(1, ""), 300);
+        cluster.advanceMs(10);
+
+        cluster.attempts.get(0).sendReply(cluster.attempts.get(0).encodeEcho());
+        cluster.advanceMs(400);
+
+        assertEquals(Outcome.NOT_APPLIED, unsentCall.error.getOutcome());
+        assertEquals(1, cluster.client.getDirectory().getVersion());
     }
 
     @Test
