@@ -22,7 +22,7 @@ import org.slf4j.Logger;
 final class PeerLink {
     private static final int MAX_PENDING_BYTES = 1024 * 1024;
 
-    private static final long IDLE_CHECK_INTERVAL_MS = 600_000;
+    static final long IDLE_CHECK_INTERVAL_MS = 600_000;
 
     /**
      * A link that is not eager closes a connection with fewer frames than this between two checks. Its keep-alive probes
@@ -38,6 +38,7 @@ final class PeerLink {
     private final FrameRouter router;
     private final RelayRouter relay;
     private final InjectedFaults faults;
+    private final long idleCheckIntervalMs;
     private final Logger logger;
     private final Backoff dialBackoff = new Backoff(5, 250);
     /** The frames that wait for a connection. */
@@ -65,7 +66,9 @@ final class PeerLink {
             FrameRouter router,
             RelayRouter relay,
             InjectedFaults faults,
+            long idleCheckIntervalMs,
             Logger logger) {
+        this.idleCheckIntervalMs = idleCheckIntervalMs;
         this.logger = logger;
         this.peerNodeId = peerNodeId;
 
@@ -229,7 +232,7 @@ final class PeerLink {
                 scheduleIdleCheck(connection);
             }
         };
-        loop.getEventLoop().schedule(check, IDLE_CHECK_INTERVAL_MS, TimeUnit.MILLISECONDS);
+        loop.getEventLoop().schedule(check, idleCheckIntervalMs, TimeUnit.MILLISECONDS);
     }
 
     private void reportDisconnect() {

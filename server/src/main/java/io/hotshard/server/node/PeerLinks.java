@@ -207,7 +207,8 @@ final class PeerLinks implements PeerNetwork {
     private PeerLink getLink(int peerNodeId) {
         PeerLink link = links.get(peerNodeId);
         if (link == null) {
-            link = new PeerLink(nodeId, peerNodeId, loop, dialer, router, relay, faults, logger);
+            link = new PeerLink(
+                    nodeId, peerNodeId, loop, dialer, router, relay, faults, PeerLink.IDLE_CHECK_INTERVAL_MS, logger);
             links.set(peerNodeId, link);
         }
         return link;
