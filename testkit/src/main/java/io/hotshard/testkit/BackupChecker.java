@@ -4,11 +4,14 @@ import io.hotshard.cluster.backup.BackupEnvironment;
 import io.hotshard.cluster.backup.BackupOptions;
 import io.hotshard.cluster.backup.Restorer;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /** Takes backups during a simulation, checks each, and restores one into a cluster of another shape. */
 final class BackupChecker {
@@ -31,14 +34,14 @@ final class BackupChecker {
         return backups.size();
     }
 
-    /** Takes one backup after another. Faults can make any of them fail. */
+    /** Takes one backup after another, and kills the last after durationMs. */
     void takeBackups(int durationMs) {
         BooleanSupplier isOver = startTimer(cluster, durationMs);
         while (!isOver.getAsBoolean()) {
             try {
                 takeBackup(isOver);
             } catch (IOException e) {
-                cluster.getEvents().trace("a backup fails: {}", e);
+                requireKilled(e);
             }
         }
     }
@@ -80,7 +83,7 @@ final class BackupChecker {
     /** Kills the first attempt at a random time, and then repeats it without faults. */
     private void restoreWithFaults(SimulatedBackup backup, SimulatedCluster restored) throws IOException {
         List<Fault> faults = Arrays.stream(Fault.values())
-                .filter(fault -> !fault.damagesDisk() && random.nextInt(3) == 0)
+                .filter(fault -> random.nextInt(3) == 0)
                 .toList();
         FaultInjector injector = new FaultInjector(restored, random.split(), faults);
         injector.scheduleNextFault();
@@ -89,14 +92,23 @@ final class BackupChecker {
                     new SimulatedBackupEnvironment(restored, random, startTimer(restored, random.nextInt(3000))),
                     options);
         } catch (IOException e) {
-            restored.getEvents().trace("the restore fails: {}", e);
+            requireKilled(e);
         }
         injector.stopFaults();
         restored.runFor(Simulation.SETTLE_TIME_MS);
+        restored.getShards().forEach(SimulatedShard::recoverIfDamagedReplicaIsExcluded);
         restored.waitUntilHealthy(TIMEOUT_MS);
         BackupEnvironment environment = new SimulatedBackupEnvironment(restored, random, () -> false);
         if (!new Restorer(environment, backup.backup(), options).isRestored()) {
             backup.restoreCluster(environment, options);
+        }
+    }
+
+    /** The faults end before TIMEOUT_MS, so a command must retry until it succeeds or is killed. */
+    private static void requireKilled(IOException failure) {
+        if (Stream.<Throwable>iterate(failure, Objects::nonNull, Throwable::getCause)
+                .noneMatch(InterruptedIOException.class::isInstance)) {
+            throw new AssertionError("a backup or a restore failed before it was killed", failure);
         }
     }
 

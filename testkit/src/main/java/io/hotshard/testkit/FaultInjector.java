@@ -241,9 +241,14 @@ final class FaultInjector {
         scheduleRepair(() -> node.setClockSlowdown(1));
     }
 
+    /** Every acknowledged write must keep an intact copy, so only a minority of replicas may be damaged. */
+    private boolean canDamageDisk(SimulatedShard shard, ReplicaHost host) {
+        return shard.canDamageDisk(host, Math.max(1, (cluster.getOptions().replicaCount() - 1) / 2));
+    }
+
     private void flipBit(SimulatedShard shard, ReplicaHost host) {
-        if (shard.canDamageDisk(host)) {
-            shard.recordDiskDamage(host);
+        if (canDamageDisk(shard, host)) {
+            shard.addDiskDamage(host);
             host.flipRandomBit();
             // The running replica may read the damage first; the restart makes sure that something does.
             scheduleRepair(() -> crashNode(host.getNode(), false));
@@ -251,9 +256,9 @@ final class FaultInjector {
     }
 
     private void replaceFiles(SimulatedShard shard, ReplicaHost host, Map<String, byte[]> contents) {
-        if (shard.canDamageDisk(host)) {
+        if (canDamageDisk(shard, host)) {
             events.trace("{} gets the files {}", host, contents.keySet());
-            shard.recordDiskDamage(host);
+            shard.addDiskDamage(host);
             crashNode(host.getNode(), random.nextBoolean());
             host.getFiles().restoreFiles(contents);
         }

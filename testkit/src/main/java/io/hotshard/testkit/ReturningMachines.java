@@ -70,12 +70,15 @@ final class ReturningMachines {
         }
     }
 
-    /** Afterwards each node has one machine again, and the network is connected. */
-    void returnMachines() {
+    /**
+     * Afterwards each node has one machine again, and the network is connected. stepRunner runs the simulation for
+     * about the given number of milliseconds.
+     */
+    void returnMachines(IntConsumer stepRunner) {
         returnInPartition();
-        runForRandomDuration();
+        stepRunner.accept(random.nextInt(MAX_STEP_DURATION_MS));
         mixRoutes();
-        runForRandomDuration();
+        stepRunner.accept(random.nextInt(MAX_STEP_DURATION_MS));
         returningMachines.stream().filter(this::isReplaced).forEach(SimulatedNode::destroyMachine);
         cluster.getNodes().forEach(node -> network.resetRoutes(node.getNodeId()));
         // Both machines of that node can also have joined a shard after the replacement.

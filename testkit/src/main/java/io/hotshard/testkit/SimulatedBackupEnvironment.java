@@ -84,7 +84,9 @@ final class SimulatedBackupEnvironment implements BackupEnvironment {
     }
 
     private void deliverRequest(int nodeId, int shardId, byte[] request, Consumer<BackupMessage> onReply) {
-        SimulatedNode node = cluster.getNodes().get(nodeId);
+        // Like a client, the command can reach a machine that has been replaced.
+        SimulatedNode node =
+                cluster.getNetwork().resolveNode(cluster.getClientEndpoints().getFirst(), nodeId);
         node.execute(() -> node.getHost(shardId)
                 .deliverInput(replica -> replica.receiveBackupRequest(BackupMessage.decodeMessage(request), onReply)));
     }

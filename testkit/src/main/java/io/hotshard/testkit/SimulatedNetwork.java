@@ -219,7 +219,7 @@ final class SimulatedNetwork {
         events.schedule(arrivalNs - nowNs, delivery);
     }
 
-    private SimulatedNode resolveNode(int sender, int nodeId) {
+    SimulatedNode resolveNode(int sender, int nodeId) {
         return endpoints.get(sender).routesByNodeId.getOrDefault(nodeId, nodes.get(nodeId));
     }
 }

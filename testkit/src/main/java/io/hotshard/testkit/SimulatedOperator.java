@@ -196,7 +196,7 @@ final class SimulatedOperator {
                 && cluster.getShards().stream()
                         .allMatch(shard -> shard.getHosts().stream()
                                 .filter(host -> host.getNode() == node)
-                                .allMatch(shard::canDamageDisk));
+                                .allMatch(host -> shard.canDamageDisk(host, 1)));
         if (allowed) {
             cluster.recordDiskDamage(node);
         }

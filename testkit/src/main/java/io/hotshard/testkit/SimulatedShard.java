@@ -9,6 +9,7 @@ import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.replication.ReplicaStatus.Role;
 import io.hotshard.replication.Survivor;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -23,10 +24,10 @@ final class SimulatedShard {
 
     private final Map<Long, Integer> leaderNodeIdsByTerm = new HashMap<>();
     private final Map<Long, EarlyGrantStatus> earlyGrantsByTerm = new HashMap<>();
+    private final Map<ReplicaHost, Integer> openCountsAtDamage = new LinkedHashMap<>();
+    private final Map<ReplicaHost, Integer> openCountsAtVerification = new HashMap<>();
     private List<ReplicaHost> hosts = List.of();
-    private @Nullable ReplicaHost damagedHost;
     private @Nullable ReplicaHost duplicatedHost;
-    private int openCountAtDamage;
 
     void setHosts(List<ReplicaHost> newHosts) {
         hosts = newHosts;
@@ -73,25 +74,51 @@ final class SimulatedShard {
                                 && !isMovingRange(status.ranges()));
     }
 
-    /** Returns whether host may lose synced data: every acknowledged write must keep an intact copy. */
-    boolean canDamageDisk(ReplicaHost host) {
-        return damagedHost == null
-                || damagedHost == host
-                || (damagedHost.getOpenCount() > openCountAtDamage && isHealthy());
+    /** Returns whether at most maxDamagedCount replicas lack synced data once host has lost some. */
+    boolean canDamageDisk(ReplicaHost host, int maxDamagedCount) {
+        return isRepaired()
+                || openCountsAtDamage.keySet().stream()
+                                .filter(other -> other != host)
+                                .count()
+                        < maxDamagedCount;
+    }
+
+    private boolean isRepaired() {
+        return isHealthy()
+                && openCountsAtDamage.entrySet().stream()
+                        .allMatch(entry -> entry.getKey().getOpenCount() > entry.getValue());
     }
 
     void recordDuplicatedNode(int nodeId) {
         hosts.stream().filter(host -> host.getNode().getNodeId() == nodeId).forEach(host -> duplicatedHost = host);
     }
 
+    /** Records that host is the only damaged replica. */
     void recordDiskDamage(ReplicaHost host) {
-        damagedHost = host;
-        openCountAtDamage = host.getOpenCount();
+        openCountsAtDamage.clear();
+        addDiskDamage(host);
+    }
+
+    /** Records that host is damaged, in addition to the replicas that are not repaired yet. */
+    void addDiskDamage(ReplicaHost host) {
+        if (isRepaired()) {
+            openCountsAtDamage.clear();
+        }
+        openCountsAtDamage.put(host, host.getOpenCount());
+    }
+
+    void sampleVerifiedReplicas() {
+        for (ReplicaHost host : hosts) {
+            ShardStatus status = host.findStatus();
+            if (status != null && status.replica().verified()) {
+                openCountsAtVerification.put(host, host.getOpenCount());
+            }
+        }
     }
 
     /**
      * Does what an operator must do if a member was destroyed and others restarted: by design, such a shard waits. Only
-     * one disk is ever lost, so the others hold every acknowledged write.
+     * a minority of disks is ever lost, so the others hold every acknowledged write.
      */
     void recoverIfMemberIsDestroyed() {
         if (findLeader() == null
@@ -107,7 +134,7 @@ final class SimulatedShard {
      */
     void recoverIfDamagedReplicaIsExcluded() {
         if (findLeader() == null && !hasVerifiedMajority()) {
-            Stream.concat(Stream.ofNullable(damagedHost), Stream.ofNullable(duplicatedHost))
+            Stream.concat(openCountsAtDamage.keySet().stream(), Stream.ofNullable(duplicatedHost))
                     .filter(host -> isExcluded(host.getNode().getNodeId()))
                     .findFirst()
                     .ifPresent(excludedHost -> forceReplicas(host -> host != excludedHost));
@@ -121,11 +148,27 @@ final class SimulatedShard {
     }
 
     private void forceReplicas(Predicate<ReplicaHost> filter) {
+        checkRecoveryIsNeeded();
         for (ReplicaHost host : hosts) {
             ShardStatus status = host.findStatus();
-            if (status != null && status.replica().role() != Role.REJOINING && filter.test(host)) {
+            // A second damaged replica could complete a majority that lacks an acknowledged write.
+            boolean isSuspect = openCountsAtDamage.size() > 1 && openCountsAtDamage.containsKey(host);
+            if (status != null && status.replica().role() != Role.REJOINING && !isSuspect && filter.test(host)) {
                 host.deliverInput(ShardReplica::forceVerification);
             }
+        }
+    }
+
+    /** Checks against the simulator's own record of restarts, so that the operator hides no lost verification. */
+    private void checkRecoveryIsNeeded() {
+        List<Integer> uninterruptedNodeIds = hosts.stream()
+                .filter(host -> host.findStatus() != null && host != duplicatedHost)
+                .filter(host -> Objects.equals(openCountsAtVerification.get(host), host.getOpenCount()))
+                .map(host -> host.getNode().getNodeId())
+                .toList();
+        if (isMajority(uninterruptedNodeIds)) {
+            throw new AssertionError("the shard needs a forced verification, although nodeIds=" + uninterruptedNodeIds
+                    + " have not restarted since they were verified:" + describeReplicas());
         }
     }
 
@@ -166,19 +209,22 @@ final class SimulatedShard {
         }
     }
 
-    /** Returns whether the shard must elect a leader by itself, under every configuration that a replica holds. */
+    /** Returns whether the shard must elect a leader by itself. */
     private boolean hasVerifiedMajority() {
-        List<ShardStatus> statuses = collectStatuses();
-        List<Integer> verifiedNodeIds = statuses.stream()
+        return isMajority(collectStatuses().stream()
                 .filter(status -> status.replica().verified())
                 .map(ShardStatus::nodeId)
                 .filter(nodeId -> !isExcluded(nodeId))
-                .toList();
-        return statuses.stream()
+                .toList());
+    }
+
+    /** Returns whether nodeIds are a majority under every configuration that a replica holds. */
+    private boolean isMajority(List<Integer> nodeIds) {
+        return collectStatuses().stream()
                 .map(status -> status.replica().membership())
                 .flatMap(membership -> Stream.of(membership.voterNodeIds(), membership.outgoingVoterNodeIds()))
                 .allMatch(voters -> voters.isEmpty()
-                        || voters.stream().filter(verifiedNodeIds::contains).count() > voters.size() / 2);
+                        || voters.stream().filter(nodeIds::contains).count() > voters.size() / 2);
     }
 
     void checkSingleTimeline() {

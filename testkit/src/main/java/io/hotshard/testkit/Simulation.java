@@ -89,7 +89,7 @@ public final class Simulation {
             }
             Simulation simulation = new Simulation(random, workload, cluster);
             SplittableRandom backupRandom = new SplittableRandom(~seed);
-            if (workload.checksBackups() && backupRandom.nextInt(4) == 0) {
+            if (workload.checksBackups() && backupRandom.nextInt(4) < 2) {
                 simulation.backups = new BackupChecker(cluster, workload, backupRandom);
             }
             return simulation.runPhases();
@@ -153,7 +153,7 @@ public final class Simulation {
             if (!replacesBeforeFaults) {
                 machines.replaceVoters();
             }
-            machines.returnMachines();
+            machines.returnMachines(this::runWithBackups);
         });
     }
 
@@ -231,6 +231,7 @@ public final class Simulation {
     private void checkShards() {
         cluster.getShards().forEach(SimulatedShard::checkSingleLeaderPerTerm);
         cluster.getShards().forEach(SimulatedShard::sampleEarlyGrants);
+        cluster.getShards().forEach(SimulatedShard::sampleVerifiedReplicas);
         cluster.getShards().forEach(SimulatedShard::checkSingleTimeline);
         cluster.getShards().forEach(SimulatedShard::checkCaughtUpFollowers);
         if (events.isTracing()) {

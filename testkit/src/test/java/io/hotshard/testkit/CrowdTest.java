@@ -19,10 +19,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Takes each crowd through rising load, overload and recovery once, and prints and checks what it saw. */
 final class CrowdTest {
     private static final long SEED = Long.getLong("simulation.firstSeed", 1);
-    /** Each crowd takes several seconds, so only scripts/simulate runs all. */
-    private static final List<Crowd> CROWDS = Boolean.getBoolean("simulation.allCrowds")
-            ? List.of(Crowd.values())
-            : List.of(Crowd.FEW_CLIENTS, Crowd.MANY_CLIENTS);
+    private static final List<Crowd> CROWDS = List.of(Crowd.values());
 
     private enum Step {
         NORMAL(1, 1, 1),

@@ -32,12 +32,11 @@ final class DetectorProcess {
     static Optional<String> findFailure(String detector, Path classDirectory) throws IOException, InterruptedException {
         Path failureFile = Files.createTempFile(classDirectory, "failure", ".txt");
         Path outputFile = Files.createTempFile(classDirectory, "output", ".txt");
-        Path crashReportFile = classDirectory.resolve("crash.log");
         Process process = new ProcessBuilder(
                         Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                         "--enable-native-access=ALL-UNNAMED",
                         "-XX:+UseSerialGC",
-                        "-XX:ErrorFile=" + crashReportFile,
+                        "-XX:ErrorFile=" + classDirectory.resolve("crash.log"),
                         "-XX:-CreateCoredumpOnCrash",
                         "-cp",
                         createClassPath(detector, classDirectory),
@@ -49,10 +48,6 @@ final class DetectorProcess {
                 .start();
         try {
             boolean hasExited = process.waitFor(TIMEOUT_MINUTES, TimeUnit.MINUTES);
-            // A defect in the use of native memory can end the JVM before an assertion fails.
-            if (Files.deleteIfExists(crashReportFile)) {
-                return Optional.of("the JVM crashed");
-            }
             if (!hasExited || process.exitValue() != 0) {
                 throw new IllegalStateException(
                         "detector=" + detector + " did not run: " + Files.readString(outputFile));
