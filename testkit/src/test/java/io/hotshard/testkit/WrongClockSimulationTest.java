@@ -15,6 +15,7 @@ import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.ScriptedCommand.Interceptor;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -154,6 +155,19 @@ final class WrongClockSimulationTest {
         scenario.close();
         startCluster(drawOffsetMs());
         new ScriptedCommand(scenario.cluster, Interceptor.NONE).restoreBackup(backup);
+        // A restore can give the shards the ranges that they had in the backup.
+        Arrays.setAll(ownerShardIds, this::findOwnerShardId);
+    }
+
+    private int findOwnerShardId(int partition) {
+        return IntStream.range(0, SHARD_COUNT)
+                .filter(shardId -> ranges.get(partition)
+                        .overlapsAny(scenario.getLeader(shardId)
+                                .findStatus()
+                                .ranges()
+                                .owned()))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** A shard is most likely to execute a request again while its clocks show the request's timestamp. */
