@@ -10,6 +10,11 @@ probes did not count, so a parked call looked like a cut link.
 
 **Fix.** After the leader has answered a probe, `DestinationTracker` counts its silence from the time of the next probe.
 
+With 192 HTTP callers that read and write overlapping ranges of 4 MB through loans, the slowest call took 15.5 s before and 4.3 s
+after (one run each; the second build had other fixes too). With 512 callers on one partition, the median was 5.2 s and the slowest 18.6 s.
+
+**What remains.** An attempt that is unanswered for 3 s is still repeated within the retry budget, and a repeated read borrows again.
+
 **Cost.** If the link is cut while all calls are parked, the detour starts up to 300 ms later.
 
 **Test.** `SlowLinkDetourTest.takesDetourOnlyAfterLeaderStopsAnsweringProbes`.

@@ -19,7 +19,7 @@ final class ClientHandler extends FrameHandler {
     void handleFrame(FrameType type, byte[] frame) {
         switch (type) {
             case CALLS -> {
-                // A relayed call has only an application's rights, so an administrator is never redirected.
+                // Only an application's crowd is redirected. An administrator uses a relay only as a detour.
                 if (!connection.isAdministrator()) {
                     relay.recordDirectCalls(connection, frame);
                 }
