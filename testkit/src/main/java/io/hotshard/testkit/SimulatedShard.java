@@ -71,6 +71,7 @@ final class SimulatedShard {
                         .allMatch(status -> status.replica().appliedIndex()
                                         == statuses.getFirst().replica().lastIndex()
                                 && countUnfinishedWork(status.engine()) == 0
+                                && !status.history().witnesses().suspended()
                                 && !isMovingRange(status.ranges()));
     }
 
