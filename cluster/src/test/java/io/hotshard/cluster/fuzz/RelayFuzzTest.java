@@ -47,6 +47,7 @@ import org.junit.jupiter.api.Test;
 final class RelayFuzzTest implements RelayHost {
     private static final int NODE_COUNT = 4;
     private static final int MAX_HOP_COUNT = 4;
+    private static final int MAX_FRAME_COUNT = MAX_HOP_COUNT * NODE_COUNT;
     private static final Directory DIRECTORY =
             new Directory(1, Collections.nCopies(NODE_COUNT, ""), List.of(List.of(0)), RangeMap.divideEqually(1));
 
@@ -153,12 +154,16 @@ final class RelayFuzzTest implements RelayHost {
     }
 
     private void deliverAllFrames() {
+        int deliveredCount = 0;
         for (int hopCount = 0; hopCount <= MAX_HOP_COUNT; hopCount++) {
             polls.forEach(Runnable::run);
             if (deliveries.isEmpty()) {
                 return;
             }
             for (int frameCount = deliveries.size(); frameCount > 0; frameCount--) {
+                deliveredCount++;
+                assertTrue(
+                        deliveredCount <= MAX_FRAME_COUNT, "one input causes more than frameCount=" + MAX_FRAME_COUNT);
                 deliveries.remove().run();
             }
         }
