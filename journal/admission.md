@@ -45,7 +45,7 @@ answered 17 million attempts and refused almost none. Socket buffers were nearly
 reply tasks. The socket loop read all its sockets and then ran tasks for only 500 us, so it accepted calls faster than it
 sent replies. Every reply came after its timeout, and the retries sustained the load. A loop without replicas now has
 50 ms for tasks, so excess input waits in the sockets, where it also forms batches. A similar run then made 75,000
-decisions/s, limited by the generator, and passed its audit. No test covers this, because it depends on real time.
+decisions/s, limited by the generator, and passed its audit. `SocketLoopTest` covers the budget.
 
 ## Cheap refusals and probes
 

@@ -35,7 +35,7 @@ RFC 6585's statuses 429 and 431, RFC 3986's host grammar and the `Idempotency-Ke
 | A PEM file can hold several authorities | Netty's behavior | The CLI trusted the first, and Netty all | the same |
 | An outcome covers all attempts | clients.md | `hotshard call` printed `NOT_APPLIED` after an unanswered attempt on another node | `CommandLineTest` |
 | Second pass: `HttpURLConnection` repeats a POST whose connection closes, unless it streams the body | `HttpClient.parseHTTP` | **The same wrong outcome on one node**, since the command never saw the first attempt. It now streams. | the same |
-| Content is synced before a rename, and the directory after | fsync(2) | `cluster.json` had neither sync | None: no test can cut the real file system's power |
+| Content is synced before a rename, and the directory after | fsync(2) | `cluster.json` had neither sync | `ConfigurationSyncTest` observes the syncs |
 | A new file or directory is durable once its parent is synced | fsync(2) | `init` and `add-node` synced neither the jar, the first-start marker nor a new directory's parent | None, as above |
 | A UUID's random bits are unlikely to collide | 9562 6.9 | `RequestId.generate` was seeded from the clocks | None |
 

@@ -159,7 +159,7 @@ refusal run was added for that: 2,000 list-append workers beside ticketing, whil
 to make time for it.
 
 In both controls, a request on B also got no result after the restart. The cause was not examined, since lost fsyncs on
-every replica are outside the fault model.
+every replica are outside the fault model. A [later simulation](bug-unfinished-audits.md#the-request-without-a-result) gives the likely one.
 
 ### fa0c338
 

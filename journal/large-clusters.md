@@ -75,4 +75,3 @@ isolating the second event chose another leader. That comparison is the next thi
 - Every other second has two to three times the p99, on 180 servers at both commits. Idle machines show the same period in
   CPU time outside Hotshard, so the tunnel is the likely cause.
 - Until its pairs have connected, which takes about 20 s on 180 servers, the background's p99 is twice as high.
-- The closing of idle connections has no test.
