@@ -65,6 +65,11 @@ final class FullOwnerDiskTest {
         assertEquals(
                 0,
                 scenario.sendCall(READ, OWNER, scenario.getCounterId(OWNER, 1)).awaitCount());
+        // The waiting acquires must not keep the grant of a healthy shard's row from arriving.
+        CounterId healthyRow = scenario.getCounterId(HOME, 0);
+        scenario.sendCall(READ, OWNER, healthyRow);
+        scenario.cluster.runFor(100);
+        assertEquals(1, scenario.sendCall(INCREMENT, HOME, healthyRow).awaitCount());
         scenario.getHosts(OWNER).forEach(host -> host.getFiles().setCapacityBytes(Long.MAX_VALUE));
         scenario.cluster.runFor(2000);
         scenario.sendPaddedCall(INCREMENT, HOME, row, KIB).awaitResult();

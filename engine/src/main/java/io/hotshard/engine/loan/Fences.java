@@ -6,6 +6,7 @@ import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.SystemTables;
+import io.hotshard.engine.context.WriteLimits;
 import io.hotshard.engine.link.ShardLink;
 import io.hotshard.engine.link.ShardLinks;
 import io.hotshard.engine.loan.LoanMessage.Fence;
@@ -28,11 +29,13 @@ import java.util.function.IntPredicate;
 final class Fences {
     private final CommitPipeline pipeline;
     private final EffectWriter effects;
+    private final WriteLimits writeLimits;
     private final SortedMap<Integer, Fence> fencesByShardId = new TreeMap<>();
     private final ArrayDeque<BooleanSupplier> deferredActions = new ArrayDeque<>();
 
     /** metadata must still have the last logged ID. */
-    Fences(ShardLinks links, CommitPipeline pipeline, ShardMetadata metadata) {
+    Fences(ShardLinks links, CommitPipeline pipeline, ShardMetadata metadata, WriteLimits writeLimits) {
+        this.writeLimits = writeLimits;
         this.pipeline = pipeline;
         this.effects = pipeline.getEffects();
         effects.getRows()
@@ -79,7 +82,12 @@ final class Fences {
 
     /** Returns whether an action on lendable rows must go to {@link #deferAction}. */
     boolean mustDefer() {
-        return isPending() || !deferredActions.isEmpty();
+        return isPending() || isDiskExhausted() || !deferredActions.isEmpty();
+    }
+
+    /** Acquires and returns are logged, so they also wait while the disk has no space even for deletions. */
+    private boolean isDiskExhausted() {
+        return writeLimits.isDiskFull() && !writeLimits.acceptsDeletions();
     }
 
     void deferAction(Runnable action) {
@@ -99,6 +107,7 @@ final class Fences {
     /** Once no fence is pending, runs as many deferred actions as fit in the open batch, in order. */
     void runDeferredActions() {
         while (!isPending()
+                && !isDiskExhausted()
                 && !deferredActions.isEmpty()
                 && !pipeline.isOpenBatchOversized()
                 && deferredActions.getFirst().getAsBoolean()) {

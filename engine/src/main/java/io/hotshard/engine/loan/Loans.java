@@ -5,7 +5,6 @@ import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.RowKey;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.context.EngineContext;
-import io.hotshard.engine.context.WriteLimits;
 import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.engine.link.LinkUser;
 import io.hotshard.engine.link.LinkWait;
@@ -36,7 +35,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Loans {
     private final Ownership ownership;
-    private final WriteLimits writeLimits;
     private final CallTimestamps timestamps;
     private final Fences fences;
     private final LendingEpochs epochs;
@@ -62,9 +60,8 @@ public final class Loans {
         EffectWriter effects = pipeline.getEffects();
         BooleanSupplier canGrow = () -> context.writeLimits().getGrowthRefusal() == null;
         this.ownership = ownership;
-        this.writeLimits = context.writeLimits();
         this.timestamps = new CallTimestamps(links.getLocalShardId(), context.clock());
-        this.fences = new Fences(links, pipeline, metadata);
+        this.fences = new Fences(links, pipeline, metadata, context.writeLimits());
         this.epochs = new LendingEpochs(pipeline, metadata, ownership);
         this.lender = new Lender(links, ownership, effects, metadata, epochs, timestamps, context.writeLimits());
         this.epochRequester = new EpochRequester(links, context.hotBorrowerRowsPerSecond());
@@ -381,10 +378,6 @@ public final class Loans {
 
     /** Returns false if message must be passed again. */
     private boolean dispatchMessage(ShardLink link, LoanMessage message) {
-        if (writeLimits.isDiskFull() && !writeLimits.acceptsDeletions() && isLogged(message)) {
-            // A checkpoint or expired results free the disk without another shard.
-            return false;
-        }
         switch (message) {
             case LoanMessage.Acquire acquire -> {
                 timestamps.observeTimestamp(acquire.timestamp());
@@ -419,13 +412,6 @@ public final class Loans {
             case LoanMessage.FenceReply reply -> handleFenceReply(link, reply);
         }
         return true;
-    }
-
-    private static boolean isLogged(LoanMessage message) {
-        return switch (message) {
-            case LoanMessage.Acquire _, LoanMessage.Return _ -> true;
-            default -> false;
-        };
     }
 
     private void handleFenceReply(ShardLink link, LoanMessage.FenceReply reply) {
