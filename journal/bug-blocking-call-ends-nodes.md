@@ -33,3 +33,7 @@ These general options were reasoned about and not built:
 The guards also still skip the bundled application, and cannot free static fields.
 
 **Tests.** `JdkLoopTest`, `RunawayThrottleTest` and `BlockedNodesTest`, whose `endsAtMostOneReplica` is expected to fail.
+
+**Independent testing of this fix** found that one multiplication of a huge power could still count as blocking, so a power of over 4 million bits now fails at
+once. It also found that `Pattern.compile` is quadratic for a long literal of equal characters. That stays open: a limit on a pattern's length would break deployed
+jars with long alternations.

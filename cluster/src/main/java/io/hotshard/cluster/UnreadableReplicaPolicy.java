@@ -16,6 +16,9 @@ public final class UnreadableReplicaPolicy {
     private static final int MIN_FAILURE_COUNT = 3;
     private static final int MIN_ELECTION_TIMEOUT_COUNT = 10;
 
+    /** Outlasts a passing fault of shared storage, during which the leader could not read its own files for the rebuild. */
+    private static final long MIN_FAILURE_DURATION_NS = TimeUnit.SECONDS.toNanos(45);
+
     private final long electionTimeoutNs;
     private int failureCount;
     private long firstFailureNs;
@@ -45,7 +48,8 @@ public final class UnreadableReplicaPolicy {
     /** Returns whether {@link ShardReplica#deleteFiles} should precede the next opening. */
     public boolean shouldDeleteFiles(long nowNs) {
         return failureCount >= MIN_FAILURE_COUNT
-                && lastAppendNs - firstFailureNs >= MIN_ELECTION_TIMEOUT_COUNT * electionTimeoutNs
+                && lastAppendNs - firstFailureNs
+                        >= Math.max(MIN_FAILURE_DURATION_NS, MIN_ELECTION_TIMEOUT_COUNT * electionTimeoutNs)
                 && nowNs - lastAppendNs <= electionTimeoutNs;
     }
 }

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica whose files are unreadable or removed is rebuilt, but only while a majority of others has its data. */
 final class DamagedReplicaTest {
@@ -39,7 +40,7 @@ final class DamagedReplicaTest {
         host.openReplica();
         assertNull(host.findStatus());
 
-        scenario.cluster.runFor(10_000);
+        scenario.cluster.runFor(55_000);
 
         assertTrue(scenario.cluster.isHealthy(), scenario.cluster::describeShards);
         assertEquals(WRITE_COUNT + 1, incrementCounter());
@@ -66,6 +67,40 @@ final class DamagedReplicaTest {
 
         assertEquals(WRITE_COUNT + 1, incrementCounter());
         scenario.checkConvergence();
+    }
+
+    @Test
+    void servesAfterShortReadFaultOfAllReplicas() throws IOException {
+        assertServesAfterReadFault(30_000);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the leader cannot read its files for the rebuild, and restarts unverified",
+            withExceptions = AssertionError.class)
+    void servesAfterLongReadFaultOfAllReplicas() throws IOException {
+        assertServesAfterReadFault(90_000);
+    }
+
+    /** One follower restarts during the fault. */
+    private void assertServesAfterReadFault(int durationMs) throws IOException {
+        ReplicaHost leader = scenario.getLeader(HOME);
+        ReplicaHost follower = scenario.getHosts(HOME).stream()
+                .filter(host -> host != leader)
+                .findFirst()
+                .orElseThrow();
+        follower.closeReplica();
+        for (ReplicaHost host : scenario.getHosts(HOME)) {
+            failReads(host, "rows-");
+        }
+        follower.openReplica();
+        scenario.cluster.runFor(durationMs);
+
+        scenario.getHosts(HOME).forEach(host -> host.getFiles().cancelReadFailures());
+        scenario.cluster.runFor(10_000);
+
+        assertTrue(scenario.cluster.isHealthy(), scenario.cluster::describeShards);
+        assertEquals(WRITE_COUNT + 1, incrementCounter());
     }
 
     @Test

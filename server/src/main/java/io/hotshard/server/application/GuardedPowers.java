@@ -8,6 +8,9 @@ public final class GuardedPowers {
     /** The JDK computes a result of this length within about a millisecond. */
     private static final int MAX_UNGUARDED_BITS = 1 << 16;
 
+    /** A longer result exceeds the CPU limit anyway, and its last multiplication alone would count as blocking the node. */
+    private static final int MAX_MULTIPLIED_BITS = 1 << 22;
+
     private GuardedPowers() {}
 
     public static BigInteger pow(BigInteger base, int exponent) {
@@ -18,6 +21,9 @@ public final class GuardedPowers {
         ExecutionGuard.chargeArray(Math.clamp(minResultBits / Byte.SIZE, 0, Integer.MAX_VALUE), Byte.BYTES);
         int zeroCount = base.getLowestSetBit();
         BigInteger oddFactor = base.shiftRight(zeroCount);
+        if (computeMinResultBits(oddFactor, exponent) > MAX_MULTIPLIED_BITS) {
+            throw new ResourceLimitError("pow with exponent=" + exponent + " would exceed the limit of CPU time");
+        }
         BigInteger result = BigInteger.ONE;
         for (int bit = Integer.highestOneBit(exponent); bit != 0; bit >>>= 1) {
             ExecutionGuard.countStep();

@@ -112,6 +112,10 @@ record ApplicationFiles(Path directory) {
         ConfigFiles.writeText(getHistoryFile(), Blob.computeDigest(json) + new String(json, StandardCharsets.UTF_8));
     }
 
+    boolean hasHistory() {
+        return Files.exists(getHistoryFile());
+    }
+
     private Path getHistoryFile() {
         return directory.resolve("versions");
     }

@@ -218,8 +218,12 @@ final class VersionRegistry implements AutoCloseable {
         return usage != null && usage.deployment().equals(deployment) ? retained : null;
     }
 
-    /** Repeats the writes and fetches that failed when the deployment was activated. */
-    void completeFiles() {
+    /** Repeats the writes and fetches that failed when the deployment was activated, or whose files have been removed. */
+    synchronized void completeFiles() {
+        if (usage != null && !files.hasHistory()) {
+            storedHistory = VersionHistory.EMPTY;
+            hasAllFiles = false;
+        }
         if (!hasAllFiles) {
             storeFiles();
         }

@@ -105,6 +105,12 @@ final class JdkLoopTest {
         assertEquals(Result.ok(), executeBody(catalog, catalog.findFunction("run")));
     }
 
+    /** No limit applies on this thread, so only the size of the result can end the call. */
+    @Test
+    void startsNoPowerWhoseLastMultiplicationWouldBlock() {
+        assertThrows(ResourceLimitError.class, () -> GuardedPowers.pow(BigDecimal.valueOf(1.05), 1_000_000));
+    }
+
     @Test
     void preservesResultsOfPatternsAndPowers() throws IOException {
         Catalog catalog = JAR.addFunction("run", """

@@ -1,6 +1,7 @@
 package io.hotshard.server.deploy;
 
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -36,6 +37,25 @@ final class ApplicationDistributionTest {
 
     @AutoClose
     private TestCluster cluster;
+
+    @Test
+    void storesDeployedJarAgainAfterItsFilesAreRemoved() throws IOException {
+        createCluster(3).startAllNodes();
+        byte[] jar = Files.readAllBytes(CounterJar.BASE.addFunction("other", "").buildJar(directory));
+        new Deployer(cluster.file, _ -> {}).deployJar(jar, false);
+        // Closing the replaced version changes the deployment once more, which would store the files too.
+        cluster.waitForStatus(_ -> assertDoesNotThrow(() -> Deployment.fetchSetting(cluster.admin))
+                                .revision()
+                        > 3
+                && assertDoesNotThrow(() -> openFiles(2).readDeployment()).revision() > 3);
+        ApplicationFiles files = openFiles(2);
+
+        Files.move(files.directory(), directory.resolve("removed"));
+        Files.createDirectory(files.directory());
+
+        cluster.waitForStatus(_ -> files.containsPart(Blob.computeDigest(jar)) && files.hasHistory());
+        assertEquals(1, files.readDeployment().engines().version());
+    }
 
     @Test
     void reportsNodeThatCannotLoadTheDeployedJar() throws IOException {
