@@ -10,6 +10,9 @@
 **Fix** (`ShardVersionProbe`). Before it refuses a name or arguments, a front end asks the shards of eight random partitions for their
 version. If the first answer is higher than its own, or none comes in 5 s, the call gets `UNAVAILABLE`.
 
+Independent testing of this fix paused a node between the last two steps of a deploy, so that its shards were current and its front end was not. A call that
+the staged version accepts therefore gets `UNAVAILABLE` too (`FunctionRoutesTest.refusesNoFunctionOfTheStagedVersionForGood`).
+
 **Cost.** A refusal takes a round trip and a commit. Refusals within 100 ms share one answer. Valid calls pay nothing. While
 no shard serves, invalid calls get `UNAVAILABLE` too.
 

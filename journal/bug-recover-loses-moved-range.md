@@ -17,6 +17,9 @@ After a restore of those copies and `recover`, the event did not exist, and `sta
 | In a file of each replica | Needs its own replication, transfer to new replicas, and expiry |
 | **In the result store** | It is replicated and on disk, expires by itself, and already keeps the range's results |
 
+**A regression,** found by independent testing of this fix: on slow disks the image kept the result store at the backlog that refuses all writes, for 17 s.
+It now pauses at half of that (`RangeImageBacklogTest`).
+
 **Cost.** A move writes its rows once more, to the source's log and result files. They stay for `resultRetentionMs`, and a backup
 contains them, but a restore skips them unless the range has returned. Images take at most 1 GiB for each shard, and a sixteenth of the
 leader's free disk space; none is written on a disk that is low. The deletion waits while the result store is behind.

@@ -24,6 +24,10 @@ verified majority asks them before it serves, and serves nothing until `recover`
 then stopped the first history too, once the partition healed (`ReturningVotersScenarioTest`). A position that is later than the shard's
 last resumption is now only reported.
 
+**A regression,** found by independent testing of this fix: a witness without a conflicting record stored the term of the stopped shard. The complete
+copies lacked that term, so restoring them did not help. A leader that serves nothing now only asks for the records
+(`resumesFromLaterCopiesAlthoughAWitnessHadMissedTheLostCommit`).
+
 **Cost.** The wait of an elected leader after a power loss of 7 nodes, in simulated time (`WitnessCheckTest`):
 
 | Nodes without a replica of the shard that stay down | Wait | `status` afterwards |

@@ -99,6 +99,20 @@ final class Scenario implements AutoCloseable {
                 createShardOptions(resultRetentionMs, KIB * MIB, 4 * KIB), HeapBudget.DEFAULT_HEAP_BYTES, wallOffsetMs);
     }
 
+    static Scenario startWithResultMemory(long resultMemoryBytes) {
+        return new Scenario(new ShardOptions(
+                EventQueue.START_WALL_TIME_MS,
+                HOUR_MS,
+                KIB * MIB,
+                resultMemoryBytes,
+                64 * MIB,
+                32 * KIB,
+                1 << 20,
+                KIB * MIB,
+                1_000,
+                1_000));
+    }
+
     static Scenario startWithRowMemory(long maxRowMemoryBytes) {
         return new Scenario(HOUR_MS, maxRowMemoryBytes, KIB * MIB);
     }

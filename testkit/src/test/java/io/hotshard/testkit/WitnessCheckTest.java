@@ -149,6 +149,22 @@ final class WitnessCheckTest {
     }
 
     @Test
+    void resumesFromLaterCopiesAlthoughAWitnessHadMissedTheLostCommit() {
+        List<DiskImage> earlyCopies = test.copyDisks();
+        crashNodes(otherNodeIds.subList(0, 1));
+        incrementCounter();
+        List<DiskImage> lateCopies = test.copyDisks();
+        restoreShardNodes(earlyCopies);
+        startNodes(otherNodeIds.subList(0, 1));
+        assertTrue(getStatus().suspended());
+
+        restoreShardNodes(lateCopies);
+
+        assertEquals(WitnessStatus.NONE, getStatus());
+        assertEquals(List.of(1L), readCounter());
+    }
+
+    @Test
     void detectsSecondLossAfterRecovery() {
         loseIncrement();
         test.recoverUntilSettled();
@@ -181,7 +197,7 @@ final class WitnessCheckTest {
         HistoryPosition forkedPosition = new HistoryPosition(7, 7, Long.MAX_VALUE / 2);
         int witnessNodeId = otherNodeIds.getFirst();
         byte[] report = new ControlMessage.PositionReport(
-                        new WitnessReport(SHARD_ID, forkedPosition, HistoryPosition.NONE, true, false, 0))
+                        new WitnessReport(SHARD_ID, forkedPosition, HistoryPosition.NONE, true, false, false, 0))
                 .encodeFrame();
         test.restoreNode(witnessNodeId, DiskImage.EMPTY);
         test.cluster

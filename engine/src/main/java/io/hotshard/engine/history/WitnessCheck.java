@@ -70,7 +70,7 @@ public final class WitnessCheck {
         this.table = table;
         this.pipeline = pipeline;
         this.witnesses = witnesses;
-        this.reporter = new WitnessReporter(shardId, localHistory, witnesses);
+        this.reporter = new WitnessReporter(shardId, localHistory, witnesses, this::isSuspended);
         this.startNs = nowNs;
         for (int nodeId : table.listShardIds(RowKind.WITNESS_CONFLICT)) {
             if (localHistory.isLossAccepted(table.readPosition(RowKind.WITNESS_CONFLICT, nodeId))) {

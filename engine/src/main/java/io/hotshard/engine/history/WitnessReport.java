@@ -5,6 +5,7 @@ package io.hotshard.engine.history;
  *
  * @param confirmedPosition the witness's record of an earlier term, which the leader has checked, or NONE
  * @param isChecked whether the shard has completed its {@link WitnessCheck}
+ * @param isSuspended whether the shard serves nothing. Its term is then not recorded, since later copies may replace it.
  * @param needsReply whether the witness must reply even if it records position
  */
 public record WitnessReport(
@@ -12,13 +13,16 @@ public record WitnessReport(
         HistoryPosition position,
         HistoryPosition confirmedPosition,
         boolean isChecked,
+        boolean isSuspended,
         boolean needsReply,
         long directoryVersion) {
     /** Returns the record that follows recordedPosition. Only a leader that has checked a term's record replaces it. */
     public HistoryPosition advanceRecord(HistoryPosition recordedPosition) {
         boolean isAdvanced = position.isInSameTerm(recordedPosition)
                 ? position.lastId() > recordedPosition.lastId()
-                : recordedPosition.equals(HistoryPosition.NONE) || recordedPosition.equals(confirmedPosition);
+                : !isSuspended
+                        && (recordedPosition.equals(HistoryPosition.NONE)
+                                || recordedPosition.equals(confirmedPosition));
         return isAdvanced ? position : recordedPosition;
     }
 

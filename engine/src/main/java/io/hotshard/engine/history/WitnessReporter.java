@@ -4,6 +4,7 @@ import static io.hotshard.engine.history.HistoryPosition.NONE;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 
 /** Sends a leader's committed position to the witnesses: each one on a quiet shard, and four a second on a busy one. */
 final class WitnessReporter {
@@ -16,6 +17,7 @@ final class WitnessReporter {
     private final int shardId;
     private final LocalHistory localHistory;
     private final Witnesses witnesses;
+    private final BooleanSupplier isSuspended;
 
     /** The last record of each witness that this leader has checked. */
     private final Map<Integer, HistoryPosition> confirmedPositionsByNodeId = new HashMap<>();
@@ -29,7 +31,8 @@ final class WitnessReporter {
     private long nextRetryNs = Long.MIN_VALUE;
     private long nextIdleReportNs = Long.MIN_VALUE;
 
-    WitnessReporter(int shardId, LocalHistory localHistory, Witnesses witnesses) {
+    WitnessReporter(int shardId, LocalHistory localHistory, Witnesses witnesses, BooleanSupplier isSuspended) {
+        this.isSuspended = isSuspended;
         this.shardId = shardId;
         this.localHistory = localHistory;
         this.witnesses = witnesses;
@@ -87,6 +90,7 @@ final class WitnessReporter {
                         localHistory.getCommittedPosition(),
                         confirmed,
                         isChecked,
+                        isSuspended.getAsBoolean(),
                         needsReply,
                         directoryVersion));
     }

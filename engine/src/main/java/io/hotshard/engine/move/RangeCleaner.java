@@ -56,7 +56,7 @@ final class RangeCleaner {
     void deleteNextRows() {
         ShardRange range = ranges.getFirst();
         boolean keepsImage = images.isWriting(range);
-        if (keepsImage && results.isBacklogged()) {
+        if (keepsImage && results.isHalfBacklogged()) {
             return;
         }
         if (scan == null) {

@@ -29,7 +29,7 @@ record ForwardedWrite(
             call = json.encodeCall(catalogs.current());
         } catch (RuntimeException | Error refusal) {
             return lookUpOtherCalls(
-                    null, requestId.getTimestampMs(), () -> catalogs.confirmRefusal(describeRefusal(refusal)));
+                    null, requestId.getTimestampMs(), () -> catalogs.confirmRefusal(json, describeRefusal(refusal)));
         }
         // The lookups come first, because a result in another home partition would cause no conflict.
         return catalogs.mayPredateDeploy(requestId)

@@ -46,8 +46,13 @@ public record FrontEndCatalogs(
         this(current, current, new OtherVersions() {}, () -> CompletableFuture.completedFuture(null));
     }
 
-    /** Fails with refusal, unless a deploy that this node has missed can have made the call valid. */
-    CompletableFuture<byte[]> confirmRefusal(Throwable refusal) {
+    /** Fails with refusal, unless a deploy that this node has missed, or has yet to complete, can have made call valid. */
+    CompletableFuture<byte[]> confirmRefusal(JsonCall call, Throwable refusal) {
+        if (staged != current && call.isAcceptedBy(staged)) {
+            String message = "this node has yet to switch to version=" + staged.getVersion() + " of the application";
+            return CompletableFuture.failedFuture(
+                    new HotshardException(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, message));
+        }
         return versionCheck.get().thenCompose(_ -> CompletableFuture.failedFuture(refusal));
     }
 

@@ -113,7 +113,7 @@ public final class FunctionRoutes {
             try {
                 call.getFunction(catalogs.current());
             } catch (HotshardException unknownFunction) {
-                return catalogs.confirmRefusal(unknownFunction);
+                return catalogs.confirmRefusal(call, unknownFunction);
             }
             throw invalidId;
         }
@@ -125,7 +125,7 @@ public final class FunctionRoutes {
         try {
             encodedCall = call.encodeCall(catalogs.current());
         } catch (RuntimeException | Error refusal) {
-            return catalogs.confirmRefusal(refusal);
+            return catalogs.confirmRefusal(call, refusal);
         }
         return caller.forwardCall(encodedCall, null)
                 .exceptionallyCompose(

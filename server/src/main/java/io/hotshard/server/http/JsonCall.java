@@ -59,6 +59,15 @@ final class JsonCall {
         }
     }
 
+    boolean isAcceptedBy(Catalog catalog) {
+        try {
+            encodeCall(catalog);
+            return true;
+        } catch (HotshardException _) {
+            return false;
+        }
+    }
+
     /** Returns null if catalog has no such write, or refuses the arguments. */
     @Nullable
     EncodedCall tryEncodeWrite(Catalog catalog) {

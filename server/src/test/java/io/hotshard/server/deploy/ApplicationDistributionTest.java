@@ -53,7 +53,8 @@ final class ApplicationDistributionTest {
         Files.move(files.directory(), directory.resolve("removed"));
         Files.createDirectory(files.directory());
 
-        cluster.waitForStatus(_ -> files.containsPart(Blob.computeDigest(jar)) && files.hasHistory());
+        cluster.waitForStatus(_ -> files.containsPart(Blob.computeDigest(jar))
+                && Files.exists(files.directory().resolve("versions")));
         assertEquals(1, files.readDeployment().engines().version());
     }
 

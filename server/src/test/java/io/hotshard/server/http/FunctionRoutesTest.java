@@ -133,6 +133,32 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
     }
 
     @Test
+    void refusesNoFunctionOfTheStagedVersionForGood() {
+        FrontEndCatalogs catalogs = new FrontEndCatalogs(
+                new Catalog(new Application() {
+                    @Override
+                    public List<Table<?>> getTables() {
+                        return List.of();
+                    }
+
+                    @Override
+                    public List<TransactionFunction<?, ?>> getFunctions() {
+                        return List.of(defineFunction("other").reads((_, _) -> Result.reject(Rejection.SOLD_OUT)));
+                    }
+                }),
+                new Catalog(this),
+                new FrontEndCatalogs.OtherVersions() {},
+                () -> completedFuture(null));
+        JsonCall call = new JsonCall("pay", List.of(REQUEST_ID), ARGUMENTS.getBytes(StandardCharsets.UTF_8));
+        CompletableFuture<byte[]> result = new ForwardedWrite(
+                        call, call.parseRequestId(), catalogs, this, new ResponseDeadline(System.nanoTime()))
+                .fetchResult();
+
+        Throwable failure = assertThrows(ExecutionException.class, result::get).getCause();
+        assertEquals(ErrorCode.UNAVAILABLE, ((HotshardException) failure).getErrorCode());
+    }
+
+    @Test
     void limitsAllStepsOfWriteAfterDeployToOneTimeout() {
         CompletableFuture<Void> versionsLoaded = new CompletableFuture<>();
         Catalog catalog = new Catalog(this);

@@ -82,5 +82,8 @@ public interface ResultStore {
     /** Returns whether over half of the memory budget waits for file writes; no batch should begin until it ends. */
     boolean isBacklogged();
 
+    /** Returns whether half as much waits, so that work which can be postponed leaves the rest to calls. */
+    boolean isHalfBacklogged();
+
     long getMemoryBytes();
 }

@@ -264,6 +264,11 @@ public final class SpillingResultStore implements ResultStore, AutoCloseable {
     }
 
     @Override
+    public boolean isHalfBacklogged() {
+        return allocator.getPinnedBytes() > allocator.getBudgetBytes() / 4;
+    }
+
+    @Override
     public long getMemoryBytes() {
         return allocator.getAllocatedBytes() + oldIdIndexer.getMemoryBytes();
     }
