@@ -13,7 +13,8 @@ constructor leaves them.
 
 **Cost.** Only conflicts pay.
 
-**What remains.** Once the Java client's version has expired, no node can produce its encoding from JSON.
+**What remains.** A reused ID with other arguments gets the first result if a retained constructor makes them equal, as on a1e7bf5d; that cannot be told from a
+retry of that version's client. Once the Java client's version has expired, no node can produce its encoding from JSON.
 
 **Rejected.** Storing the fingerprint of the constructed arguments: each call would be encoded again, and an identical retry would conflict after
 the next deploy that changes the constructor.

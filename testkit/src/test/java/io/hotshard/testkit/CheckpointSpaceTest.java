@@ -26,6 +26,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica keeps the disk space for its next checkpoint, so that its log can always be compacted. */
 final class CheckpointSpaceTest {
@@ -174,6 +175,38 @@ final class CheckpointSpaceTest {
         }
         String refusal = String.valueOf(follower.findStatus().writeRefusal());
         assertTrue(refusal.contains("too little to receive the leader's checkpoint"), refusal);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a replica without its checkpoint restarts as damaged",
+            withExceptions = AssertionError.class)
+    void resumesAfterRestartWhileOtherFilesHoldTheSpaceOfDiscardedCheckpoint() {
+        ReplicaHost follower = Preconditions.callSetup(this::takeSpaceOfDiscardedCheckpoint);
+
+        scenario.getHosts(HOME).forEach(ReplicaHost::closeReplica);
+        follower.getFiles().setCapacityBytes(Long.MAX_VALUE);
+
+        scenario.checkConvergence();
+    }
+
+    @Test
+    void reportsDiscardedCheckpoint() {
+        String refusal =
+                String.valueOf(takeSpaceOfDiscardedCheckpoint().findStatus().writeRefusal());
+
+        assertTrue(refusal.contains("has deleted its checkpoint"), refusal);
+    }
+
+    private ReplicaHost takeSpaceOfDiscardedCheckpoint() {
+        ReplicaHost follower = compactLogWithoutFollower();
+        reconnectFollower();
+        scenario.waitUntil(() -> !hasCheckpoint(follower));
+        for (int elapsedMs = 0; elapsedMs < 3_000; elapsedMs++) {
+            follower.getFiles().setCapacityBytes(follower.getFiles().getUsedBytes() + 1024);
+            scenario.cluster.runFor(1);
+        }
+        return follower;
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.hotshard.client.ClusterFile;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.application.CounterJar;
+import io.hotshard.server.cli.CommandRunner;
 import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.config.Transport;
 import java.io.IOException;
@@ -192,6 +193,12 @@ final class ApplicationChangeTest {
         cluster.startNode(0);
         cluster.waitForStatus(_ -> assertDoesNotThrow(() -> postAddition(2, RequestId.generate(), "{}"))
                 .contains("version=0 of the application refuses the call"));
+        // Only a shard can confirm that version, and after a restart with an empty disk the shards need a recovery.
+        cluster.startNode(1);
+        CommandRunner.runCommand(
+                0, "recover", "--accept-data-loss", "--cluster=" + directory.resolve("cluster/cluster.json"));
+        cluster.waitForStatus(_ -> assertDoesNotThrow(() -> postAddition(2, RequestId.generate(), "{}"))
+                .contains("id is required"));
     }
 
     private void startCluster(int nodeCount) throws IOException {

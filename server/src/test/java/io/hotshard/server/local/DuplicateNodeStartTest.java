@@ -2,15 +2,13 @@ package io.hotshard.server.local;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import io.hotshard.server.cli.Main;
 import io.hotshard.server.config.LoopbackPorts;
 import io.hotshard.server.config.Setting;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
-import java.util.Collections;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -24,13 +22,25 @@ final class DuplicateNodeStartTest {
                 .withBasePort(LoopbackPorts.findFreeBasePort(1))
                 .withSetting(Setting.WARM_UP_MS, 0)
                 .withSetting(Setting.EVENT_LOOP_COUNT, 1);
-        try (LocalCluster cluster = LocalCluster.startCluster(directory, options);
-                ExecutorService executor = Executors.newFixedThreadPool(START_COUNT)) {
+        try (LocalCluster cluster = LocalCluster.startCluster(directory, options)) {
             cluster.stopAllNodes();
-            Callable<LocalCluster> start = () -> LocalCluster.startCluster(directory, options);
+            ProcessBuilder start = new ProcessBuilder(
+                            Path.of(System.getProperty("java.home"), "bin", "java")
+                                    .toString(),
+                            Main.class.getName(),
+                            "local",
+                            "start",
+                            "--directory=" + directory)
+                    .redirectErrorStream(true);
+            start.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+            List<Process> commands = new ArrayList<>();
+            for (int index = 0; index < START_COUNT; index++) {
+                commands.add(start.start());
+            }
 
-            for (Future<LocalCluster> result : executor.invokeAll(Collections.nCopies(START_COUNT, start))) {
-                result.get();
+            for (Process command : commands) {
+                String output = new String(command.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+                assertEquals(0, command.waitFor(), output);
             }
 
             assertEquals(List.of(cluster.findProcess(0).orElseThrow()), listNodeProcesses(directory));
@@ -42,9 +52,8 @@ final class DuplicateNodeStartTest {
     }
 
     private static List<ProcessHandle> listNodeProcesses(Path directory) {
-        return ProcessHandle.current()
-                .children()
-                .filter(child -> child.info()
+        return ProcessHandle.allProcesses()
+                .filter(process -> process.info()
                         .commandLine()
                         .orElse("")
                         .contains(directory.getFileName().toString()))
