@@ -39,6 +39,8 @@ too small for two checkpoints goes through this repeatedly under load. The repli
   leader had no newer checkpoint, then stayed behind.
 - The follower then waited 5 s for the next offer, and 5 s more for entries. An increment also left no space for its manifest. Both
   made a new test fail once other changes had shifted its timing.
+- Independent testing of the fix found a follower that was still paused for good: before the end position of a checkpoint that its leader had written under
+  load. No checkpoint is due there, so none keeps its space (`DiskMonitorTest.pausesNoReplicaBeforeTheEndOfItsCheckpoint`). Two simulated workloads missed it.
 
 ## Limits
 - Other files can take the freed space, as independent testing showed. The replica then stays without a checkpoint, which `status` reports, and a restart

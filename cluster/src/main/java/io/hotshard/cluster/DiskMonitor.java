@@ -206,11 +206,12 @@ final class DiskMonitor implements TransferAdmission {
 
     /**
      * Returns the usable bytes less the space that is kept for a checkpoint. A pause of replication must end with that
-     * checkpoint, so none is kept if it does not fit, and the log may always reach the segment that makes it due.
+     * checkpoint, so none is kept if it does not fit, and the log may always reach the position that makes it due.
      */
     private long getUnreservedBytes() {
         long spareBytes = space.getMaxSpareBytes();
-        if (spareBytes < 0) {
+        if (spareBytes < 0
+                || log.getLastIndex() < store.getCheckpointEndPosition().index()) {
             return space.usableBytes();
         }
         long missingLogBytes = log.getSegmentBytes() - getUncheckpointedLogBytes();

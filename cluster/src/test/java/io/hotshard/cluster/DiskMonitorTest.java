@@ -1,5 +1,6 @@
 package io.hotshard.cluster;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -8,9 +9,13 @@ import io.hotshard.storage.checkpoint.ShardStore;
 import io.hotshard.storage.disk.ManualDisk;
 import io.hotshard.storage.disk.MemoryFileSystem;
 import io.hotshard.storage.log.LogEntry;
+import io.hotshard.storage.log.LogPosition;
 import io.hotshard.storage.log.SegmentedLog;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The replicas of a node share the space of its disk. */
 final class DiskMonitorTest {
@@ -69,6 +74,28 @@ final class DiskMonitorTest {
             large.monitor.close();
             small.measureDisk(220 * KIB);
             assertFalse(small.monitor.isFull());
+        }
+    }
+
+    /** A checkpoint that was written under load ends after its start, and no other is due before that end. */
+    @ParameterizedTest(name = "endIndex={0}")
+    @CsvSource({"200, true", "201, false"})
+    void pausesNoReplicaBeforeTheEndOfItsCheckpoint(long endIndex, boolean expectsPause) throws IOException {
+        try (MonitoredReplica replica = new MonitoredReplica(0, 200)) {
+            ShardStore store = (ShardStore) Proxy.newProxyInstance(
+                    ShardStore.class.getClassLoader(),
+                    new Class<?>[] {ShardStore.class},
+                    (_, method, arguments) -> method.getName().equals("getCheckpointEndPosition")
+                            ? new LogPosition(1, endIndex)
+                            : method.invoke(replica.store, arguments));
+            DiskMonitor monitor = new DiskMonitor(0, RESERVE_BYTES, replica.log, store, replica.disk, budget);
+            long checkpointBytes = Math.min(store.getRows().getUsedBytes(), replica.log.getBytesAfter(0));
+            replica.files.setCapacityBytes(replica.files.getUsedBytes() + checkpointBytes + RESERVE_BYTES / 4);
+
+            monitor.poll(1);
+            replica.disk.runUntilIdle();
+
+            assertEquals(expectsPause, monitor.getState().isExhausted());
         }
     }
 
