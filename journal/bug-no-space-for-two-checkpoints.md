@@ -28,8 +28,8 @@ then does the same.
 - If the leader's checkpoint does not follow within 15 s, it writes its own from memory.
 
 ## Cost
-A replica that stops before it has the new checkpoint restarts as damaged, and rejoins through a leader. If the others restart
-too, the shard needs `recover`, which loses nothing. Before, that shard waited until an operator freed space. A follower whose disk is
+A replica that stops before it has the new checkpoint rejoins through a leader. If the others restarted
+too, the shard needed `recover`, until [a later fix](bug-discard-blocks-restart.md). A follower whose disk is
 too small for two checkpoints goes through this repeatedly under load. The replication protocol has one more message and field.
 
 ## Attempts

@@ -123,4 +123,4 @@ writing uncommitted results.
 
 ## Limits
 - A transfer sends every result file, even those that the receiver has, and cannot resume.
-- A deleted manifest looks like a shard that never had a checkpoint. Only the gap before the log's first entry shows it.
+- Only the gap before the log's first entry shows [a deleted manifest](bug-deleted-manifest.md).

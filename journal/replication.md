@@ -47,6 +47,7 @@ Nothing here says when a process stops, so delayed frames need no case of their 
 The details that "linked" relies on:
 - A vote's identity is taken when the logs are compared, not when the fsync completes.
 - A higher term is saved only before a vote or an entry of that term. That spares a voter one of two fsyncs during failover, and forgetting a term in which nothing was promised is harmless.
+- A replica that resets a log without a checkpoint still refuses every candidate that the log would have refused, by its vote floor.
 - A restored candidate can stand in one term twice, with two logs. Its voters stored the first incarnation and refuse the second.
 
 ## What cannot be prevented
@@ -83,7 +84,7 @@ A checkpoint has a position P, after which the log is replayed, and an end E. Bo
 | State at start | Cause | Action |
 |---|---|---|
 | The log lacks P, or has another term there | a crash between installation and reset; a checkpoint ahead of the local fsync; an older log | Reset the log to P. What it held is covered by P or can never commit. |
-| The log starts after P | a lost or older checkpoint | Rejoin. The log may be the only copy, so it is reset only when a leader or an operator supersedes it. |
+| The log starts after P | a discarded, lost or older checkpoint | Rejoin. An undamaged replica stores the log's last position as its [vote floor](bug-discard-blocks-restart.md), and keeps its directory ID. The log may be the only copy, so it is reset only when a leader or an operator supersedes it. |
 | The hard state's term is below the log's or E's | an older hard state | Raise the term. |
 | The log lacks E | replay has not finished | Vote, but do not stand. |
 

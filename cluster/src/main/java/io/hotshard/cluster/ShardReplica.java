@@ -25,6 +25,7 @@ import io.hotshard.replication.ReplicaOptions;
 import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.storage.checkpoint.CheckpointStart;
 import io.hotshard.storage.checkpoint.CheckpointedShardStore;
+import io.hotshard.storage.checkpoint.MissingManifest;
 import io.hotshard.storage.checkpoint.ShardStore;
 import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.log.SegmentedLog;
@@ -179,6 +180,9 @@ public final class ShardReplica implements AutoCloseable {
             ShardEnvironment environment)
             throws IOException {
         FileSystem files = environment.disk().getFileSystem();
+        if (SegmentedLog.hasCompactedPrefix(files)) {
+            MissingManifest.markIfLost(files);
+        }
         boolean diskExhausted = DiskMonitor.isDiskExhausted(files.getUsableBytes(), options.minUsableDiskBytes());
         if (diskExhausted) {
             // The log needs space to open, and a transfer that did not fit may have taken all of it.

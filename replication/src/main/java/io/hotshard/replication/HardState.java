@@ -3,6 +3,7 @@ package io.hotshard.replication;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.UnsupportedFormatException;
+import io.hotshard.storage.log.LogPosition;
 
 /**
  * What a replica stores besides its entries.
@@ -11,6 +12,7 @@ import io.hotshard.api.codec.UnsupportedFormatException;
  *     rolled-back candidate can stand in the same term again with another log.
  * @param directoryId assigned by the {@link Registration} of the last process that was verified on this directory
  * @param verifiedPoint what that process knew to be committed, which ties the directory to one history
+ * @param voteFloor the last position of a log that had lost its checkpoint. The replica votes as if it still had that log.
  * @param initialConfiguration applies only while the log and the checkpoint hold no configuration
  */
 record HardState(
@@ -18,10 +20,12 @@ record HardState(
         long votedIncarnation,
         long directoryId,
         CommitPoint verifiedPoint,
+        LogPosition voteFloor,
         Configuration initialConfiguration) {
     static final HardState MISSING = createInitial(Identity.NO_DIRECTORY_ID, Configuration.NONE);
 
-    private static final int FORMAT_VERSION = 3;
+    private static final int FORMAT_VERSION = 4;
+    private static final int VERSION_WITHOUT_VOTE_FLOOR = 3;
     /** Has one byte for the state of the directory instead of directoryId and verifiedPoint. */
     private static final int VERSION_WITHOUT_DIRECTORY_ID = 2;
 
@@ -32,7 +36,8 @@ record HardState(
     }
 
     static HardState createInitial(long directoryId, Configuration initialConfiguration) {
-        return new HardState(0, Identity.NO_INCARNATION, directoryId, CommitPoint.ORIGIN, initialConfiguration);
+        return new HardState(
+                0, Identity.NO_INCARNATION, directoryId, CommitPoint.ORIGIN, LogPosition.ORIGIN, initialConfiguration);
     }
 
     static HardState decodeBytes(byte[] bytes) {
@@ -43,8 +48,9 @@ record HardState(
         return new HardState(
                 reader.readLong(),
                 reader.readLong(),
-                version == FORMAT_VERSION ? reader.readLong() : readVersionTwoDirectoryId(reader),
-                version == FORMAT_VERSION ? CommitPoint.readFrom(reader) : CommitPoint.ORIGIN,
+                version >= VERSION_WITHOUT_VOTE_FLOOR ? reader.readLong() : readVersionTwoDirectoryId(reader),
+                version >= VERSION_WITHOUT_VOTE_FLOOR ? CommitPoint.readFrom(reader) : CommitPoint.ORIGIN,
+                version == FORMAT_VERSION ? new LogPosition(reader.readLong(), reader.readLong()) : LogPosition.ORIGIN,
                 Configuration.decodeBytes(reader.readBytes(reader.getRemainingBytes())));
     }
 
@@ -55,11 +61,16 @@ record HardState(
     }
 
     HardState withVote(long newTerm, long candidateIncarnation) {
-        return new HardState(newTerm, candidateIncarnation, directoryId, verifiedPoint, initialConfiguration);
+        return new HardState(
+                newTerm, candidateIncarnation, directoryId, verifiedPoint, voteFloor, initialConfiguration);
     }
 
     HardState withDirectoryId(long newDirectoryId, CommitPoint newVerifiedPoint) {
-        return new HardState(term, votedIncarnation, newDirectoryId, newVerifiedPoint, initialConfiguration);
+        return new HardState(term, votedIncarnation, newDirectoryId, newVerifiedPoint, voteFloor, initialConfiguration);
+    }
+
+    HardState withVoteFloor(LogPosition newVoteFloor) {
+        return new HardState(term, votedIncarnation, directoryId, verifiedPoint, newVoteFloor, initialConfiguration);
     }
 
     byte[] encodeBytes() {
@@ -69,6 +80,8 @@ record HardState(
         writer.writeLong(votedIncarnation);
         writer.writeLong(directoryId);
         verifiedPoint.writeTo(writer);
+        writer.writeLong(voteFloor.term());
+        writer.writeLong(voteFloor.index());
         writer.writeBytes(initialConfiguration.encodeBytes());
         return writer.toByteArray();
     }

@@ -561,7 +561,10 @@ public final class RaftReplica implements Replica {
     @Override
     public ReplicaStatus getStatus() {
         ReplicaStatus.Role statusRole = switch (role) {
-            case Follower _ -> context.isRejoining() ? ReplicaStatus.Role.REJOINING : ReplicaStatus.Role.FOLLOWER;
+            case Follower _ ->
+                context.isRejoining() || context.isRebuilding()
+                        ? ReplicaStatus.Role.REJOINING
+                        : ReplicaStatus.Role.FOLLOWER;
             case Candidate _ -> ReplicaStatus.Role.CANDIDATE;
             case Leader _ -> ReplicaStatus.Role.LEADER;
         };

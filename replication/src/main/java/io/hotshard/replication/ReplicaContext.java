@@ -82,9 +82,13 @@ final class ReplicaContext {
 
         byte[] bytes = log.getHardState();
         savedHardState = bytes == null ? HardState.MISSING : HardState.decodeBytes(bytes);
-        boolean damaged = options.storeDamaged() || log.wasDamaged() || hasLogGap();
+        boolean damaged = options.storeDamaged() || log.wasDamaged();
         hardState =
                 damaged ? savedHardState.withDirectoryId(Identity.NO_DIRECTORY_ID, CommitPoint.ORIGIN) : savedHardState;
+        if (!damaged && hasLogGap()) {
+            // The first leader replaces this log, and the directory ID must not vouch for a shorter one.
+            hardState = hardState.withVoteFloor(getVotePosition());
+        }
         identity = new Identity(incarnation, hardState.directoryId(), false);
         membership = new Membership(options.nodeId(), log, checkpoints, hardState.initialConfiguration());
         // The checkpoint and the log can be newer than the hard state.
@@ -169,6 +173,20 @@ final class ReplicaContext {
     /** Returns whether this replica knows that it may lack entries that it acknowledged. */
     boolean isRejoining() {
         return identity.directoryId() == Identity.NO_DIRECTORY_ID && !forced;
+    }
+
+    /** Returns the position that a candidate's log must reach to get this replica's vote. */
+    LogPosition getVotePosition() {
+        return isBelowVoteFloor() ? hardState.voteFloor() : RaftLog.getLastPosition(log);
+    }
+
+    /** Returns whether this replica restarted without its checkpoint, and has not regained its entries. */
+    boolean isRebuilding() {
+        return hasLogGap() || isBelowVoteFloor();
+    }
+
+    private boolean isBelowVoteFloor() {
+        return !forced && RaftLog.RECENCY.compare(RaftLog.getLastPosition(log), hardState.voteFloor()) < 0;
     }
 
     boolean isVerified() {
@@ -351,6 +369,7 @@ final class ReplicaContext {
     boolean canStandForElection() {
         return electable
                 && !isRejoining()
+                && !isRebuilding()
                 && membership.allowsCandidacy()
                 && !installingCheckpoint
                 && !checkpoints.isCheckpointDiscarded()

@@ -60,7 +60,7 @@ final class Voter {
     }
 
     private int compareLog(VoteRequest request) {
-        return RaftLog.RECENCY.compare(request.lastPosition(), RaftLog.getLastPosition(context.log));
+        return RaftLog.RECENCY.compare(request.lastPosition(), context.getVotePosition());
     }
 
     private void answerPreVote(int senderNodeId, VoteRequest request, Role role, boolean outranksSender) {

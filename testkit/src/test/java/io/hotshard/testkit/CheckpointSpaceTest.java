@@ -245,6 +245,29 @@ final class CheckpointSpaceTest {
         scenario.checkConvergence();
     }
 
+    @ParameterizedTest(name = "powerLossCount={0}")
+    @ValueSource(ints = {1, 2})
+    void resumesAfterPowerLossWithDiscardedCheckpoint(int powerLossCount) {
+        ReplicaHost follower = compactLogWithoutFollower();
+        reconnectFollower();
+        scenario.waitUntil(() -> !hasCheckpoint(follower));
+        // A disk without space for the transfer keeps the follower in this state.
+        scenario.cluster.runFor(100);
+        follower.getFiles().setCapacityBytes(200 * KIB);
+
+        for (int lossCount = 0; lossCount < powerLossCount; lossCount++) {
+            scenario.cluster.restartAfterPowerLoss();
+            scenario.cluster.runFor(3_000);
+            assertFalse(hasCheckpoint(follower));
+        }
+        follower.getFiles().setCapacityBytes(2_000 * KIB);
+        scenario.cluster.runFor(10_000);
+
+        assertTrue(scenario.cluster.isHealthy(), scenario.cluster::describeShards);
+        assertEquals(2, sendCall(READ, 0, 1, 0).awaitCount());
+        scenario.checkConvergence();
+    }
+
     /** The rows take about 410 KiB. The largest capacity leaves the space of a second checkpoint, but not the reserve. */
     @ParameterizedTest(name = "capacityKib={0}")
     @ValueSource(ints = {660, 840, 850, 860, 870, 880, 890, 900})

@@ -249,7 +249,7 @@ public final class CheckpointedShardStore implements ShardStore {
         LOGGER.warn("Deleting the checkpoint in {}, because the next one does not fit beside it", disk.getFileSystem());
         // The deletions of the checkpoint's files follow on the same queue.
         Disk.Task<Boolean> deletion = files -> {
-            files.deleteDurablyIfExists(Manifest.FILE_NAME);
+            MissingManifest.discardManifest(files);
             return true;
         };
         disk.submit(Disk.Queue.BACKGROUND, deletion, _ -> {});

@@ -112,6 +112,7 @@ record Manifest(
         files.syncDirectory();
         files.renameFile(TEMPORARY_FILE_NAME, FILE_NAME);
         files.syncDirectory();
+        MissingManifest.deleteDiscardMarker(files);
     }
 
     /** Returns the rows files and then the result files. */

@@ -41,9 +41,25 @@ final class LogRecovery {
         return new LogRecovery(files).recover();
     }
 
+    /** Returns whether the first segment follows an entry. Changes no file. */
+    static boolean hasCompactedPrefix(FileSystem files) throws IOException {
+        LogRecovery recovery = new LogRecovery(files);
+        recovery.readHeaders(recovery.listSegmentNames());
+        if (recovery.segmentsBySequence.isEmpty()) {
+            return false;
+        }
+        SegmentHeader newest =
+                recovery.segmentsBySequence.lastEntry().getValue().header();
+        StoredSegment first = recovery.segmentsBySequence.get(newest.firstSequence());
+        return first != null && first.header().previousPosition().index() > 0;
+    }
+
+    private List<String> listSegmentNames() throws IOException {
+        return files.listFiles().stream().filter(LogFiles::isSegmentName).toList();
+    }
+
     private Result recover() throws IOException {
-        List<String> fileNames =
-                files.listFiles().stream().filter(LogFiles::isSegmentName).toList();
+        List<String> fileNames = listSegmentNames();
         readHeaders(fileNames);
         VoteFile vote = VoteFile.read(files);
         // The first segment is written before the first vote.

@@ -122,6 +122,11 @@ public final class SegmentedLog implements Log, AutoCloseable {
         return voteFile == null ? null : voteFile.hardState();
     }
 
+    /** Returns whether a closed log lacks its first entries, and so needs a checkpoint. Blocks. */
+    public static boolean hasCompactedPrefix(FileSystem files) throws IOException {
+        return LogRecovery.hasCompactedPrefix(files);
+    }
+
     /** Returns false if another program has removed an open log's files or their directory. Blocks. */
     public static boolean hasSegmentFiles(FileSystem files) throws IOException {
         try {
