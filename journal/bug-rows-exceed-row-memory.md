@@ -6,7 +6,7 @@
 |---|---|---|
 | A follower with 419 MiB of rows grew by 886 MiB while it received a checkpoint | `CheckpointSink` decoded the new rows before the old were freed | It only verifies the stream, and loads the durable files after freeing the old rows. A replica with few rows still decodes at once. |
 | After 1,000 MiB of small rows were replaced with large ones, the node had grown by 2,077 MiB; now 1,025 MiB | Empty slabs stayed resident, and only small blocks could reuse them | `BlockAllocator` returns the pages of all but a few. |
-| Read in the code: scattered deletions do the same | Partly used slabs were not counted | `RowMemoryBudget` charges five sixths of the resident memory if that exceeds the rows. Charging all of it would keep a full node from refilling its gaps. |
+| Read in the code: scattered deletions do the same | Partly used slabs were not counted | `RowCompactor` frees them. The first fix charged them, which [stopped legal writes](bug-growing-rows-stop-writes.md). |
 | A 140-character row for each partition took 265 bytes, against 193 on b3c411d; now 201 | It needed an entry, a leaf and a value block | The entry holds the external cell of a row without a key. |
 | Computed: full rows, a full heap and four result stores took 2.25 GiB of a 2 GiB container, and 8.15 of 8 GiB | The reserve of 1.5 GiB left nothing for the JVM itself | The default `resultMemoryBytes` is 1/128 of the memory, within 32 to 128 MiB. A lower `rowMemoryBytes` would have refused writes after the upgrade, and prevented a repair on 8 GiB. |
 
@@ -19,5 +19,5 @@ its own. Small machines look up more results on disk, and with 8 GiB the filter 
 
 **Not fixed.** A partition whose few rows have keys still rounds its leaf up to whole cache lines. No node ran under a real memory limit.
 
-**Tests.** `ReceivedRowMemoryTest`, `FreedRowMemoryTest`, `RowMemoryBudgetTest`, `SettingTest` and `SingleRowPartitionMemoryTest`, whose case
+**Tests.** `ReceivedRowMemoryTest`, `FreedRowMemoryTest`, `RowCompactorTest`, `SettingTest` and `SingleRowPartitionMemoryTest`, whose case
 with keys is expected to fail.

@@ -56,6 +56,11 @@ final class ResourceMonitor implements WriteLimits {
         }
     }
 
+    /** Bounds the gaps between rows, which no limit counts. Returns whether work remains. */
+    boolean compactRows() {
+        return !store.isLoadingRows() && store.getRows().compactRows();
+    }
+
     /** The limit rises as the node loses replicas. A repair's further replica must not lower it. */
     private long getMaxRowMemoryBytes() {
         return Math.max(options.maxRowMemoryBytes(), nodeBudget.getReplicaShareBytes());
@@ -68,7 +73,7 @@ final class ResourceMonitor implements WriteLimits {
     /** A follower cannot refuse entries, so it reports an exceeded budget, and its leader stops the growth. */
     void checkNodeBudgets(int ownNodeId, Replica replica) {
         checkFollowerDisks(replica);
-        chargeNodeBudget(RowMemoryBudget.computeCharge(store.getRows()));
+        chargeNodeBudget(store.getRows().getUsedBytes());
         allowedRowBytes = Math.min(getMaxRowMemoryBytes(), store.getRows().getUsedBytes() + nodeBudget.getSpareBytes());
         boolean nearlyFull =
                 nodeBudget.exceedsFraction(MAX_MOVE_MEMORY_FRACTION) || (disk.isSpaceNeeded() && disk.isLow());

@@ -1,28 +1,16 @@
 package io.hotshard.cluster;
 
 import io.hotshard.cluster.directory.ClusterState;
-import io.hotshard.storage.rows.RowStore;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** The row memory of all the replicas that one node hosts, however many they are. Thread-safe. */
 public final class RowMemoryBudget {
-    /** Exceeds one partly used slab for each size of block. */
-    private static final long UNCHARGED_FREE_BYTES = 8L << 20;
-
     private final long limitBytes;
     private final AtomicLong usedBytes = new AtomicLong();
     private volatile long replicaShareBytes;
 
     public RowMemoryBudget(long limitBytes) {
         this.limitBytes = limitBytes;
-    }
-
-    /**
-     * Returns the rows' size, or five sixths of their resident memory if deletions have left more gaps than that. Charging
-     * all gaps would keep a full node from refilling them.
-     */
-    static long computeCharge(RowStore rows) {
-        return Math.max(rows.getUsedBytes(), (rows.getResidentBytes() - UNCHARGED_FREE_BYTES) / 6 * 5);
     }
 
     /** Divides the budget as the controller does, which relieves a shard only when it nears this share. */

@@ -265,6 +265,9 @@ public final class ShardReplica implements AutoCloseable {
         long deadlineNs = engine.poll();
         if (engine.isBetweenBatches()) {
             deadlineNs = Math.min(deadlineNs, Math.min(checkpoints.poll(nowNs), backups.poll(nowNs)));
+            if (resources.compactRows()) {
+                deadlineNs = Math.min(deadlineNs, nowNs);
+            }
         }
         return deadlineNs;
     }
@@ -389,6 +392,11 @@ public final class ShardReplica implements AutoCloseable {
                 progress.isCommitStalled(),
                 progress.listStalledNodeIds(),
                 engine.listUnresponsiveShardIds(nowNs - ProgressMonitor.STALL_TIMEOUT_NS));
+    }
+
+    /** Returns the memory of the rows and of the gaps between them. */
+    public long getResidentRowBytes() {
+        return store.getRows().getResidentBytes();
     }
 
     /** Returns a digest of all rows, which is equal on replicas at one applied index. Takes time linear in the rows. */

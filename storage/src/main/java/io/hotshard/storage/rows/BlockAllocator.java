@@ -29,6 +29,9 @@ final class BlockAllocator implements AutoCloseable {
 
     private static final int GRANULE_BYTES = 16;
     private static final int SLAB_BYTES = 64 * 1024;
+    /** A slab with fewer live bytes is sparse. A full slab of any size class has at least this many. */
+    private static final int MIN_DENSE_SLAB_BYTES = SLAB_BYTES - MAX_SMALL_BYTES;
+
     private static final int MAX_RECENT_COUNT = 16;
     /** Blocks of up to this size move between the stacks and the slabs in groups, so that their cache misses overlap. */
     private static final int MAX_GROUPED_BYTES = 256;
@@ -74,6 +77,7 @@ final class BlockAllocator implements AutoCloseable {
     private long spareChunk;
     private long chunkBytes = MIN_CHUNK_BYTES;
     private long usedBytes;
+    private boolean movesAllBlocks;
     /** Written so that the compiler keeps the prefetching loads. */
     @SuppressWarnings("UnusedVariable")
     private long prefetchSink;
@@ -135,6 +139,39 @@ final class BlockAllocator implements AutoCloseable {
             free(block, oldBytes);
         }
         return target;
+    }
+
+    /** Moves a block out of a sparse slab, into the slab that its size class fills next. Returns its address, new or not. */
+    long compactBlock(long block, int byteCount) {
+        int blockBytes = roundUpSize(byteCount);
+        int listIndex = blockBytes / GRANULE_BYTES;
+        long slab = block & -SLAB_BYTES;
+        if (blockBytes > MAX_SMALL_BYTES || !(movesAllBlocks || shouldEmptySlab(slab, listIndex))) {
+            return block;
+        }
+        long target = takeFromSlab(listIndex, blockBytes);
+        copyBytes(block, target, blockBytes);
+        returnToSlab(block, listIndex, blockBytes);
+        return target;
+    }
+
+    private boolean shouldEmptySlab(long slab, int listIndex) {
+        return slab != listHeads[listIndex] && getInt(slab + LIVE_BYTES_OFFSET) < MIN_DENSE_SLAB_BYTES;
+    }
+
+    /** For tests, whose small stores have few sparse slabs: makes {@link #compactBlock} move every small block. */
+    void setMovesAllBlocks(boolean movesAllBlocks) {
+        this.movesAllBlocks = movesAllBlocks;
+    }
+
+    /** Empties the stacks of freed blocks, each of which could keep a slab resident. */
+    void flushRecentBlocks() {
+        for (int listIndex = 0; listIndex < LIST_COUNT; listIndex++) {
+            while (recentCounts[listIndex] > 0) {
+                long block = recentBlocks[listIndex * MAX_RECENT_COUNT + --recentCounts[listIndex]];
+                returnToSlab(block, listIndex, listIndex * GRANULE_BYTES);
+            }
+        }
     }
 
     @Override

@@ -56,6 +56,22 @@ final class BucketDirectory {
         return listEntries(root, getOrderedBits(minHash), minHash, entries);
     }
 
+    /** Applies {@link BlockAllocator#compactBlock} to the nodes on the path of partitionHash. */
+    void compactNodes(long partitionHash) {
+        root = compactNodes(root, getOrderedBits(partitionHash));
+    }
+
+    private long compactNodes(long word, long bits) {
+        if (!isNode(word)) {
+            return word;
+        }
+        long address = getSlot(word, 0);
+        long node = word - address + allocator.compactBlock(address, getSlotCount(word) * Long.BYTES);
+        long slot = getSlot(node, getDigit(node, bits));
+        setLong(slot, compactNodes(getLong(slot), bits << MAX_DIGIT_BITS));
+        return node;
+    }
+
     /** Returns the subtree's new word. bits and prefixBits exclude the digits of the levels above. */
     private long setBucket(long word, long bits, int prefixBits, long bucket) {
         if (prefixBits == 0 && !isNode(word)) {

@@ -108,6 +108,11 @@ final class Cell {
     /** Frees the block of an external value, and gives the cell another block with a value of the same length. */
     static void replaceBlock(BlockAllocator allocator, long cell, long block) {
         freeValue(allocator, cell, getValueLength(cell));
+        setValueAddress(cell, block);
+    }
+
+    /** The cell must be external. */
+    static void setValueAddress(long cell, long block) {
         setLong(cell + PAYLOAD_OFFSET, block);
     }
 

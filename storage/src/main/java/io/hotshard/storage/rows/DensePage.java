@@ -58,6 +58,10 @@ final class DensePage {
         return key.matchesExceptLastDigit(Subtree.getAddress(page), Subtree.getPosition(page));
     }
 
+    static int getCapacity(long page) {
+        return getField(page, CAPACITY_OFFSET);
+    }
+
     static int getUsedBytes(long page) {
         return getField(page, USED_BYTES_OFFSET);
     }

@@ -30,6 +30,7 @@ public final class OffHeapRowStore implements RowStore {
     private final RowCursor cursor = new RowCursor(pages);
     private final TrieEditor editor = new TrieEditor(allocator, densities, cursor);
     private final RowPrefetcher prefetcher = new RowPrefetcher(partitions, pages);
+    private final RowCompactor compactor = new RowCompactor(allocator, partitions, pages);
     private long rowCount;
     private long retainedBytes;
     /** The length of the value that the running put replaces, or ABSENT. */
@@ -165,6 +166,20 @@ public final class OffHeapRowStore implements RowStore {
     @Override
     public long getResidentBytes() {
         return allocator.getResidentBytes() - retainedBytes;
+    }
+
+    @Override
+    public boolean compactRows() {
+        checkAccess(0);
+        return compactor.compactIfFragmented();
+    }
+
+    /** For tests: does a step of compaction, however small the gaps are. */
+    void forceCompaction(long workBytes, boolean movesAllBlocks) {
+        checkAccess(0);
+        allocator.setMovesAllBlocks(movesAllBlocks);
+        compactor.advancePass(workBytes);
+        allocator.setMovesAllBlocks(false);
     }
 
     /** Returns the bytes of the blocks that hold retained values. */

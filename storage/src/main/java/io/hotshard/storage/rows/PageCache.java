@@ -2,6 +2,8 @@ package io.hotshard.storage.rows;
 
 import static io.hotshard.storage.NativeMemory.NULL;
 
+import java.util.Arrays;
+
 /**
  * A direct-mapped cache from a key to its {@link DensePage}, which spares an access the partition index and the trie.
  * Consecutive pages have consecutive slots, so a table's recent pages do not evict each other.
@@ -42,6 +44,10 @@ final class PageCache {
         slots[index] = tag;
         slots[index + 1] = page;
         hasPagesByTableId[key.tableId] = true;
+    }
+
+    void clearSlots() {
+        Arrays.fill(slots, NULL);
     }
 
     /** All keys of a page have the same tag. With the page's prefix, it determines partitionHash. */

@@ -58,6 +58,12 @@ final class PartitionBucket {
         allocator.free(getStart(bucket), getCapacity(bucket) * PartitionEntry.BYTES);
     }
 
+    /** Returns the bucket's reference after {@link BlockAllocator#compactBlock}. */
+    static long compactBucket(BlockAllocator allocator, long bucket) {
+        long start = getStart(bucket);
+        return bucket - start + allocator.compactBlock(start, getCapacity(bucket) * PartitionEntry.BYTES);
+    }
+
     static long getStart(long bucket) {
         return bucket & ((1L << LINE_COUNT_SHIFT) - CACHE_LINE_BYTES);
     }

@@ -108,6 +108,17 @@ final class PartitionIndex {
         }
     }
 
+    /** Moves the bucket of an existing partition, and the directory's nodes above it, out of sparse slabs. */
+    void compactBucket(long partitionHash) {
+        directory.compactNodes(partitionHash);
+        long bucket = directory.findBucket(partitionHash);
+        long movedBucket = PartitionBucket.compactBucket(allocator, bucket);
+        if (movedBucket != bucket) {
+            directory.setBucket(partitionHash, PartitionBucket.getPrefixBits(bucket), movedBucket);
+            clearCache();
+        }
+    }
+
     /** Moves the entries of the bucket of partitionHash to one of a fitting size, or to two if shouldSplit. */
     private void replaceBucket(long bucket, long partitionHash, boolean shouldSplit) {
         int prefixBits = PartitionBucket.getPrefixBits(bucket) + (shouldSplit ? 1 : 0);

@@ -80,6 +80,12 @@ public interface RowStore extends AutoCloseable {
     /** Returns {@link #getUsedBytes} plus the free blocks between the rows, which only blocks of equal size can reuse. */
     long getResidentBytes();
 
+    /**
+     * Does a bounded step toward freeing the gaps between rows, if they are excessive. It changes no row and no handle.
+     * Returns whether work remains. Call it regularly, but not during a scan.
+     */
+    boolean compactRows();
+
     /** Frees the memory. */
     @Override
     void close();

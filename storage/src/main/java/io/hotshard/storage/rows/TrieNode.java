@@ -31,6 +31,10 @@ final class TrieNode {
         return Long.bitCount(getBoundaries(node)) + 1;
     }
 
+    static int getBytes(long node) {
+        return measureBytes(getChildCount(node));
+    }
+
     /** Returns the address of the word of the child whose range has digit. */
     static long findChildAddress(long node, int digit) {
         return getChildAddress(node, Long.bitCount(getBoundaries(node) << ~digit));

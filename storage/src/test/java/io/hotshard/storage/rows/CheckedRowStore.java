@@ -66,6 +66,7 @@ final class CheckedRowStore implements AutoCloseable {
             .thenComparingLong(RowKey::firstKey)
             .thenComparingLong(RowKey::secondKey));
     private final SplittableRandom random;
+    private final SplittableRandom compactionRandom = new SplittableRandom(0);
 
     CheckedRowStore(SplittableRandom random) {
         this.random = random;
@@ -86,6 +87,14 @@ final class CheckedRowStore implements AutoCloseable {
         store.queuePrefetch(key.partitionHash, key.tableId, key.firstKey, key.secondKey);
         if (random.nextInt(50) == 0) {
             store.runPrefetches();
+        }
+        compactSometimes();
+    }
+
+    /** Has a generator of its own, so that it does not change the operations of a seed. */
+    private void compactSometimes() {
+        if (compactionRandom.nextInt(40) == 0) {
+            store.forceCompaction(1L << compactionRandom.nextInt(20), compactionRandom.nextBoolean());
         }
     }
 
@@ -211,6 +220,7 @@ final class CheckedRowStore implements AutoCloseable {
         }
         checkResult(key, previousValue, length, null);
         assertEquals(1 + Long.BYTES, output.getLength());
+        compactSometimes();
         long handle = new ByteReader(output.getArray(), 1, Long.BYTES).readLong();
         if (random.nextInt(4) == 0) {
             store.releaseValue(handle, length);
