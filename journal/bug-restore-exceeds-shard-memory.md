@@ -22,3 +22,6 @@ refuses growth until it is relieved. A backup that does not fit is refused while
 
 **Tests.** `RestoreCapacityTest`, and `BackupCommandTest.restoresIsolationIntoClusterWithSameShards`.
 `UnlistedIsolationRestoreTest` shows what remains, and is expected to fail.
+
+Independent testing of this fix found a regression: with one of three nodes down, the isolation was refused, and so was the restore. It now continues without
+that isolation (`BackupCommandTest.restoresWithoutIsolationWhileANodeIsDown`).

@@ -316,6 +316,9 @@ final class DestinationTracker {
     }
 
     private void selectRelay(long nowNs) {
+        if (hasAdminCalls) {
+            return;
+        }
         nextSelectionNs = nowNs + SELECTION_INTERVAL_NS;
         relay = pool.openRelay(shardId, leaderTracker.getLeader(), leaderLoad, nowNs);
         if (relay != null) {

@@ -173,6 +173,10 @@ final class ShardRoute {
             return wakeTimeNs;
         }
         reclaimCalls(leader, nowNs);
+        if (tracker.getDestination() != leader) {
+            // A reclaimed export or bulk call has ended the use of a relay.
+            return nowNs;
+        }
         if (getBurstTimeNs() <= nowNs) {
             if (leader.getCalls().isExhausted()) {
                 leader.closeConnection("the call IDs are exhausted");

@@ -100,7 +100,8 @@ final class ForcedElection {
         }
         text.append(describeStoppedNodes(trustedNodeIds));
         if (!hasUsableData()) {
-            text.append("No replica has data, so the shard resumes WITHOUT ANY ROWS.\n");
+            text.append("No replica has data, so the shard resumes WITHOUT ANY ROWS, except those that a recent move"
+                    + " brought: they return AS THEY WERE AT THAT MOVE, without the later transactions.\n");
         }
         return text.toString();
     }

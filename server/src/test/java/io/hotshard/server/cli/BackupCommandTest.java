@@ -94,6 +94,26 @@ final class BackupCommandTest {
     }
 
     @Test
+    void restoresWithoutIsolationWhileANodeIsDown() throws Exception {
+        Path backup = directory.resolve("backup");
+        try (TestCluster source = startCluster("source", 3, Transport.PLAINTEXT, null);
+                TestCluster target = startCluster("target", 3, Transport.PLAINTEXT, null)) {
+            source.fundWallets();
+            runCommand(0, "source", "isolate fan:1");
+            runCommand(0, "source", "backup --directory " + backup);
+            target.stopNode(2);
+            target.waitForStatus(
+                    status -> status.listAllShards().stream().allMatch(shard -> shard.leaderNodeId() != null));
+            // The controller must have noticed that the node is down.
+            Thread.sleep(5000);
+
+            runCommand(0, "target", "restore --directory " + backup);
+
+            assertEquals(source.readBalances(), target.readBalances());
+        }
+    }
+
+    @Test
     void restoresIsolationIntoClusterWithSameShards() throws Exception {
         Path backup = directory.resolve("backup");
         try (TestCluster source = startCluster("source", 3, Transport.PLAINTEXT, null);
