@@ -4,19 +4,25 @@ import static io.hotshard.testkit.ControlledCluster.TIMEOUT_MS;
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
 import static io.hotshard.testkit.Preconditions.requireState;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 
 import io.hotshard.api.HotshardException;
+import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.ShardStatus;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.engine.loan.LoanMessage.Return;
 import io.hotshard.engine.move.MoveMessage.Activate;
+import io.hotshard.engine.move.RangeStatus;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.testkit.CounterApplication.CounterId;
+import io.hotshard.testkit.DiskImage.ReplicaImage;
 import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -29,6 +35,7 @@ final class SpareShardRemovalTest {
     private static final String PARTITION = RestorableCluster.getPartition(PARTITION_ID);
     private static final long HASH = Isolation.hashPartition(PARTITION);
     private static final List<Integer> RESERVED_NODE_IDS = List.of(3, 4, 5);
+    private static final int RECOVERY_DURATION_MS = 15_000;
 
     @AutoClose
     private final ControlledCluster test = new ControlledCluster(new CounterApplication(), 3, RESERVED_NODE_IDS.size());
@@ -61,6 +68,37 @@ final class SpareShardRemovalTest {
 
         assertEquals(RESERVED_NODE_IDS, listRemovedNodeIds());
         assertEquals(List.of(), getLeaderStatus(formerShardId).ranges().conflictingShardIds());
+    }
+
+    @Test
+    void recoversRangeWhoseArrivalFromAbandonedShardWasLost() {
+        int ownerShardId = (test.getState().getOwner(HASH).shardId() + 1) % 3;
+        int shardId = isolateOnReservedNodes();
+        List<ReplicaHost> hosts = test.cluster.getShard(ownerShardId).getHosts();
+        Map<ReplicaHost, ReplicaImage> imagesByHost =
+                hosts.stream().collect(Collectors.toMap(host -> host, ReplicaHost::copyFiles));
+        startMove(shardId, ownerShardId);
+        runCommand(new Command.EndIsolation(PARTITION));
+        test.waitForState(state -> state.getShard(shardId).isSpare(), TIMEOUT_MS);
+        test.waitUntilSettled();
+        removeStoppedNodes(RESERVED_NODE_IDS);
+        requireState(listRemovedNodeIds().equals(RESERVED_NODE_IDS), "the spare shard was not abandoned");
+        requireState(test.getState().getOwner(HASH).shardId() == ownerShardId, "the partition is on another shard");
+
+        hosts.forEach(ReplicaHost::closeReplica);
+        hosts.forEach(host -> host.restoreFiles(imagesByHost.get(host)));
+        hosts.forEach(ReplicaHost::openReplica);
+        test.events.runFor(RECOVERY_DURATION_MS);
+        test.cluster.getShard(ownerShardId).findLeader().deliverInput(ShardReplica::acceptDataLoss);
+        test.events.runFor(RECOVERY_DURATION_MS);
+
+        RangeStatus ranges = getLeaderStatus(ownerShardId).ranges();
+        assertFalse(ranges.recovering());
+        assertEquals(test.getState().getShard(ownerShardId).ranges(), ranges.owned());
+        assertEquals(ownerShardId, test.getState().getOwner(HASH).shardId());
+        assertEquals(
+                List.of(HASH),
+                ranges.lostArrivals().stream().map(ShardRange::firstHash).toList());
     }
 
     @Test

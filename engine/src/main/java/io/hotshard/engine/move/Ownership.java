@@ -187,12 +187,23 @@ public final class Ownership {
      * after it had passed the range on is not missing.
      */
     List<Integer> findUnknownSuccessorShardIds() {
-        List<ShardRange> publishedRanges = directory.getRangeMap().getRangesOfShard(shardId);
+        List<ShardRange> publishedRanges = getPublishedRanges();
         return getUnownedRanges().stream()
                 .filter(range -> range.shardId() >= directory.getShardCount() || range.overlapsAny(publishedRanges))
                 .map(ShardRange::shardId)
                 .filter(successorShardId -> successorShardId != Frames.NO_SHARD && !isKnownShard(successorShardId))
                 .toList();
+    }
+
+    /** Returns the ranges that the directory assigns to this shard. */
+    List<ShardRange> getPublishedRanges() {
+        return directory.getRangeMap().getRangesOfShard(shardId);
+    }
+
+    boolean isAbandonedShard(int otherShardId) {
+        return otherShardId != Frames.NO_SHARD
+                && otherShardId < directory.getShardCount()
+                && !isKnownShard(otherShardId);
     }
 
     /** An abandoned shard has no replicas. */

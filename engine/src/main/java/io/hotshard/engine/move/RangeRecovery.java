@@ -33,10 +33,11 @@ final class RangeRecovery {
     private final ImageReceiver receiver;
     private final Consumer<IntPredicate> fenceCanceller;
 
-    /** The shards and the claims of the current round. */
+    /** The shards, the claims and the published ranges of the current round. */
     private List<Integer> roundShardIds = List.of();
 
     private List<Claim> roundClaims = List.of();
+    private List<ShardRange> roundPublishedRanges = List.of();
 
     /** An older directory than that of another shard can lack a shard that must be asked. */
     private long minDirectoryVersion;
@@ -65,12 +66,14 @@ final class RangeRecovery {
         receiver.addImages(senderShardId, report.imageMoveIds());
         ownership.visitSupersededClaims(report.claims(), (local, remote) -> {
             if (remote.getShardId() == shardId) {
-                metadata.inheritRange(remote.range(), report.bounds(), report.lastId(), report.idOriginMs());
-                metadata.raiseCatalogVersion(report.catalogVersion());
-                ownership.addPartner(senderShardId);
-                adoptClaim(remote);
+                inheritClaim(senderShardId, report, remote);
             } else if (local.getShardId() != Frames.NO_SHARD) {
                 adoptClaim(remote);
+            } else if (ownership.isAbandonedShard(remote.getShardId())) {
+                // Only the directory still records that the abandoned shard passed the range on to this one.
+                ownership.getPublishedRanges().stream()
+                        .filter(range -> range.overlapsAny(List.of(remote.range())))
+                        .forEach(range -> inheritClaim(senderShardId, report, remote.intersectWith(range)));
             }
         });
     }
@@ -81,7 +84,11 @@ final class RangeRecovery {
                 .filter(ownership::isKnownShard)
                 .boxed()
                 .toList();
-        if (!shardIds.equals(roundShardIds) || !ownership.getClaims().equals(roundClaims)) {
+        List<ShardRange> publishedRanges = ownership.getPublishedRanges();
+        if (!shardIds.equals(roundShardIds)
+                || !ownership.getClaims().equals(roundClaims)
+                || !publishedRanges.equals(roundPublishedRanges)) {
+            roundPublishedRanges = publishedRanges;
             roundShardIds = shardIds;
             roundClaims = ownership.getClaims();
             exchange.startRound();
@@ -89,6 +96,13 @@ final class RangeRecovery {
         } else if (exchange.getAwaitedShardIds().isEmpty() && directory.getVersion() >= minDirectoryVersion) {
             finishRound(nowNs);
         }
+    }
+
+    private void inheritClaim(int senderShardId, ClaimReport report, Claim claim) {
+        metadata.inheritRange(claim.range(), report.bounds(), report.lastId(), report.idOriginMs());
+        metadata.raiseCatalogVersion(report.catalogVersion());
+        ownership.addPartner(senderShardId);
+        adoptClaim(claim);
     }
 
     private void adoptClaim(Claim claim) {
