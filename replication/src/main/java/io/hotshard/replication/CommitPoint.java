@@ -2,12 +2,47 @@ package io.hotshard.replication;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.storage.checkpoint.CheckpointStart;
+import io.hotshard.storage.disk.FileSystem;
+import io.hotshard.storage.log.LogEntry;
+import io.hotshard.storage.log.LogSummary;
+import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
 /** States that the entries from the start of timeline through index are committed, and belong to that timeline. */
 public record CommitPoint(Timeline timeline, long index) {
     static final CommitPoint ORIGIN = new CommitPoint(Timeline.INITIAL, 0);
     static final int ENCODED_BYTES = 3 * Long.BYTES;
+
+    /**
+     * Returns the highest point that the hard state, the checkpoint or the log of a closed replica records. Blocks, but
+     * needs neither disk space nor row memory.
+     *
+     * @throws IOException also if damage leaves that point unknown
+     */
+    public static CommitPoint readStoredPoint(FileSystem files) throws IOException {
+        // In this order, the checkpoint covers the segments that a replica which has since opened has compacted.
+        LogSummary log = LogSummary.readFrom(files);
+        CheckpointStart checkpoint = CheckpointStart.readFrom(files);
+        byte[] hardStateBytes = log.hardState();
+        HardState hardState = hardStateBytes == null ? HardState.MISSING : HardState.decodeBytes(hardStateBytes);
+        long index = Math.max(log.commitIndex(), checkpoint.index());
+        if (index <= hardState.verifiedPoint().index()) {
+            return hardState.verifiedPoint();
+        }
+        for (LogEntry entry : log.pinnedEntries().reversed()) {
+            if (entry.index() <= index && entry.index() > checkpoint.index()) {
+                return createPoint(Configuration.decodeBytes(entry.payload()), index);
+            }
+        }
+        if (log.startIndex() > checkpoint.index()) {
+            throw new IOException("the timeline of commitIndex=" + index + " is unknown, because the log's startIndex="
+                    + log.startIndex() + " exceeds checkpointIndex=" + checkpoint.index());
+        }
+        byte[] metadata = checkpoint.metadata();
+        return createPoint(
+                metadata == null ? hardState.initialConfiguration() : Configuration.decodeBytes(metadata), index);
+    }
 
     /** Returns the point that a replica with these files presents once it has opened. An absent file is null. */
     public static CommitPoint decodeStoredPoint(

@@ -1,17 +1,17 @@
 package io.hotshard.cluster.agent;
 
 import io.hotshard.cluster.ShardEnvironment;
-import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.tree.ControlMessage.RemovalQuery;
 import io.hotshard.replication.CommitPoint;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when one replica that the directory omits may be deleted. An open replica compares its history with its
- * successors' by itself. For one that cannot open, this class sends them the commit point of its files.
+ * successors' by itself. For one that is loading or cannot open, this class sends them the commit point of its files.
  */
 final class RemovalChecker {
     private final int shardId;
@@ -24,6 +24,7 @@ final class RemovalChecker {
     private long lastResponseNs;
     private List<Integer> successorNodeIds = List.of();
     private @Nullable RemovalQuery pendingQuery;
+    private boolean readInProgress;
 
     /** responseTimeoutMs is how long the replica may take to respond before it counts as closed. */
     RemovalChecker(
@@ -49,19 +50,43 @@ final class RemovalChecker {
             boolean removed = replica.checkRemoval(nodeIds);
             host.executeTask(() -> handleReplicaResponse(removed));
         });
-        if (isReplicaClosed()) {
-            AtomicReference<@Nullable CommitPoint> point = new AtomicReference<>();
-            tasks.submitWork(
-                    "read the commit point of shardId=" + shardId,
-                    () -> point.set(ShardReplica.readCommitPoint(host.getReplicaFiles(shardId))),
-                    _ -> sendQuery(point.get()));
+        if (pendingQuery != null) {
+            sendQuery(pendingQuery);
+        } else if (isReplicaClosed()) {
+            readCommitPoint(this::startQuery);
         }
     }
 
+    /** Reads the files again, because the replica can have opened, committed and failed between two attempts. */
     void handleConfirmation(int senderNodeId, RemovalQuery query) {
         if (query.equals(pendingQuery) && successorNodeIds.contains(senderNodeId)) {
-            onConfirmed.run();
+            readCommitPoint(point -> {
+                if (query.equals(pendingQuery) && point.equals(query.commitPoint())) {
+                    onConfirmed.run();
+                } else {
+                    startQuery(point);
+                }
+            });
         }
+    }
+
+    /** Does nothing while a read is in progress, since a read of the whole log can outlast many attempts. */
+    private void readCommitPoint(Consumer<CommitPoint> onRead) {
+        if (readInProgress) {
+            return;
+        }
+        readInProgress = true;
+        AtomicReference<@Nullable CommitPoint> result = new AtomicReference<>();
+        tasks.submitWork(
+                "read the commit point of shardId=" + shardId,
+                () -> result.set(CommitPoint.readStoredPoint(host.getReplicaFiles(shardId))),
+                _ -> {
+                    readInProgress = false;
+                    CommitPoint point = result.get();
+                    if (point != null) {
+                        onRead.accept(point);
+                    }
+                });
     }
 
     private void handleReplicaResponse(boolean removed) {
@@ -72,12 +97,16 @@ final class RemovalChecker {
         }
     }
 
-    private void sendQuery(@Nullable CommitPoint point) {
-        if (point != null && isReplicaClosed()) {
+    private void startQuery(CommitPoint point) {
+        if (isReplicaClosed()) {
             pendingQuery = new RemovalQuery(shardId, point);
-            byte[] frame = pendingQuery.encodeFrame();
-            successorNodeIds.forEach(nodeId -> environment.network().sendFrame(nodeId, frame));
+            sendQuery(pendingQuery);
         }
+    }
+
+    private void sendQuery(RemovalQuery query) {
+        byte[] frame = query.encodeFrame();
+        successorNodeIds.forEach(nodeId -> environment.network().sendFrame(nodeId, frame));
     }
 
     private boolean isReplicaClosed() {

@@ -54,16 +54,24 @@ final class LogRecovery {
         return first != null && first.header().previousPosition().index() > 0;
     }
 
-    private List<String> listSegmentNames() throws IOException {
-        return files.listFiles().stream().filter(LogFiles::isSegmentName).toList();
+    /** See {@link LogSummary#readFrom}. */
+    static LogSummary readSummary(FileSystem files) throws IOException {
+        LogRecovery recovery = new LogRecovery(files);
+        VoteFile vote = VoteFile.read(files);
+        if (!recovery.replayLog(recovery.listSegmentNames(), vote)) {
+            throw new IOException("the log is damaged after index=" + recovery.index.getLastIndex());
+        }
+        return new LogSummary(
+                vote == null ? null : vote.hardState(),
+                recovery.index.getStartPosition().index(),
+                recovery.index.getCommitIndex(),
+                recovery.index.getPinnedEntries());
     }
 
     private Result recover() throws IOException {
         List<String> fileNames = listSegmentNames();
-        readHeaders(fileNames);
         VoteFile vote = VoteFile.read(files);
-        // The first segment is written before the first vote.
-        boolean intact = (segmentsBySequence.isEmpty() ? vote == null : replaySegments()) && !hasLostNewestHeader();
+        boolean intact = replayLog(fileNames, vote);
         if (!intact && vote != null && !vote.logDamaged()) {
             // The repair erases the evidence, and a crash may follow before the caller has acted on it.
             new VoteFile(vote.hardState(), true).write(files);
@@ -74,6 +82,17 @@ final class LogRecovery {
                 fileNames.stream().mapToLong(LogFiles::parseFileNumber).max().orElse(0);
         boolean damaged = !intact || (vote != null && vote.logDamaged());
         return new Result(index, vote == null ? null : vote.hardState(), damaged, lastFileNumber + 1);
+    }
+
+    private List<String> listSegmentNames() throws IOException {
+        return files.listFiles().stream().filter(LogFiles::isSegmentName).toList();
+    }
+
+    /** Builds the index without writing, and returns whether the log is intact. */
+    private boolean replayLog(List<String> fileNames, @Nullable VoteFile vote) throws IOException {
+        readHeaders(fileNames);
+        // The first segment is written before the first vote.
+        return (segmentsBySequence.isEmpty() ? vote == null : replaySegments()) && !hasLostNewestHeader();
     }
 
     private void readHeaders(List<String> fileNames) throws IOException {
