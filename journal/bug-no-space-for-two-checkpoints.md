@@ -43,8 +43,7 @@ too small for two checkpoints goes through this repeatedly under load. The repli
   load. No checkpoint is due there, so none keeps its space (`DiskMonitorTest.pausesNoReplicaBeforeTheEndOfItsCheckpoint`). Two simulated workloads missed it.
 
 ## Limits
-- Other files can take the freed space, as independent testing showed. The replica then stays without a checkpoint, which `status` reports, and a restart
-  of all replicas needs `recover`, where a1e7bf5d resumed once space was freed. The fix stays, because the outages that it ends needed no other files.
+- Other files can take the freed space, as independent testing showed. The replica then stays without a checkpoint, which `status` reports.
 - Result files are not discarded, so a disk that results fill still waits for their expiry.
 - A shard with one replica has no other copy, so it still needs the space for an increment.
 - A new replica still leaves room for the next checkpoint of its node's other replicas.

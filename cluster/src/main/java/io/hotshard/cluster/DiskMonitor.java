@@ -229,7 +229,7 @@ final class DiskMonitor implements TransferAdmission {
     private String describeShortage(String comparison) {
         return "shard " + shardId + " is out of disk space: usableBytes=" + space.usableBytes() + " " + comparison
                 + (store.isCheckpointDiscarded()
-                        ? "; this replica has deleted its checkpoint, so a restart of all replicas would need 'hotshard recover'"
+                        ? "; this replica has deleted its checkpoint to make room for the next"
                         : "");
     }
 

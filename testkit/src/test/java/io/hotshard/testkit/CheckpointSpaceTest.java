@@ -26,7 +26,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica keeps the disk space for its next checkpoint, so that its log can always be compacted. */
 final class CheckpointSpaceTest {
@@ -178,11 +177,8 @@ final class CheckpointSpaceTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a replica without its checkpoint restarts as damaged",
-            withExceptions = AssertionError.class)
     void resumesAfterRestartWhileOtherFilesHoldTheSpaceOfDiscardedCheckpoint() {
-        ReplicaHost follower = Preconditions.callSetup(this::takeSpaceOfDiscardedCheckpoint);
+        ReplicaHost follower = takeSpaceOfDiscardedCheckpoint();
 
         scenario.getHosts(HOME).forEach(ReplicaHost::closeReplica);
         follower.getFiles().setCapacityBytes(Long.MAX_VALUE);
