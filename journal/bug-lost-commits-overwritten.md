@@ -17,7 +17,11 @@ of timelines then refuses the other history on both sides, and `status` names th
 [replication.md](replication.md#the-stored-commit-index). `recover` names every stopped node that may be newer. It also
 prints, for each shard that depends on lost history, the range of the lost transaction IDs (`AcceptedLoss`), which the shard stores. A first
 version kept it in the leader's memory, and printed nothing in a real run in which the preferred node took over.
-It cannot name rows, because an owner keeps no record of which loan wrote a row.
+
+An owner's leader keeps the last 128 changed rows that each borrower has returned (`RecentReturns`), and `recover` prints those that
+arrived after the first lost ID. That takes five stores per returned row, and up to 5 KiB per borrower; its speed was not measured.
+The list is lost with that leader, and omits rows whose return the recovered shard has lost as their owner. A complete list would
+put each returned row's key in the log a second time.
 
 | Option (reasoned, not built) | Why not |
 |---|---|
@@ -31,9 +35,20 @@ It cannot name rows, because an owner keeps no record of which loan wrote a row.
 - The purchase stays half applied while the recovered history serves. The shard that has its other half keeps no undo record,
   and the operator has accepted the loss. To get it back, empty the two recovered replicas and run `recover` again, which gives up
   what they have committed since. `leavesNoTransactionHalfAppliedAfterRecovery` is expected to fail.
-- Copies of nodes that were all removed, and that know no current node, are never compared. The cluster would have to keep dialing
-  the addresses of removed nodes, which other owners can have by then, and without TLS would send them the node secret. That was not
-  built. `ReturningVotersScenarioTest.reportsConflictIfCopiesKnowNoCurrentNode` is expected to fail.
+- Without TLS, [copies of removed nodes](bug-removed-copies-unreported.md) that know no current node are never compared.
+
+### Why the purchase cannot be kept whole
+This is an argument; none of these was built. A shard that serves after the recovery must have both halves or neither.
+
+| Way | Counterexample |
+|---|---|
+| Redo it on the recovered shard | Its arguments and its seats were only in that shard's log. The owner has only the returned rows, which in general do not determine them: a function can charge a wallet the same for either of two seats. |
+| Undo it on the owner | The owner has acknowledged later transactions on the row. If the lost one was a refund that the fan has since spent on a third shard, the old value makes money negative or undoes an acknowledged sale. |
+| Append the returning replica's entries | The recovered shard has served meanwhile, and may have sold the same seat. |
+| Refuse `recover` while a stopped node may be newer | A stopped node equals a destroyed one, which is the case that the command exists for. It warns instead. |
+
+Logging each transaction's whole effects on every owner as well would allow a redo of that transaction, but not of the lost local
+ones that it has read, such as its hold.
 
 ## Cost
 Log segments have format version 2; version 1 is still read. A record has 43 bytes. There are at most 25 a second, and each can

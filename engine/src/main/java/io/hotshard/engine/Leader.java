@@ -123,6 +123,7 @@ final class Leader {
                 pipeline,
                 metadata,
                 witnesses,
+                context.catalog(),
                 replica.getTimelineId(),
                 clock.getMonotonicNs());
         this.witnessCheck = histories.getWitnessCheck();
@@ -150,6 +151,7 @@ final class Leader {
         catalogVersion = catalog.getVersion();
         metadata.raiseCatalogVersion(catalogVersion);
         executor.updateCatalog(catalog);
+        histories.updateCatalog(catalog);
     }
 
     boolean isCatalogStale() {

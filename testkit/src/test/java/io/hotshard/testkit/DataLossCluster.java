@@ -201,7 +201,7 @@ final class DataLossCluster implements AutoCloseable {
                         host -> host.findStatus().replica().term()));
     }
 
-    private long findPartitionId(int shardId, int index) {
+    long findPartitionId(int shardId, int index) {
         return LongStream.iterate(0, id -> id + 1)
                 .filter(id -> cluster.getDirectory().findShardId(PARTITION.hashPartition(id)) == shardId)
                 .skip(index)

@@ -8,11 +8,14 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.cluster.ShardReplica;
 import io.hotshard.engine.history.AcceptedLoss;
+import io.hotshard.engine.history.PeerRecovery;
 import io.hotshard.testkit.DataLossCluster.Backup;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 
@@ -47,6 +50,25 @@ final class LostCommitReportTest {
                 losses.getFirst().firstId() <= transactionId
                         && transactionId <= losses.getFirst().lastId(),
                 losses::toString);
+    }
+
+    /** The first payer's row is older than the loss, and the second one's changes fill the ring buffer. */
+    @ParameterizedTest(name = "earlierChangeCount={0}")
+    @ValueSource(ints = {1, PeerRecovery.MAX_ROW_COUNT + 3})
+    void namesRowThatOnlyOwnerHasChanged(int earlierChangeCount) {
+        scenario.completePayment(HOME, OWNER, 1);
+        for (int changeCount = 0; changeCount < earlierChangeCount; changeCount++) {
+            scenario.completePayment(HOME, OWNER, 2);
+        }
+        recoverWithoutPayment();
+
+        AcceptedLoss loss = scenario.getHistoryStatus(HOME).acceptedLosses().getFirst();
+        assertEquals(
+                List.of("payers of " + PaymentApplication.PARTITION.getName() + ":"
+                        + scenario.findPartitionId(OWNER, 0)),
+                scenario.getHistoryStatus(OWNER).peerRecoveries().stream()
+                        .flatMap(recovery -> recovery.selectRowNames(loss).stream())
+                        .toList());
     }
 
     @Test

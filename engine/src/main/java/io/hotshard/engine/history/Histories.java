@@ -1,5 +1,6 @@
 package io.hotshard.engine.history;
 
+import io.hotshard.api.Catalog;
 import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.history.HistoryTable.RowKind;
@@ -26,6 +27,7 @@ public final class Histories {
     private final WitnessCheck witnessCheck;
     private final SortedMap<Integer, PeerHistory> peersByShardId = new TreeMap<>();
     private final List<PeerHistory> unloggedPeers = new ArrayList<>();
+    private Catalog catalog;
 
     /** Must precede the term's first change to the ID counter of metadata. nonce is random. */
     public Histories(
@@ -35,10 +37,12 @@ public final class Histories {
             CommitPipeline pipeline,
             ShardMetadata metadata,
             Witnesses witnesses,
+            Catalog catalog,
             long timelineId,
             long nowNs) {
         this.shardId = shardId;
         this.pipeline = pipeline;
+        this.catalog = catalog;
         this.table = new HistoryTable(pipeline.getEffects());
         this.localHistory = new LocalHistory(new HistoryPosition(term, nonce, 0), table, pipeline, metadata);
         this.witnessCheck = new WitnessCheck(shardId, localHistory, table, pipeline, witnesses, timelineId, nowNs);
@@ -58,6 +62,10 @@ public final class Histories {
         return localHistory.isTermStarted();
     }
 
+    public void updateCatalog(Catalog newCatalog) {
+        catalog = newCatalog;
+    }
+
     public WitnessCheck getWitnessCheck() {
         return witnessCheck;
     }
@@ -70,7 +78,14 @@ public final class Histories {
         return peersByShardId.computeIfAbsent(
                 peerShardId,
                 _ -> new PeerHistory(
-                        shardId, peerShardId, loggedDependency, localHistory, table, pipeline, unloggedPeers));
+                        shardId,
+                        peerShardId,
+                        loggedDependency,
+                        localHistory,
+                        table,
+                        pipeline,
+                        unloggedPeers,
+                        () -> catalog));
     }
 
     /**
@@ -105,6 +120,9 @@ public final class Histories {
                 witnessCheck.getStatus(),
                 peersByShardId.values().stream()
                         .flatMap(peer -> Stream.ofNullable(peer.getAcceptedLoss()))
+                        .toList(),
+                peersByShardId.values().stream()
+                        .flatMap(peer -> Stream.ofNullable(peer.findRecentRecovery()))
                         .toList());
     }
 

@@ -9,12 +9,15 @@ import java.util.List;
  * @param conflictingShardIds the shards that depend on history that this one has lost
  * @param uncheckedShardIds the shards for which this leader has no result yet
  * @param acceptedLosses the latest one for each shard, of any recovery
+ * @param peerRecoveries the recent recoveries of other shards that this leader has seen
  */
 public record HistoryStatus(
         List<Integer> conflictingShardIds,
         List<Integer> uncheckedShardIds,
         WitnessStatus witnesses,
-        List<AcceptedLoss> acceptedLosses) {
+        List<AcceptedLoss> acceptedLosses,
+        List<PeerRecovery> peerRecoveries) {
     /** The status of a replica that is not serving. */
-    public static final HistoryStatus NONE = new HistoryStatus(List.of(), List.of(), WitnessStatus.NONE, List.of());
+    public static final HistoryStatus NONE =
+            new HistoryStatus(List.of(), List.of(), WitnessStatus.NONE, List.of(), List.of());
 }

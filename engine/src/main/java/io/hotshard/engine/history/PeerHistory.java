@@ -2,9 +2,12 @@ package io.hotshard.engine.history;
 
 import static io.hotshard.engine.history.HistoryPosition.NONE;
 
+import io.hotshard.api.Catalog;
 import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.history.HistoryTable.RowKind;
+import io.hotshard.replication.Terms;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,12 +29,17 @@ public final class PeerHistory implements DependencyLog.Peer {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerHistory.class);
 
+    /** Outlasts the recover command, which prints the rows. */
+    private static final long RECOVERY_RETENTION_MS = 600_000;
+
     private final int localShardId;
     private final int peerShardId;
     private final LocalHistory localHistory;
     private final HistoryTable table;
     private final CommitPipeline pipeline;
     private final List<PeerHistory> unloggedPeers;
+    private final Supplier<Catalog> catalog;
+    private final RecentReturns recentReturns = new RecentReturns();
 
     private HistoryPosition dependency;
     private boolean isDependencyLogged = true;
@@ -43,6 +51,8 @@ public final class PeerHistory implements DependencyLog.Peer {
     private boolean isConflictCommitted;
 
     private @Nullable AcceptedLoss acceptedLoss;
+    private @Nullable PeerRecovery recovery;
+    private long recoveryTimeMs;
 
     /** Adds itself to unloggedPeers when its dependency first changes after {@link #markLogged}. */
     PeerHistory(
@@ -52,7 +62,9 @@ public final class PeerHistory implements DependencyLog.Peer {
             LocalHistory localHistory,
             HistoryTable table,
             CommitPipeline pipeline,
-            List<PeerHistory> unloggedPeers) {
+            List<PeerHistory> unloggedPeers,
+            Supplier<Catalog> catalog) {
+        this.catalog = catalog;
         this.localShardId = localShardId;
         this.peerShardId = peerShardId;
         this.localHistory = localHistory;
@@ -95,6 +107,7 @@ public final class PeerHistory implements DependencyLog.Peer {
             if (!dependency.equals(NONE) && !dependency.equals(header.confirmedDependency())) {
                 return Verdict.REQUEST_CONFIRMATION;
             }
+            recordRecoveryIfNew(Terms.getRecoveryEpoch(position.term()));
             setDependency(position.withLastId(0));
         }
         if (hasMessages && position.lastId() > dependency.lastId()) {
@@ -105,6 +118,23 @@ public final class PeerHistory implements DependencyLog.Peer {
         }
         hasAcceptedFrame = true;
         return Verdict.ACCEPT;
+    }
+
+    /** Records that this shard has applied the peer's change to a lent row. */
+    public void recordReturnedRow(long partitionHash, int tableId, long firstKey, long secondKey) {
+        recentReturns.addRow(dependency.lastId(), partitionHash, tableId, firstKey, secondKey);
+    }
+
+    private void recordRecoveryIfNew(long recoveryEpoch) {
+        if (recoveryEpoch > Terms.getRecoveryEpoch(dependency.term())) {
+            recovery = PeerRecovery.createRecovery(peerShardId, recoveryEpoch, recentReturns.takeRows(), catalog.get());
+            recoveryTimeMs = localHistory.getTimeMs();
+        }
+    }
+
+    @Nullable
+    PeerRecovery findRecentRecovery() {
+        return localHistory.getTimeMs() - recoveryTimeMs < RECOVERY_RETENTION_MS ? recovery : null;
     }
 
     @Override

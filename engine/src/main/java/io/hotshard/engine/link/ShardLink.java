@@ -79,7 +79,7 @@ public final class ShardLink {
         return unansweredProbeNs <= timeNs;
     }
 
-    PeerHistory getHistory() {
+    public PeerHistory getHistory() {
         return history;
     }
 

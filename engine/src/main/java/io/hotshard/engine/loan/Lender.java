@@ -290,6 +290,15 @@ final class Lender {
             int index = Long.numberOfTrailingZeros(mask);
             RowKeys keys = loan.keys;
             returned.applyChange(keys, index, effects);
+            if (returned.isChanged()) {
+                links.getLink(loan.borrowerShardId)
+                        .getHistory()
+                        .recordReturnedRow(
+                                keys.getPartitionHash(index),
+                                keys.getTableId(index),
+                                keys.getFirstKey(index),
+                                keys.getSecondKey(index));
+            }
             epochs.markUncommitted(keys.hashKey(index));
             OwnedRow row = ownedRows.findRow(
                     keys.getPartitionHash(index),

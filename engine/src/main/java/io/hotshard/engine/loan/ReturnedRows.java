@@ -141,6 +141,10 @@ final class ReturnedRows {
         return loanId;
     }
 
+    boolean isChanged() {
+        return isChanged;
+    }
+
     long getRowMask() {
         return rowMask;
     }

@@ -3,6 +3,8 @@ package io.hotshard.server.cli;
 import static java.util.stream.Collectors.partitioningBy;
 
 import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.engine.history.AcceptedLoss;
+import io.hotshard.engine.history.PeerRecovery;
 import io.hotshard.engine.move.RangeStatus;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ShardRange;
@@ -109,11 +111,31 @@ final class RecoverCommand extends ClusterCommand {
                 .flatMap(report -> report.findShard(recoveredShardId).stream())
                 .flatMap(replica -> replica.history().acceptedLosses().stream())
                 .filter(loss -> loss.recoveryEpoch() > previousEpoch)
-                .forEach(loss -> getOutput()
-                        .printf(
-                                "  Its lost transactions with IDs %016x to %016x can be APPLIED ON SHARD %d ONLY, if they"
-                                        + " shared rows with it. Reconcile them.%n",
-                                loss.firstId(), loss.lastId(), loss.peerShardId()));
+                .forEach(loss -> {
+                    getOutput()
+                            .printf(
+                                    "  Its lost transactions with IDs %016x to %016x can be APPLIED ON SHARD %d ONLY, if they"
+                                            + " shared rows with it. Reconcile them.%n",
+                                    loss.firstId(), loss.lastId(), loss.peerShardId());
+                    printReturnedRows(survey, recoveredShardId, loss);
+                });
+    }
+
+    private void printReturnedRows(ClusterSurvey survey, int recoveredShardId, AcceptedLoss loss) {
+        List<String> rowNames = survey.reportsByNodeId().values().stream()
+                .flatMap(report -> report.findShard(loss.peerShardId()).stream())
+                .flatMap(replica -> replica.history().peerRecoveries().stream())
+                .filter(recovery -> recovery.peerShardId() == recoveredShardId)
+                .flatMap(recovery -> recovery.selectRowNames(loss).stream())
+                .distinct()
+                .toList();
+        if (!rowNames.isEmpty()) {
+            getOutput()
+                    .printf(
+                            "  They can have changed these rows of shard %d. Its leader knows only the last %d changes of its term.%n",
+                            loss.peerShardId(), PeerRecovery.MAX_ROW_COUNT);
+            rowNames.forEach(name -> getOutput().println("    " + name));
+        }
     }
 
     private static String describeLostArrival(ShardRange range) {
