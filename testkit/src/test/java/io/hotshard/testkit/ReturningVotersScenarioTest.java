@@ -123,8 +123,18 @@ final class ReturningVotersScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(value = "no node contacts a removed one", withExceptions = AssertionFailedError.class)
     void reportsConflictIfCopiesKnowNoCurrentNode() {
+        assertConflictIsReportedWithoutKnownNode();
+    }
+
+    @Test
+    @ExpectedToFail(value = "without TLS, no node contacts a removed one", withExceptions = AssertionFailedError.class)
+    void reportsConflictWithoutTlsIfCopiesKnowNoCurrentNode() {
+        cluster.disableTls();
+        assertConflictIsReportedWithoutKnownNode();
+    }
+
+    private void assertConflictIsReportedWithoutKnownNode() {
         List<DiskImage> backups =
                 initialVoters.stream().map(SimulatedNode::copyDisk).toList();
         IntStream.range(0, INITIAL_VOTER_COUNT).forEach(this::replaceVoter);

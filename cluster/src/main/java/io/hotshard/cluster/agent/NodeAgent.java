@@ -72,6 +72,7 @@ public final class NodeAgent {
     private final CommandSender commands;
     private final HotPartitionCopies hotPartitions;
     private final WitnessRecords witnessRecords;
+    private final RemovedNodeProber removedNodeProber;
     private final DirectoryConnection directoryConnection = new DirectoryConnection();
     private final Map<String, Long> announcedSettingVersions = new HashMap<>();
     private final SortedMap<String, Long> pendingSettingVersions = new TreeMap<>();
@@ -102,6 +103,7 @@ public final class NodeAgent {
         subtree = new Subtree(nodeId, environment.network(), options);
         uplink = new Uplink(nodeId, incarnation, subtree, environment.network(), options);
         hotPartitions = new HotPartitionCopies(environment.network());
+        removedNodeProber = new RemovedNodeProber(environment.network());
         commands = new CommandSender(environment.network(), options, incarnation >> 1);
         state = Objects.requireNonNullElse(files.readState(initialState), initialState);
         cachedVersion = state.getVersion();
@@ -199,6 +201,10 @@ public final class NodeAgent {
         if (controller == null) {
             controller = new Controller(
                     directoryConnection, initialState, options, environment.network(), environment.random(), nowMs);
+        }
+        // A removed node's address can have another owner, who must not get the node secret.
+        if (host.usesTls()) {
+            removedNodeProber.sendDueProbe(state, nowMs);
         }
         return controller.poll(nowMs);
     }

@@ -185,7 +185,10 @@ final class PeerLink {
 
     private void handleDialFailure(String reason) {
         if (findActiveConnection() == null) {
-            router.getDroppedFrames().countFrames(Reason.NO_CONNECTION, pendingFrames.size());
+            // The probes of a removed node normally fail.
+            if (peer == null || !peer.isRemoved()) {
+                router.getDroppedFrames().countFrames(Reason.NO_CONNECTION, pendingFrames.size());
+            }
             clearPendingFrames();
             reportFailure(reason);
         }
