@@ -23,7 +23,6 @@ import io.hotshard.replication.RaftReplica;
 import io.hotshard.replication.Replica;
 import io.hotshard.replication.ReplicaOptions;
 import io.hotshard.replication.ReplicaStatus;
-import io.hotshard.storage.checkpoint.CheckpointStart;
 import io.hotshard.storage.checkpoint.CheckpointedShardStore;
 import io.hotshard.storage.checkpoint.MissingManifest;
 import io.hotshard.storage.checkpoint.ShardStore;
@@ -161,13 +160,6 @@ public final class ShardReplica implements AutoCloseable {
             }
         }
         files.syncDirectory();
-    }
-
-    /** Returns what a closed replica knows to be committed. Blocks, but needs neither disk space nor row memory. */
-    public static CommitPoint readCommitPoint(FileSystem files) throws IOException {
-        CheckpointStart checkpoint = CheckpointStart.readFrom(files);
-        return CommitPoint.decodeStoredPoint(
-                SegmentedLog.readHardState(files), checkpoint.index(), checkpoint.metadata());
     }
 
     /** Loads the replica from its files. Blocks, submits no disk task, and can run on any thread. */

@@ -7,7 +7,6 @@ import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.log.LogEntry;
 import io.hotshard.storage.log.LogSummary;
 import java.io.IOException;
-import org.jspecify.annotations.Nullable;
 
 /** States that the entries from the start of timeline through index are committed, and belong to that timeline. */
 public record CommitPoint(Timeline timeline, long index) {
@@ -42,16 +41,6 @@ public record CommitPoint(Timeline timeline, long index) {
         byte[] metadata = checkpoint.metadata();
         return createPoint(
                 metadata == null ? hardState.initialConfiguration() : Configuration.decodeBytes(metadata), index);
-    }
-
-    /** Returns the point that a replica with these files presents once it has opened. An absent file is null. */
-    public static CommitPoint decodeStoredPoint(
-            byte @Nullable [] hardState, long checkpointIndex, byte @Nullable [] checkpointMetadata) {
-        CommitPoint verifiedPoint =
-                hardState == null ? ORIGIN : HardState.decodeBytes(hardState).verifiedPoint();
-        return checkpointMetadata != null && checkpointIndex > verifiedPoint.index()
-                ? createPoint(Configuration.decodeBytes(checkpointMetadata), checkpointIndex)
-                : verifiedPoint;
     }
 
     /** configuration is the one in effect at index. */

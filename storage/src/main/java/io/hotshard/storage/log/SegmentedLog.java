@@ -116,12 +116,6 @@ public final class SegmentedLog implements Log, AutoCloseable {
         return new SegmentedLog(disk, segmentBytes, secret, LogRecovery.recoverLog(disk.getFileSystem()));
     }
 
-    /** Returns the hard state of a closed log, or null if it is absent or damaged. Blocks. */
-    public static byte @Nullable [] readHardState(FileSystem files) throws IOException {
-        VoteFile voteFile = VoteFile.read(files);
-        return voteFile == null ? null : voteFile.hardState();
-    }
-
     /** Returns whether a closed log lacks its first entries, and so needs a checkpoint. Blocks. */
     public static boolean hasCompactedPrefix(FileSystem files) throws IOException {
         return LogRecovery.hasCompactedPrefix(files);
