@@ -19,6 +19,9 @@ to 2 s if one is down.
 
 IDs can still repeat if the clocks have gone back and no running witness or other shard knows them. Nothing else records them.
 
+Only the first leader waits. If it fails before the replies, its successor allocates lower IDs than the lost ones
+(`WitnessCheckTest.allocatesNoLowerIdIfFirstLeaderOfRecoveryFails`, expected to fail).
+
 ## Tests
 `LostLogRecoveryTest.executesNoRequestAgainWhoseResultWasDeleted` and
 `WitnessCheckTest.repeatsNoIdAfterRecoveryIfClocksOfLostTermWereAhead`.

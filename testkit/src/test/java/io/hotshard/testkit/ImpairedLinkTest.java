@@ -2,8 +2,10 @@ package io.hotshard.testkit;
 
 import static io.hotshard.testkit.CounterApplication.COUNTERS;
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
+import static io.hotshard.testkit.Preconditions.runSetup;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.cluster.ShardOptions;
 import io.hotshard.testkit.CounterApplication.Command;
@@ -14,6 +16,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** All replicas of one shard run with the default settings, and some of their links are slow or cut. */
 final class ImpairedLinkTest {
@@ -47,6 +51,27 @@ final class ImpairedLinkTest {
         cluster.runFor(3000);
 
         assertEquals(0, shard.getTerm() - term, "electionCount");
+    }
+
+    @Test
+    @ExpectedToFail(value = "replication takes no detour", withExceptions = AssertionFailedError.class)
+    void replicatesToFollowerThatReachesOnlyTheOtherFollower() {
+        ReplicaHost leader = shard.findLeader();
+        ReplicaHost follower = shard.getHosts().stream()
+                .filter(host -> host != leader)
+                .findFirst()
+                .orElseThrow();
+        long rowCount = follower.findStatus().rowCount();
+        cluster.getNetwork()
+                .blockLink(leader.getNode().getEndpoint(), follower.getNode().getEndpoint());
+        cluster.getNetwork()
+                .blockLink(follower.getNode().getEndpoint(), leader.getNode().getEndpoint());
+
+        runSetup(() -> requests.executeRequest(INCREMENT, createCommand(60, 0)).requireResult());
+        cluster.runFor(60_000);
+
+        long addedRowCount = follower.findStatus().rowCount() - rowCount;
+        assertTrue(addedRowCount >= 60, "the follower has addedRowCount=" + addedRowCount);
     }
 
     @Test

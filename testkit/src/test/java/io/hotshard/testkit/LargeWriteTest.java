@@ -14,6 +14,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Calls write 3.9 MB each, while every node leads two shards whose frames share its links. */
 final class LargeWriteTest {
@@ -44,6 +46,23 @@ final class LargeWriteTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "the send windows are per shard, but the link is shared",
+            withExceptions = AssertionFailedError.class)
+    void keepsLeadersWhileAllShardsSaturateSlowLinks() {
+        cluster.getNetwork().setFrameFilter(new SlowNetwork(cluster, 1, 100));
+        List<Long> terms = listTerms();
+
+        Requests requests = cluster.getRequests();
+        for (long partitionId = 0; partitionId < 16; partitionId++) {
+            requests.submitCall(INCREMENT, createLargeWrite(partitionId), requests.createRequestId(INCREMENT));
+        }
+        cluster.runFor(5000);
+
+        assertEquals(terms, listTerms());
+    }
+
+    @Test
     void commitsAlthoughFragmentsAreLost() {
         SplittableRandom random = new SplittableRandom(1);
         cluster.getNetwork().setFrameFilter((_, _, frame) -> frame.length < 4096 || random.nextInt(25) > 0);
@@ -52,13 +71,18 @@ final class LargeWriteTest {
     }
 
     private void writeRows() {
-        List<CounterId> counterIds =
-                LongStream.range(0, 60).mapToObj(key -> new CounterId(0, key)).toList();
         for (int count = 0; count < WRITE_COUNT; count++) {
-            cluster.getRequests().executeRequest(INCREMENT, new Command(0, counterIds, "x".repeat(65_000)));
+            cluster.getRequests().executeRequest(INCREMENT, createLargeWrite(0));
         }
         cluster.waitUntilIdle(Scenario.TIMEOUT_MS);
         cluster.getShards().forEach(SimulatedShard::checkEqualRows);
+    }
+
+    private static Command createLargeWrite(long partitionId) {
+        List<CounterId> counterIds = LongStream.range(0, 60)
+                .mapToObj(key -> new CounterId(partitionId, key))
+                .toList();
+        return new Command(partitionId, counterIds, "x".repeat(65_000));
     }
 
     private List<Long> listTerms() {

@@ -30,6 +30,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Clients buy seats of one event. After each scenario, every purchase has been applied once. */
 final class RelayScenarioTest {
@@ -249,6 +251,29 @@ final class RelayScenarioTest {
                 });
         assertMaxGap(maxGapMs);
         assertEquals(0, countClientFrames(getLeaderNode()));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only a pause of about 250 ms or more replaces a relay",
+            withExceptions = AssertionFailedError.class)
+    void replacesRelayThatPausesRepeatedly() {
+        startCluster(8);
+        startBuyers(CROWD_SIZE);
+        SimulatedNode relayNode = cluster.getNodes().get(getUsedRelayNodeIds().getFirst());
+        for (int pauseCount = 0; pauseCount < 10; pauseCount++) {
+            relayNode.pauseProcess();
+            cluster.runFor(220);
+            relayNode.resumeProcess();
+            cluster.runFor(1_000);
+        }
+        buyers.forEach(buyer -> buyer.maxGapNs = 0);
+
+        relayNode.pauseProcess();
+        cluster.runFor(220);
+        relayNode.resumeProcess();
+
+        assertMaxGap(50);
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.hotshard.testkit;
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
 import static io.hotshard.testkit.CounterApplication.PARTITION;
 import static io.hotshard.testkit.CounterApplication.READ;
+import static io.hotshard.testkit.Preconditions.callSetup;
 import static io.hotshard.testkit.Preconditions.requireState;
 import static io.hotshard.testkit.Preconditions.runSetup;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -15,8 +16,11 @@ import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.CounterApplication.Counts;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** All three nodes of the only initial shard are restored from copies, and other nodes keep their disks. */
 final class RestoredNodesTest {
@@ -57,6 +61,42 @@ final class RestoredNodesTest {
         runSetup(test::recoverUntilSettled);
 
         assertEquals(List.of(count), callShard(READ), "the counter, which was last written before the copies");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the source keeps no image above a sixteenth of its free disk space",
+            withExceptions = AssertionFailedError.class)
+    void recoversMovedRowsWhoseImageExceedsDiskShareOfSource() {
+        startWithReservedNodes();
+        isolatePartition();
+        long count = callSetup(this::incrementCounter);
+        List<CounterId> counterIds = LongStream.rangeClosed(1, 20)
+                .mapToObj(key -> new CounterId(PARTITION_ID, key))
+                .toList();
+        runSetup(() -> test.cluster
+                .getRequests()
+                .executeRequest(INCREMENT, new CounterApplication.Command(PARTITION_ID, counterIds, "x".repeat(60_000)))
+                .requireResult());
+        for (int nodeId : getOwner().getVoterNodeIds()) {
+            var files = test.cluster
+                    .getNodes()
+                    .get(nodeId)
+                    .getHost(getOwner().shardId())
+                    .getFiles();
+            files.setCapacityBytes(files.getUsedBytes() + (10 << 20));
+        }
+        test.cluster.runFor(DETECTION_MS);
+        List<DiskImage> copies = test.copyDisks();
+        runCommand(new Command.EndIsolation(PARTITION_NAME));
+        test.waitUntil(() -> getOwner().shardId() == SHARD_ID);
+
+        restoreShardNodes(copies);
+        runSetup(test::recoverUntilSettled);
+
+        List<Long> counts = callSetup(() -> callShard(READ));
+        requireState(!counts.isEmpty(), "the recovered shard gives no result");
+        assertEquals(List.of(count), counts, "the counter, which was last written before the copies");
     }
 
     @Test

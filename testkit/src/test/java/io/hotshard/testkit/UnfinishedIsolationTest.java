@@ -4,6 +4,7 @@ import static io.hotshard.testkit.ControlledCluster.TIMEOUT_MS;
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
 import static io.hotshard.testkit.CounterApplication.PARTITION;
 import static io.hotshard.testkit.Preconditions.requireState;
+import static io.hotshard.testkit.Preconditions.runSetup;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -30,6 +31,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** The range move of an isolation meets an obstacle. Three nodes host all shards. */
 final class UnfinishedIsolationTest {
@@ -182,6 +185,29 @@ final class UnfinishedIsolationTest {
         assertTrue(
                 destinationBytes <= 2 * sourceBytes,
                 "result files have destinationBytes=" + destinationBytes + " and sourceBytes=" + sourceBytes);
+    }
+
+    @Test
+    @ExpectedToFail(value = "an abort deletes only the rows", withExceptions = AssertionFailedError.class)
+    void deletesCopiedResultsOfCancelledMove() {
+        for (int callCount = 0; callCount < 5000; callCount++) {
+            runSetup(() -> submitIncrement(partitionId, 0, 0).get().requireResult());
+        }
+        runSetup(this::lendRowIndefinitely);
+        int destinationShardId = startIsolation();
+        cluster.runFor(2000);
+        long copiedBytes = countResultFileBytes(destinationShardId);
+        requireState(copiedBytes > 0, "the destination has no result file");
+
+        HotshardException error =
+                test.runCommand(0, new Command.EndIsolation(RestorableCluster.getPartition(partitionId)));
+        cluster.runFor(TIMEOUT_MS);
+        requireState(error == null && getSourceRanges().outgoing() == null, "the move was not cancelled");
+
+        long remainingBytes = countResultFileBytes(destinationShardId);
+        assertTrue(
+                remainingBytes < copiedBytes / 2,
+                "result files have remainingBytes=" + remainingBytes + " of copiedBytes=" + copiedBytes);
     }
 
     /** Returns the frames that would return the row. */

@@ -1,6 +1,8 @@
 package io.hotshard.testkit;
 
 import static io.hotshard.testkit.CounterApplication.READ;
+import static io.hotshard.testkit.Preconditions.callSetup;
+import static io.hotshard.testkit.Preconditions.runSetup;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -23,6 +25,8 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Seven nodes are the witnesses of one shard, which has replicas on three of them. Times are simulated. */
 final class WitnessCheckTest {
@@ -88,21 +92,7 @@ final class WitnessCheckTest {
 
     @Test
     void repeatsNoIdAfterRecoveryIfClocksOfLostTermWereAhead() {
-        List<DiskImage> copies = test.copyDisks();
-        shardNodeIds.forEach(nodeId -> test.cluster.getNodes().get(nodeId).setWallOffsetMs(3_600_000));
-        crashNodes(shardNodeIds);
-        startNodes(shardNodeIds);
-        long lostId = sendIdCall().awaitCounts().getLast();
-        test.cluster.runFor(SETTLING_MS);
-        shardNodeIds.forEach(nodeId -> test.cluster.getNodes().get(nodeId).setWallOffsetMs(0));
-        shardNodeIds.forEach(nodeId -> test.restoreNode(
-                nodeId, nodeId.equals(shardNodeIds.getFirst()) ? copies.get(nodeId) : DiskImage.EMPTY));
-        test.cluster.runFor(SETTLING_MS);
-
-        test.cluster.getNetwork().setFrameFilter((_, _, frame) -> !isPositionReport(frame));
-        test.cluster.getShard(SHARD_ID).forceRecovery();
-        test.waitUntil(() -> getLeader() != null);
-        test.cluster.runFor(500);
+        long lostId = recoverWithoutPositionReports();
         DirectCall earlyCall = sendIdCall();
         test.cluster.runFor(100);
         assertFalse(earlyCall.hasResult(), "a call was executed before the witnesses' replies");
@@ -110,6 +100,39 @@ final class WitnessCheckTest {
         test.cluster.runFor(SETTLING_MS);
 
         assertTrue(sendIdCall().awaitCounts().getLast() > lostId);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "only a recovery's first leader waits for the witnesses",
+            withExceptions = AssertionFailedError.class)
+    void allocatesNoLowerIdIfFirstLeaderOfRecoveryFails() {
+        long lostId = callSetup(this::recoverWithoutPositionReports);
+
+        getLeader().getNode().crashProcess(false);
+        test.waitUntil(() -> getLeader() != null);
+        DirectCall earlyCall = sendIdCall();
+        test.cluster.runFor(100);
+        test.cluster.getNetwork().setFrameFilter((_, _, _) -> true);
+        test.cluster.runFor(SETTLING_MS);
+
+        long id = callSetup((earlyCall.hasResult() ? earlyCall : sendIdCall())::awaitCounts)
+                .getLast();
+        assertTrue(id > lostId, "id=" + id + " does not exceed lostId=" + lostId);
+    }
+
+    @Test
+    @ExpectedToFail(value = "the wait for the witnesses ends after 30 s", withExceptions = AssertionFailedError.class)
+    void servesNoOldStateWhileAllWitnessesOfLossAreDown() {
+        List<DiskImage> copies = test.copyDisks();
+        runSetup(this::incrementCounter);
+        test.cluster.runFor(SETTLING_MS);
+        crashNodes(otherNodeIds);
+
+        restoreShardNodes(copies);
+        test.cluster.runFor(START_TIMEOUT_MS);
+
+        assertEquals(List.of(), callSetup(this::readCounter), "the counter, whose acknowledged value is 1");
     }
 
     @Test
@@ -312,6 +335,26 @@ final class WitnessCheckTest {
     private static boolean isPositionReport(byte[] frame) {
         return Frames.getType(frame) == FrameType.CONTROL
                 && ControlMessage.decodeFrame(frame) instanceof ControlMessage.PositionReport;
+    }
+
+    /** Loses a term whose clocks were ahead, and returns its last ID. No witness has answered the new leader yet. */
+    private long recoverWithoutPositionReports() {
+        List<DiskImage> copies = test.copyDisks();
+        shardNodeIds.forEach(nodeId -> test.cluster.getNodes().get(nodeId).setWallOffsetMs(3_600_000));
+        crashNodes(shardNodeIds);
+        startNodes(shardNodeIds);
+        long lostId = sendIdCall().awaitCounts().getLast();
+        test.cluster.runFor(SETTLING_MS);
+        shardNodeIds.forEach(nodeId -> test.cluster.getNodes().get(nodeId).setWallOffsetMs(0));
+        shardNodeIds.forEach(nodeId -> test.restoreNode(
+                nodeId, nodeId.equals(shardNodeIds.getFirst()) ? copies.get(nodeId) : DiskImage.EMPTY));
+        test.cluster.runFor(SETTLING_MS);
+
+        test.cluster.getNetwork().setFrameFilter((_, _, frame) -> !isPositionReport(frame));
+        test.cluster.getShard(SHARD_ID).forceRecovery();
+        test.waitUntil(() -> getLeader() != null);
+        test.cluster.runFor(500);
+        return lostId;
     }
 
     private void loseIncrement() {

@@ -69,7 +69,7 @@ final class IdlePeerConnectionTest {
         }
     }
 
-    private static Connection createConnection(NodeLoop loop) throws Exception {
+    static Connection createConnection(NodeLoop loop) throws Exception {
         SocketChannel channel =
                 Transports.getSocketChannelType().getConstructor().newInstance();
         loop.getEventLoop().register(channel).sync();
@@ -85,7 +85,7 @@ final class IdlePeerConnectionTest {
     }
 
     /** Returns a router whose drivers discard all input. */
-    private static RelayRouter createInactiveRelay() {
+    static RelayRouter createInactiveRelay() {
         RelayHost.Driver driver = _ -> {};
         RelayHost host = (RelayHost) Proxy.newProxyInstance(
                 RelayHost.class.getClassLoader(),
