@@ -292,8 +292,7 @@ final class RelayScenarioTest {
         startCluster(5, 500);
         depositsPerPurchase = 1;
         startBuyers(CROWD_SIZE);
-        // Until the loads have settled, which takes up to two further redirects, other shards are relayed too.
-        cluster.runFor(5_500);
+        cluster.runFor(1_500); // Until the loads are measured, every shard is relayed.
         assertEquals(
                 List.copyOf(new TreeSet<>(cluster.getDirectory().getRelayNodeIds(shardId))), getUsedRelayNodeIds());
         cluster.getNodes().stream()

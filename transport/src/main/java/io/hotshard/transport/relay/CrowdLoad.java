@@ -1,8 +1,8 @@
 package io.hotshard.transport.relay;
 
 /**
- * The KiB per second that crowds, or good parts of one, send to this node. Relays add packets in total, so a node
- * relays only for one with a much higher load. When all nodes are equally busy, none relays. Thread-safe.
+ * The KiB per second that this node receives while it has a crowd, or a good part of one. Relays add packets in total, so
+ * a node relays only for one with a much higher load. When all nodes are equally busy, none relays. Thread-safe.
  */
 final class CrowdLoad {
     private static final long WINDOW_NS = 200_000_000;
@@ -10,16 +10,19 @@ final class CrowdLoad {
     /** The load falls slowly, so that a stalled node keeps its relays. */
     private static final double DECAY_PER_WINDOW = 0.9;
 
-    private long busyEndNs = Long.MIN_VALUE;
+    private volatile long busyEndNs = Long.MIN_VALUE;
     private long crowdEndNs = Long.MIN_VALUE;
     private long windowStartNs;
     private long windowBytes;
     /** 0 until the first window of a busy period has ended. */
     private int load;
 
-    /** Counts a frame that detector has just recorded, if that is busy. */
+    /**
+     * Counts a frame that detector has just recorded, if any of this node's detectors is busy. Two nodes with equal
+     * traffic thus have equal loads, even if only one has enough senders of link frames.
+     */
     void recordFrame(int byteCount, CrowdDetector detector, long nowNs) {
-        if (nowNs < detector.getBusyEndNs()) {
+        if (nowNs < busyEndNs || nowNs < detector.getBusyEndNs()) {
             recordBusyFrame(byteCount, detector, nowNs);
         }
     }
