@@ -67,6 +67,7 @@ final class Commands {
     private static void isolatePartition(ClusterView view, Plan plan, String partition) {
         Isolation isolation = new Isolation(partition, false);
         ShardRecord shard = plan.getState().findIsolatingShard(isolation.getHash());
+        ShardRecord owner = plan.getState().getOwner(isolation.getHash());
         if (shard != null) {
             plan.putShard(shard.withIsolation(isolation));
         } else if (plan.getState().getDataShards().stream()
@@ -78,6 +79,9 @@ final class Commands {
         } else if (view.isRecovering()) {
             throw new IllegalArgumentException("the recovered directory has yet to read the cached state of nodes "
                     + view.findUnresponsiveNodeIds(plan.getState()) + "; start, replace or remove them first");
+        } else if (owner.dedicated() && owner.isolation() == null) {
+            // The partition's return is refused or unfinished. If a running move completes, the shard fetches it again.
+            plan.putShard(owner.withIsolation(isolation));
         } else if (!IsolationPolicy.startIsolation(view, plan, isolation, _ -> true)) {
             throw new IllegalArgumentException("isolating " + partition + " needs live nodes with free memory on "
                     + NodeSelector.getReplicationFactor(plan.getState()) + " machines");

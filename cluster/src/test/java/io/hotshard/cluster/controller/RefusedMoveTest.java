@@ -2,6 +2,7 @@ package io.hotshard.cluster.controller;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotNull;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -10,6 +11,8 @@ import io.hotshard.cluster.directory.ShardRecord;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The destination of a move has no space for it. */
 final class RefusedMoveTest {
@@ -74,6 +77,46 @@ final class RefusedMoveTest {
         model.applyCommand(new Command.EndIsolation(PARTITION));
         model.runFor(5);
         assertEquals(smallestShardId, getOwner().shardId());
+    }
+
+    @Test
+    void isolatesPartitionOnItsShardAfterRefusedReturn() {
+        model.applyCommand(new Command.Isolate(PARTITION));
+        model.runFor(5);
+        int shardId = getOwner().shardId();
+        int shardCount = model.state.getDataShards().size();
+        model.refusesMoves = true;
+        model.applyCommand(new Command.EndIsolation(PARTITION));
+        model.runFor(5);
+
+        model.applyCommand(new Command.Isolate(PARTITION));
+
+        assertEquals(shardCount, model.state.getDataShards().size());
+        for (int second = 0; second < 200; second++) {
+            assertTrue(model.state.isPartitionPlaced(HASH));
+            model.runFor(1);
+        }
+        assertEquals(shardId, getOwner().shardId());
+        assertTrue(getOwner().isIsolatedByOperator());
+    }
+
+    @ParameterizedTest(name = "refusesMoves={0}")
+    @ValueSource(booleans = {false, true})
+    void isolatesPartitionAgainDuringItsReturn(boolean refusesMoves) {
+        model.applyCommand(new Command.Isolate(PARTITION));
+        model.runFor(5);
+        int shardId = getOwner().shardId();
+        model.refusesMoves = refusesMoves;
+        model.applyCommand(new Command.EndIsolation(PARTITION));
+        model.runFor(1);
+        assertNotNull(getOwner().outgoingMove());
+
+        model.applyCommand(new Command.Isolate(PARTITION));
+        assertFalse(model.state.isPartitionPlaced(HASH));
+        model.runFor(5);
+
+        assertTrue(model.state.isPartitionPlaced(HASH));
+        assertEquals(shardId, getOwner().shardId());
     }
 
     private ShardRecord getOwner() {
