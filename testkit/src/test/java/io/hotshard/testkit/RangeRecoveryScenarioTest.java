@@ -13,8 +13,11 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.ErrorCode;
+import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.cluster.ShardReplica;
+import io.hotshard.engine.LinkFrame;
 import io.hotshard.engine.loan.LoanMessage.Return;
+import io.hotshard.engine.move.Claim;
 import io.hotshard.engine.move.MoveMessage.Abort;
 import io.hotshard.engine.move.MoveMessage.Activate;
 import io.hotshard.engine.move.MoveMessage.Begin;
@@ -23,6 +26,7 @@ import io.hotshard.engine.move.MoveMessage.ClaimReport;
 import io.hotshard.engine.move.MoveMessage.ImageChunk;
 import io.hotshard.engine.move.RangeStatus;
 import io.hotshard.protocol.Directory;
+import io.hotshard.protocol.FrameType;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.testkit.CounterApplication.CounterId;
@@ -43,6 +47,7 @@ final class RangeRecoveryScenarioTest {
 
     private static final int RETENTION_MS = 60_000;
     private static final int LARGE_ROW_COUNT = 20;
+    private static final long MIGRATED_GENERATION = 2;
 
     private record Backup(int shardId, List<SortedMap<String, byte[]>> filesByReplica) {}
 
@@ -93,6 +98,24 @@ final class RangeRecoveryScenarioTest {
 
         assertEquals(List.of(range.withShardId(HOME)), getRanges(THIRD).lostArrivals());
         assertSingleOwner(THIRD, 1);
+    }
+
+    /** THIRD reports the claim that HOME has derived from the ranges of system schema 1. */
+    @Test
+    void reportsNoLostArrivalForMigratedClaimToOwnedRange() {
+        incrementAt(HOME);
+        HeldFrames reports = network.holdFrames(
+                frame -> frame.isFromShardToShard(THIRD, HOME) && frame.hasMessage(ClaimReport.class));
+        recoverShards(copyShard(HOME));
+        PeerFrame frame = reports.getFrames().getFirst();
+        byte[] migratedFrame = replaceClaims(frame, List.of(new Claim(range, MIGRATED_GENERATION)));
+
+        scenario.getLeader(HOME).deliverInput(replica -> replica.receivePeerFrame(frame.senderNodeId(), migratedFrame));
+        reports.dropFrames();
+        scenario.cluster.runFor(DETECTION_MS);
+
+        assertEquals(List.of(), getRanges(HOME).lostArrivals());
+        assertSingleOwner(HOME, 1);
     }
 
     @Test
@@ -378,6 +401,28 @@ final class RangeRecoveryScenarioTest {
     private HeldFrames holdLaterImageChunks() {
         return network.holdFrames(frame -> frame.messages().stream()
                 .anyMatch(message -> message instanceof ImageChunk chunk && chunk.sequence() > 0));
+    }
+
+    private static byte[] replaceClaims(PeerFrame frame, List<Claim> claims) {
+        ClaimReport report = (ClaimReport) frame.messages().getFirst();
+        ByteWriter writer = new ByteWriter();
+        Frames.writeHeader(writer, FrameType.LOANS, Frames.getShardId(frame.bytes()));
+        LinkFrame.decodeFrame(frame.bytes()).header().encode(writer);
+        new ClaimReport(
+                        report.roundId(),
+                        report.isReply(),
+                        report.isRecovering(),
+                        claims,
+                        report.handoffMoveId(),
+                        report.incomingMoveId(),
+                        report.imageMoveIds(),
+                        report.directoryVersion(),
+                        report.bounds(),
+                        report.lastId(),
+                        report.idOriginMs(),
+                        report.catalogVersion())
+                .encode(writer);
+        return writer.toByteArray();
     }
 
     private int countRows() {

@@ -66,14 +66,14 @@ final class RangeRecovery {
         receiver.addImages(senderShardId, report.imageMoveIds());
         ownership.visitSupersededClaims(report.claims(), (local, remote) -> {
             if (remote.getShardId() == shardId) {
-                inheritClaim(senderShardId, report, remote);
+                inheritClaim(senderShardId, report, local, remote);
             } else if (local.getShardId() != Frames.NO_SHARD) {
                 adoptClaim(remote);
             } else if (ownership.isAbandonedShard(remote.getShardId())) {
                 // Only the directory still records that the abandoned shard passed the range on to this one.
                 ownership.getPublishedRanges().stream()
                         .filter(range -> range.overlapsAny(List.of(remote.range())))
-                        .forEach(range -> inheritClaim(senderShardId, report, remote.intersectWith(range)));
+                        .forEach(range -> inheritClaim(senderShardId, report, local, remote.intersectWith(range)));
             }
         });
     }
@@ -98,11 +98,16 @@ final class RangeRecovery {
         }
     }
 
-    private void inheritClaim(int senderShardId, ClaimReport report, Claim claim) {
+    private void inheritClaim(int senderShardId, ClaimReport report, Claim local, Claim claim) {
         metadata.inheritRange(claim.range(), report.bounds(), report.lastId(), report.idOriginMs());
         metadata.raiseCatalogVersion(report.catalogVersion());
         ownership.addPartner(senderShardId);
-        adoptClaim(claim);
+        if (local.getShardId() == shardId && claim.generation() == Claim.MIGRATED_GENERATION) {
+            // This shard made the claim itself at the upgrade, so it implies no lost arrival.
+            ownership.storeClaim(claim);
+        } else {
+            adoptClaim(claim);
+        }
     }
 
     private void adoptClaim(Claim claim) {
