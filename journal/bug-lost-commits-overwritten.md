@@ -56,7 +56,7 @@ take an fsync of its own, for which no commit waits unless it arrives during tha
 
 The records shifted the simulators' random numbers, which showed four tests to depend on their seed or on a segment boundary.
 `RelayScenarioTest.relaysOnlyHottestShardWhenEveryShardHasCrowd` failed for 4 of 16 seeds without the records, and for 6 with them:
-it sampled the relays while the loads were still settling.
+that was [a bug in the nodes' loads](bug-equal-nodes-report-unequal-loads.md).
 
 ## Tests
 `LostCommitReportTest` and `VerificationTest.refusesReplicaWithCommitsThatRecoveryLost` fail without the records.
