@@ -22,3 +22,6 @@ writes, the scan takes a larger share of the executor and the link.
 
 **Tests.** `UnfinishedIsolationTest`: `movesPartitionWithHighWriteRate`, `movesPartitionThatGrowsFasterThanTheScanWindow`,
 `movesPartitionWhoseChangesExceedTheThroughputOfTheLink`.
+
+The test of a range that changes faster than its link carries at first required a result for every call. That held only by chance: the throttled range
+gets more calls than it can serve, so some are refused as overload. It now allows only `OVERLOADED`, retries those calls, and checks that each applied once.

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.RowMemoryBudget;
@@ -146,7 +147,29 @@ final class UnfinishedIsolationTest {
         // The link carries at most 4 MiB in 200 ms, and 30 MB/s are written.
         cluster.getNetwork().setFrameFilter(new SlowNetwork(cluster, 100, 10_000));
 
-        assertMovesUnderLoad(2, LARGE_PADDING_LENGTH, 15_000, callIndex -> callIndex % 400);
+        List<Supplier<CallOutcome<Counts>>> calls =
+                moveUnderLoad(2, LARGE_PADDING_LENGTH, 15_000, callIndex -> callIndex % 400);
+
+        // The move slows the range below the offered rate, so the excess may be refused, but only as overload.
+        cluster.runFor(16_000);
+        for (int callIndex = 0; callIndex < calls.size(); callIndex++) {
+            CallOutcome<Counts> outcome = calls.get(callIndex).get();
+            if (outcome.error() != null) {
+                assertEquals(ErrorCode.OVERLOADED, outcome.error().getErrorCode(), outcome::toString);
+                var command = new CounterApplication.Command(
+                        partitionId,
+                        List.of(new CounterId(partitionId, callIndex % 400)),
+                        "x".repeat(LARGE_PADDING_LENGTH));
+                requests.submitCall(INCREMENT, command, outcome.requestId())
+                        .get()
+                        .requireResult();
+            }
+        }
+        assertEquals(
+                400 + calls.size(),
+                requests.exportTable(CounterApplication.COUNTERS).stream()
+                        .mapToLong(CounterApplication.Counter::count)
+                        .sum());
     }
 
     @Test
@@ -233,6 +256,13 @@ final class UnfinishedIsolationTest {
 
     /** Writes a row of the partition every intervalMs, from before its isolation until after timeoutMs. */
     private void assertMovesUnderLoad(int intervalMs, int paddingLength, int timeoutMs, IntUnaryOperator keySelector) {
+        List.copyOf(moveUnderLoad(intervalMs, paddingLength, timeoutMs, keySelector))
+                .forEach(call -> call.get().requireResult());
+    }
+
+    /** Returns the calls, to which the load adds more until a second after timeoutMs. */
+    private List<Supplier<CallOutcome<Counts>>> moveUnderLoad(
+            int intervalMs, int paddingLength, int timeoutMs, IntUnaryOperator keySelector) {
         List<Supplier<CallOutcome<Counts>>> calls = new ArrayList<>();
         for (int delayMs = 0; delayMs < timeoutMs + 1000; delayMs += intervalMs) {
             test.events.schedule(
@@ -249,11 +279,11 @@ final class UnfinishedIsolationTest {
         int ownerShardId = getOwnerShardId();
         RangeStatus ranges = getSourceRanges();
 
-        List.copyOf(calls).forEach(call -> call.get().requireResult());
         assertEquals(
                 destinationShardId,
                 ownerShardId,
                 "the owner after timeoutMs=" + timeoutMs + "; the source has " + ranges);
+        return calls;
     }
 
     /** Returns the ID of the destination shard. */
