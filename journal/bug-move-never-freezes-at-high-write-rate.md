@@ -24,4 +24,4 @@ writes, the scan takes a larger share of the executor and the link.
 `movesPartitionWhoseChangesExceedTheThroughputOfTheLink`.
 
 The test of a range that changes faster than its link carries at first required a result for every call. That held only by chance: the throttled range
-gets more calls than it can serve, so some are refused as overload. It now allows only `OVERLOADED`, retries those calls, and checks that each applied once.
+gets more calls than it can serve, so some are refused as overload. It now bounds their cause, number and time, and checks each row before and after their retries.

@@ -5,12 +5,14 @@ import static io.hotshard.testkit.CounterApplication.INCREMENT;
 import static io.hotshard.testkit.CounterApplication.PARTITION;
 import static io.hotshard.testkit.Preconditions.requireState;
 import static io.hotshard.testkit.Preconditions.runSetup;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
+import io.hotshard.api.Outcome;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.RowMemoryBudget;
 import io.hotshard.cluster.ShardOptions;
@@ -22,9 +24,12 @@ import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.CounterApplication.Counts;
 import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
@@ -150,26 +155,44 @@ final class UnfinishedIsolationTest {
         List<Supplier<CallOutcome<Counts>>> calls =
                 moveUnderLoad(2, LARGE_PADDING_LENGTH, 15_000, callIndex -> callIndex % 400);
 
-        // The move slows the range below the offered rate, so the excess may be refused, but only as overload.
+        // The move slows the range to 70% of the offered rate, so the excess may be refused until its backlog has
+        // drained.
+        double maxRefusalCount = 0.3 * calls.size();
+        long drainedNs = test.events.getMonotonicNs() + 5_000 * EventQueue.MS;
         cluster.runFor(16_000);
+        long[] expectedCounts = new long[400];
+        Arrays.fill(expectedCounts, 1);
+        Map<Integer, CallOutcome<Counts>> refusalsByCallIndex = new TreeMap<>();
         for (int callIndex = 0; callIndex < calls.size(); callIndex++) {
             CallOutcome<Counts> outcome = calls.get(callIndex).get();
-            if (outcome.error() != null) {
-                assertEquals(ErrorCode.OVERLOADED, outcome.error().getErrorCode(), outcome::toString);
-                var command = new CounterApplication.Command(
-                        partitionId,
-                        List.of(new CounterId(partitionId, callIndex % 400)),
-                        "x".repeat(LARGE_PADDING_LENGTH));
-                requests.submitCall(INCREMENT, command, outcome.requestId())
-                        .get()
-                        .requireResult();
+            if (outcome.error() == null) {
+                expectedCounts[callIndex % 400]++;
+                continue;
             }
+            assertEquals(ErrorCode.OVERLOADED, outcome.error().getErrorCode(), outcome::toString);
+            assertEquals(Outcome.NOT_APPLIED, outcome.error().getOutcome(), outcome::toString);
+            assertTrue(outcome.error().getMessage().matches(".*(queue|arrive faster|maxPendingBytes).*"), outcome::toString);
+            assertTrue(outcome.startNs() < drainedNs, outcome::toString);
+            refusalsByCallIndex.put(callIndex, outcome);
         }
-        assertEquals(
-                400 + calls.size(),
-                requests.exportTable(CounterApplication.COUNTERS).stream()
-                        .mapToLong(CounterApplication.Counter::count)
-                        .sum());
+        assertTrue(refusalsByCallIndex.size() <= maxRefusalCount, "refusalCount=" + refusalsByCallIndex.size());
+        assertArrayEquals(expectedCounts, exportCounts());
+
+        refusalsByCallIndex.forEach((callIndex, refusal) -> {
+            var command = new CounterApplication.Command(
+                    partitionId,
+                    List.of(new CounterId(partitionId, callIndex % 400)),
+                    "x".repeat(LARGE_PADDING_LENGTH));
+            requests.submitCall(INCREMENT, command, refusal.requestId()).get().requireResult();
+            expectedCounts[callIndex % 400]++;
+        });
+        assertArrayEquals(expectedCounts, exportCounts());
+    }
+
+    private long[] exportCounts() {
+        return requests.exportTable(CounterApplication.COUNTERS).stream()
+                .mapToLong(CounterApplication.Counter::count)
+                .toArray();
     }
 
     @Test
