@@ -20,7 +20,8 @@ configuration is outdated.
 
 ## Cost and limits
 The hard state has format version 4, with 16 more bytes; versions 2 and 3 are still read. If the follower's log was longer than both
-others, nobody can win its vote, and the shard still needs `recover`, which loses nothing. The simulator's operator now runs it in that state.
+others, nobody can win its vote, and the shard still needs `recover`, which loses nothing. The simulator's operator runs it
+for every shard without a leader that has such a follower, without comparing the logs, so only the tests below would notice a regression.
 
 ## Tests
 `VoteFloorTest` and `CheckpointSpaceTest.resumesAfterPowerLossWithDiscardedCheckpoint`.

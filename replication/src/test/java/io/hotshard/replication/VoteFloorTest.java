@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.hotshard.storage.log.LogPosition;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** A replica restarts with an intact, compacted log, but without its checkpoint. */
 final class VoteFloorTest {
@@ -22,6 +24,29 @@ final class VoteFloorTest {
 
         cluster.waitUntilConverged();
         assertEquals(1, leader.log.getTerm(index));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the replica can neither stand without its checkpoint nor vote for a shorter log",
+            withExceptions = AssertionFailedError.class)
+    void resumesAfterFullPowerLossWithLongestLog() {
+        cluster.commitBatches(200);
+        compactFollowerLog();
+        cluster.isolateNode(otherFollower);
+        leader.setLogStalled(true);
+        long index = leader.appendBatch(10);
+        cluster.runForMs(20);
+        cluster.nodes.forEach(TestNode::losePower);
+        follower.durableCheckpoint = TestStore.Checkpoint.NONE;
+        leader.setLogStalled(false);
+        cluster.healNetwork();
+        cluster.nodes.forEach(TestNode::startProcess);
+        if (follower.log.getLastIndex() != index || leader.log.getLastIndex() >= index) {
+            throw new IllegalStateException("the follower's log is not the longest: " + cluster.describeNodes());
+        }
+
+        cluster.waitUntilConverged();
     }
 
     @Test
@@ -79,13 +104,17 @@ final class VoteFloorTest {
     }
 
     private void stopAllAndDeleteFollowerCheckpoint() {
+        compactFollowerLog();
+        cluster.nodes.forEach(TestNode::losePower);
+        follower.durableCheckpoint = TestStore.Checkpoint.NONE;
+    }
+
+    private void compactFollowerLog() {
         cluster.runForMs(100);
         follower.writeCheckpoint();
         cluster.runForMs(500);
         cluster.commitBatches(1);
         cluster.runForMs(100);
         assertTrue(follower.log.getStartPosition().index() > 0);
-        cluster.nodes.forEach(TestNode::losePower);
-        follower.durableCheckpoint = TestStore.Checkpoint.NONE;
     }
 }
