@@ -144,7 +144,7 @@ final class ShardAssessment {
         List<Integer> neededNodeIds = isMajority(selectNodeIds(ReplicaSummary::verified))
                 ? List.of()
                 : selectNodeIds(replica -> !replica.hasOpenState() && isVoter(replica.nodeId()));
-        String problem = describeConflict().orElseGet(() -> describeOutage(neededNodeIds));
+        String problem = describeConflict().orElseGet(() -> describeOutage(neededNodeIds) + describeRefusals());
         return new ShardSummary(
                 shardId, Health.UNAVAILABLE, null, 0, 0, 0, replicas, voterSets, neededNodeIds, problem);
     }
@@ -242,6 +242,16 @@ final class ShardAssessment {
                         + " serving, so check the route to that node's httpUrl")
                 .findFirst()
                 .orElse("electing a leader; if this lasts, check that its nodes can reach each other");
+    }
+
+    /** After a full restart, a shard waits for a replica that cannot store its leader's data. */
+    private String describeRefusals() {
+        return replicas.stream()
+                .filter(replica -> findReplicaReport(replica.nodeId())
+                        .map(ShardStatus::writeRefusal)
+                        .isPresent())
+                .map(replica -> "; " + describeDegradedReplica(replica))
+                .collect(Collectors.joining());
     }
 
     /** A node that was only paused or cut off is still verified, so fewer than neededNodeIds can complete a majority. */

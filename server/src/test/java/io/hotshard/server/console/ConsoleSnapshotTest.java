@@ -74,6 +74,17 @@ class ConsoleSnapshotTest {
     }
 
     @Test
+    void namesReplicaThatRefusesDataDuringOutage() throws IOException {
+        startCluster(3);
+        cluster.hasDirectoryLeader = false;
+        cluster.nodeIdsWithWriteRefusal.add(2);
+
+        String problem = admin.getClusterStatus().directory().problem();
+
+        assertTrue(problem.matches(".*node 2: [^;]*\\(out of disk space\\)"), problem);
+    }
+
+    @Test
     void countsNoSpikeWhenNodeReturnsOrReplicaReopens() throws IOException {
         startCluster(3);
         takeSnapshot(0);

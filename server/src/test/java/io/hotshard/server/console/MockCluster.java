@@ -41,6 +41,7 @@ final class MockCluster implements AutoCloseable {
     final Set<Integer> nodeIdsWithoutApplication = ConcurrentHashMap.newKeySet();
 
     final Set<Integer> nodeIdsWithFullDisk = ConcurrentHashMap.newKeySet();
+    final Set<Integer> nodeIdsWithWriteRefusal = ConcurrentHashMap.newKeySet();
     final Set<Integer> nodeIdsWithLateClock = ConcurrentHashMap.newKeySet();
     /** The nodes that answer the surveyor, but no leader. */
     final Set<Integer> cutOffNodeIds = ConcurrentHashMap.newKeySet();
@@ -154,7 +155,7 @@ final class MockCluster implements AutoCloseable {
                                         || !laggingDirectoryNodeIds.contains(followerNodeId)))
                 .collect(Collectors.joining(","));
         return """
-                {"shardId": %d, "nodeId": %d, "serving": %b, "rowCount": 1000000, "engine": %s,
+                {"shardId": %d, "nodeId": %d, "serving": %b, "writeRefusal": %s, "rowCount": 1000000, "engine": %s,
                  "history": {"conflictingShardIds": [], "uncheckedShardIds": [],
                   "witnesses": {"awaitedNodeIds": [], "conflictingNodeIds": []}},
                  "progress": {"wallTimeMs": %d, "diskFull": %b, "stalledNodeIds": [], "unresponsiveShardIds": []},
@@ -164,6 +165,7 @@ final class MockCluster implements AutoCloseable {
                         shardId,
                         nodeId,
                         leading,
+                        nodeIdsWithWriteRefusal.contains(nodeId) ? "\"out of disk space\"" : "null",
                         formatEngine(shardId, shardId == nodeId ? uptimeSeconds.get() : 0),
                         System.currentTimeMillis() - (nodeIdsWithLateClock.contains(nodeId) ? 120_000 : 0),
                         nodeIdsWithFullDisk.contains(nodeId),
