@@ -171,7 +171,9 @@ final class UnfinishedIsolationTest {
             }
             assertEquals(ErrorCode.OVERLOADED, outcome.error().getErrorCode(), outcome::toString);
             assertEquals(Outcome.NOT_APPLIED, outcome.error().getOutcome(), outcome::toString);
-            assertTrue(outcome.error().getMessage().matches(".*(queue|arrive faster|maxPendingBytes).*"), outcome::toString);
+            assertTrue(
+                    outcome.error().getMessage().matches(".*(queue|arrive faster|maxPendingBytes).*"),
+                    outcome::toString);
             assertTrue(outcome.startNs() < drainedNs, outcome::toString);
             refusalsByCallIndex.put(callIndex, outcome);
         }
