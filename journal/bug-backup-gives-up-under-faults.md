@@ -1,0 +1,12 @@
+# A backup gave up during a series of faults
+
+**Found by** the simulator, in seed 101441 of `list-append-relays` on c400c92d. It is not fixed.
+
+## How it shows
+The backup fails with "10 copies of shardId=1 have failed", and the simulator requires a backup to retry until the faults end.
+No data is lost, and the command reports the failure.
+
+## Cause
+Ten restarts of a shard's copy are the [documented limit](../docs/backup.md). In this run, five copies ended because the source did not reply,
+and five because it had deleted the log entries. The simulated replicas retain only 8 KiB of log for a backup, and none on a full disk.
+Which of these two applied was not examined. The limit and the simulator's requirement contradict each other, and both are unchanged.
