@@ -17,6 +17,7 @@ final class CreditWindow {
     /** Bounds the queue of a sender that uses its reserve. A window varies about twofold between a stream's quanta. */
     private static final int MAX_QUEUED_WINDOWS = 4;
 
+    private int minWindowCallCount;
     private int windowCallCount = StreamSender.INITIAL_CREDIT;
     /** The calls that any credit so far still permits. A lower credit may not have reached the sender. */
     private long permittedCallCount = StreamSender.INITIAL_CREDIT;
@@ -28,6 +29,14 @@ final class CreditWindow {
     private long lastServiceDurationNs;
     private double sampledCallCount;
     private long sampledWaitNs;
+
+    /**
+     * Raises the minimum window to one call for each client of a relay, which is what their own streams would have. The
+     * sender reports clientCount, so the minimum is limited to the credit of a new stream.
+     */
+    void setClientCount(int clientCount) {
+        minWindowCallCount = Math.min(StreamSender.INITIAL_CREDIT, clientCount);
+    }
 
     boolean hasQueuedCalls() {
         return queuedCallCount > 0;
@@ -69,6 +78,7 @@ final class CreditWindow {
             waitedNs = 0;
             double callsPerNs = sampledCallCount / Math.max(1, sampledWaitNs);
             windowCallCount = (int) Math.min(MAX_WINDOW_CALLS, MIN_WINDOW_CALLS + callsPerNs * TARGET_DELAY_NS);
+            windowCallCount = Math.max(windowCallCount, minWindowCallCount);
             if (sampledWaitNs > HISTORY_NS) {
                 sampledWaitNs = HISTORY_NS;
                 sampledCallCount = callsPerNs * HISTORY_NS;

@@ -166,6 +166,8 @@ final class InboundStream<C extends StreamConnection> {
     void recordArrival(CallFrame calls, int callCount, long nowNs) {
         lastArrivalNs = nowNs;
         clientCount = calls.getClientCount();
+        // Not for normalWindow, which must keep an overload's backlog at the senders, where it can be shed.
+        highWindow.setClientCount(clientCount);
         unackedCallCount += callCount;
         if (calls.getSequence() != 0) {
             lastSequence = calls.getSequence();

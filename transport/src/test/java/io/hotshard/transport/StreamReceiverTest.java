@@ -295,6 +295,48 @@ final class StreamReceiverTest {
     }
 
     @Test
+    void keepsHighPriorityCreditForEachClientOfRelayAfterStall() {
+        int[] clientCounts = {0, 400, Integer.MAX_VALUE};
+        List<Connection> senders = createConnections(clientCounts.length);
+        for (int index = 0; index < clientCounts.length; index++) {
+            for (Priority priority : Priority.values()) {
+                byte[] frame = createFrame(priority, 1, 0);
+                CallFrame.setClientCount(frame, clientCounts[index]);
+                senders.get(index).stream.stampFrame(frame, priority, 1, 0, 0);
+                queue.offerFrame(senders.get(index), frame, nowNs);
+            }
+        }
+        nowNs += 100 * MS;
+        while (!queue.isEmpty()) {
+            queue.serveQuantum(1, nowNs, this::startCall);
+        }
+        runFor(20, ms -> {});
+
+        assertAtMost(10, senders.get(0).status.highCredit());
+        assertEquals(400, senders.get(1).status.highCredit());
+        assertEquals(StreamSender.INITIAL_CREDIT, senders.get(2).status.highCredit());
+        senders.forEach(sender -> assertAtMost(10, sender.status.normalCredit()));
+    }
+
+    @Test
+    void allowsOneOverlappingHighPriorityBurstToBusyReceiver() {
+        StreamSender sender = new StreamSender();
+        Runnable sendBurst = () -> {
+            sender.beginBurst(nowNs);
+            sender.stampFrame(createFrame(Priority.HIGH, 0, 0), Priority.HIGH, 0, 0, 0);
+        };
+        sendBurst.run();
+        sender.receiveStatus(new StreamStatus(true, false, 1, 10, 10, 0, nowNs, 1_000, 0), nowNs);
+
+        sendBurst.run();
+        assertEquals(nowNs + StreamSender.ANSWER_TIMEOUT_NS, sender.getSendTimeNs());
+        assertEquals(nowNs, sender.getHighPrioritySendTimeNs());
+
+        sendBurst.run();
+        assertEquals(nowNs + StreamSender.ANSWER_TIMEOUT_NS, sender.getHighPrioritySendTimeNs());
+    }
+
+    @Test
     void countsTimeInTransitTowardTimeout() {
         timeoutMs = 100;
         queue.offerFrame(connection, createSequencedFrame(connection, 2), nowNs);

@@ -222,7 +222,9 @@ final class ShardRoute {
         if (!stream.isReceiverBusy() && (inFlightCount == 0 || sendableCount >= fullBurstCount)) {
             return Long.MIN_VALUE;
         }
-        return Math.max(stream.getSendTimeNs(), lastBurstTimeNs + batchIntervalNs);
+        long sendTimeNs =
+                countSendableCalls(Priority.HIGH) > 0 ? stream.getHighPrioritySendTimeNs() : stream.getSendTimeNs();
+        return Math.max(sendTimeNs, lastBurstTimeNs + batchIntervalNs);
     }
 
     private void sendBurst(NodeConnection leader, long nowNs) {
