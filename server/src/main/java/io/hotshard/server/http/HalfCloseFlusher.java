@@ -14,6 +14,12 @@ import io.netty.channel.epoll.EpollSocketChannel;
 final class HalfCloseFlusher extends ChannelOutboundHandlerAdapter {
     private boolean isRegistering;
 
+    /** At writeSpinCount, Netty would stop awaiting the socket, and continue the write without a call of flush. */
+    @Override
+    public void handlerAdded(ChannelHandlerContext context) {
+        context.channel().config().setWriteSpinCount(Integer.MAX_VALUE);
+    }
+
     @Override
     public void flush(ChannelHandlerContext context) {
         if (isRegistering) {

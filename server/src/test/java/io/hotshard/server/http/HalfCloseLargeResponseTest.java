@@ -24,7 +24,8 @@ import io.netty.util.NetUtil;
 import java.net.Socket;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A response that exceeds the socket buffers starts after the client has ended its output. */
 final class HalfCloseLargeResponseTest {
@@ -33,8 +34,10 @@ final class HalfCloseLargeResponseTest {
 
     private final CompletableFuture<Void> inputEnded = new CompletableFuture<>();
 
-    @Test
-    void sendsWholeResponse() throws Exception {
+    /** A low writeSpinCount has the effect of a reader that keeps pace with Netty's default of 16 writes in a row. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 16})
+    void sendsWholeResponse(int writeSpinCount) throws Exception {
         assumeTrue(Epoll.isAvailable(), "the bug is known only with epoll");
         CompletableFuture<ApiResponse> response = new CompletableFuture<>();
         HttpRouter router = new HttpRouter(new NodeIdentity(null, 0), HttpPeer.TOKEN, HttpPeer.ADMIN_TOKEN);
@@ -43,7 +46,7 @@ final class HalfCloseLargeResponseTest {
         try (Socket socket = new Socket()) {
             socket.setReceiveBufferSize(SOCKET_BUFFER_BYTES);
             socket.setSoTimeout((int) HttpPipeline.IDLE_TIMEOUT.toMillis() / 2);
-            socket.connect(startListener(group, router).localAddress());
+            socket.connect(startListener(group, router, writeSpinCount).localAddress());
             socket.getOutputStream()
                     .write(HttpPeer.formatRequest("GET /large", "").getBytes(UTF_8));
             socket.shutdownOutput();
@@ -70,13 +73,14 @@ final class HalfCloseLargeResponseTest {
         }
     }
 
-    private Channel startListener(EventLoopGroup group, HttpRouter router) {
+    private Channel startListener(EventLoopGroup group, HttpRouter router, int writeSpinCount) {
         HttpAdmission admission =
                 new HttpAdmission(new ConnectionLimit(1), new HeapBudget(HeapBudget.DEFAULT_HEAP_BYTES));
         return new ServerBootstrap()
                 .group(group)
                 .channel(Transports.getServerChannelType())
                 .childOption(ChannelOption.SO_SNDBUF, SOCKET_BUFFER_BYTES)
+                .childOption(ChannelOption.WRITE_SPIN_COUNT, writeSpinCount)
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
