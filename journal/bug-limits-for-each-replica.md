@@ -15,8 +15,8 @@ Equal shares keep the queue's fairness among partitions and connections, which a
 
 **Cost.** Up to four replicas, nearly nothing changes. With more, a busy shard cannot use the shares of idle ones.
 
-**Still bounded only for each user.** A peer's unsent frames take up to 32 MiB, until its
-connection times out after 3 s. Each replica has `resultMemoryBytes`, as the manual says. The pools' limits add up to about the whole heap,
+**Still bounded only for each user.** A peer's unsent frames were, and [now have a limit](bug-unsent-peer-frames.md).
+Each replica has `resultMemoryBytes`, as the manual says. The pools' limits add up to about the whole heap,
 so they are no proof that it suffices.
 
 **Tests.** `QueueShareTest`, `HandOffLimitTest`, `PartialFramesTest`, `RelayRouterTest.boundsQueuedCallsOfAllShards` and

@@ -183,18 +183,24 @@ final class Connection implements ClientConnection {
 
     /** The account of a connection that drops the frame closes with the channel. */
     private void writeChargedFrame(byte[] frame, UnsentByteLimit.@Nullable Account chargedAccount) {
-        if (chargedAccount == null) {
-            writeFrame(frame);
-        } else if (!closing && channel.isActive()) {
-            chargedAccount.releaseAfterWrite(channel.write(frame).addListener(failureListener), frame.length);
+        if (!closing && channel.isActive()) {
+            ChannelFuture write = channel.write(frame).addListener(failureListener);
+            if (chargedAccount != null) {
+                chargedAccount.releaseAfterWrite(write, frame.length);
+            }
             scheduleFlush();
         }
     }
 
-    /** Sends the concatenation of parts as one frame, and charges no account. Loop thread only. */
-    void writeFrame(byte[]... parts) {
+    /** Sends the concatenation of parts as one frame, and charges it until the write ends. Loop thread only. */
+    void writePeerFrame(byte[][] parts, PeerSendLimit.Account peerAccount) {
         if (!closing && channel.isActive()) {
-            channel.write(parts, channel.voidPromise());
+            int frameBytes = Frames.countBytes(parts);
+            peerAccount.addBytes(frameBytes);
+            channel.write(parts).addListener((ChannelFutureListener) write -> {
+                peerAccount.addBytes(-frameBytes);
+                handleWriteEnd(write);
+            });
             scheduleFlush();
         }
     }

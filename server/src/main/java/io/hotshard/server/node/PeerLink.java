@@ -37,6 +37,7 @@ final class PeerLink {
     private final PeerDialer dialer;
     private final FrameRouter router;
     private final RelayRouter relay;
+    private final PeerSendLimit.Account account;
     private final InjectedFaults faults;
     private final long idleCheckIntervalMs;
     private final Logger logger;
@@ -65,6 +66,7 @@ final class PeerLink {
             PeerDialer dialer,
             FrameRouter router,
             RelayRouter relay,
+            PeerSendLimit sendLimit,
             InjectedFaults faults,
             long idleCheckIntervalMs,
             Logger logger) {
@@ -77,6 +79,7 @@ final class PeerLink {
         this.dialer = dialer;
         this.router = router;
         this.relay = relay;
+        this.account = sendLimit.openAccount();
         this.faults = faults;
     }
 
@@ -107,8 +110,11 @@ final class PeerLink {
         return faults.isPartitioned();
     }
 
-    /** Returns whether so many bytes wait for the peer that a frame would be dropped. Any thread. */
-    boolean isCongested() {
+    /** Returns whether so many bytes wait that a frame of frameBytes would be dropped. Any thread. */
+    boolean isCongested(int frameBytes) {
+        if (!account.canHoldFrame(frameBytes)) {
+            return true;
+        }
         Connection connection = findActiveConnection();
         return connection == null ? pendingBytes.get() >= MAX_PENDING_BYTES : !connection.isWritable();
     }
@@ -125,17 +131,19 @@ final class PeerLink {
 
     void sendFrame(byte[][] parts) {
         countFrame();
+        int frameBytes = Frames.countBytes(parts);
         Connection connection = findActiveConnection();
         if (isPartitioned()) {
             router.getDroppedFrames().countFrames(Reason.NO_CONNECTION, 1);
-        } else if (isCongested()) {
+        } else if (isCongested(frameBytes)) {
             router.getDroppedFrames().countFrames(Reason.SEND_QUEUE_FULL, 1);
         } else if (connection == null) {
             pendingFrames.add(parts);
-            pendingBytes.addAndGet(Frames.countBytes(parts));
+            pendingBytes.addAndGet(frameBytes);
+            account.addBytes(frameBytes);
             dialIfNeeded();
         } else {
-            connection.writeFrame(parts);
+            connection.writePeerFrame(parts, account);
         }
     }
 
@@ -219,7 +227,7 @@ final class PeerLink {
             logger.info("Connected to nodeId={}", peerNodeId);
             loggedFailure = "";
         }
-        pendingFrames.forEach(connection::writeFrame);
+        pendingFrames.forEach(parts -> connection.writePeerFrame(parts, account));
         clearPendingFrames();
         relay.handlePeerConnect(peerNodeId);
         scheduleIdleCheck(connection);
@@ -268,7 +276,7 @@ final class PeerLink {
 
     private void clearPendingFrames() {
         pendingFrames.clear();
-        pendingBytes.set(0);
+        account.addBytes(-pendingBytes.getAndSet(0));
     }
 
     private @Nullable Connection findActiveConnection() {

@@ -38,6 +38,7 @@ final class PeerLinks implements PeerNetwork {
     private static final long MAX_HANDED_OFF_BYTES = 4L * Frames.MAX_NODE_FRAME_BYTES;
 
     private final AtomicLong handedOffBytes = new AtomicLong();
+    private final PeerSendLimit sendLimit = new PeerSendLimit();
     private final int nodeId;
     private final LocalProcess process;
     private final NodeLoop loop;
@@ -155,7 +156,7 @@ final class PeerLinks implements PeerNetwork {
 
     private boolean sendDirectly(int peerNodeId, byte[]... parts) {
         PeerLink link = links.get(peerNodeId);
-        if (link != null && link.isCongested()) {
+        if (link != null && link.isCongested(Frames.countBytes(parts))) {
             router.getDroppedFrames().countFrames(DroppedFrames.Reason.SEND_QUEUE_FULL, 1);
             return false;
         }
@@ -208,7 +209,16 @@ final class PeerLinks implements PeerNetwork {
         PeerLink link = links.get(peerNodeId);
         if (link == null) {
             link = new PeerLink(
-                    nodeId, peerNodeId, loop, dialer, router, relay, faults, PeerLink.IDLE_CHECK_INTERVAL_MS, logger);
+                    nodeId,
+                    peerNodeId,
+                    loop,
+                    dialer,
+                    router,
+                    relay,
+                    sendLimit,
+                    faults,
+                    PeerLink.IDLE_CHECK_INTERVAL_MS,
+                    logger);
             links.set(peerNodeId, link);
         }
         return link;

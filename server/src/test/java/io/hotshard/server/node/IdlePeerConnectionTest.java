@@ -47,6 +47,7 @@ final class IdlePeerConnectionTest {
                     dialer,
                     new FrameRouter(0, (_, _, _) -> {}),
                     createInactiveRelay(),
+                    new PeerSendLimit(),
                     new InjectedFaults(),
                     CHECK_INTERVAL_MS,
                     NOPLogger.NOP_LOGGER);

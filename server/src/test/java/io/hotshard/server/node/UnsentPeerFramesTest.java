@@ -1,5 +1,6 @@
 package io.hotshard.server.node;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.server.TestCluster;
@@ -15,8 +16,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 import org.slf4j.helpers.NOPLogger;
 
 /** Sends frames of 1 MiB to many peers within one task of the loop, so that none is flushed. */
@@ -28,7 +27,6 @@ final class UnsentPeerFramesTest {
     private static final int MAX_UNSENT_FRAME_COUNT = 256;
 
     @Test
-    @ExpectedToFail(value = "the limit of 32 MiB applies to each peer", withExceptions = AssertionFailedError.class)
     void boundsUnsentFramesOfAllPeers(@TempDir Path directory) throws Exception {
         NodeLoop loop = NodeLoop.startLoop("peers");
         try (TestCluster cluster = new TestCluster(directory, 1, Transport.LOOPBACK, Map.of());
@@ -38,6 +36,8 @@ final class UnsentPeerFramesTest {
             dialer.stopDialing();
             FrameRouter router = new FrameRouter(0, (_, _, _) -> {});
             RelayRouter relay = IdlePeerConnectionTest.createInactiveRelay();
+            PeerSendLimit sendLimit = new PeerSendLimit();
+            List<Connection> connections = new ArrayList<>();
             List<PeerLink> links = new ArrayList<>();
             for (int peerNodeId = 1; peerNodeId <= PEER_COUNT; peerNodeId++) {
                 PeerLink link = new PeerLink(
@@ -47,6 +47,7 @@ final class UnsentPeerFramesTest {
                         dialer,
                         router,
                         relay,
+                        sendLimit,
                         new InjectedFaults(),
                         PeerLink.IDLE_CHECK_INTERVAL_MS,
                         NOPLogger.NOP_LOGGER);
@@ -54,12 +55,18 @@ final class UnsentPeerFramesTest {
                 connection.getChannel().connect(peers.getLocalSocketAddress()).sync();
                 loop.execute(() -> link.addAcceptedConnection(connection, 1));
                 links.add(link);
+                connections.add(connection);
             }
 
             int unsentFrameCount =
                     loop.getEventLoop().submit(() -> sendUntilCongested(links)).get();
 
             assertTrue(unsentFrameCount <= MAX_UNSENT_FRAME_COUNT, "unsentFrameCount=" + unsentFrameCount);
+
+            loop.getEventLoop()
+                    .submit(() -> connections.forEach(Connection::closeNow))
+                    .get();
+            assertEquals(PeerSendLimit.SHARED_BYTES / 2, PeerSendLimitTest.fillAccount(sendLimit.openAccount(), 1024));
         } finally {
             loop.stopLoop();
         }
@@ -70,7 +77,7 @@ final class UnsentPeerFramesTest {
         byte[][] parts = {new byte[1 << 20]};
         int frameCount = 0;
         for (PeerLink link : links) {
-            for (int index = 0; index < FRAMES_PER_PEER && !link.isCongested(); index++) {
+            for (int index = 0; index < FRAMES_PER_PEER && !link.isCongested(parts[0].length); index++) {
                 link.sendFrame(parts);
                 frameCount++;
             }
