@@ -13,6 +13,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
+import io.hotshard.client.core.ClientOptions;
 import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.RowMemoryBudget;
 import io.hotshard.cluster.ShardOptions;
@@ -171,8 +172,10 @@ final class UnfinishedIsolationTest {
             }
             assertEquals(ErrorCode.OVERLOADED, outcome.error().getErrorCode(), outcome::toString);
             assertEquals(Outcome.NOT_APPLIED, outcome.error().getOutcome(), outcome::toString);
+            String message = outcome.error().getMessage();
             assertTrue(
-                    outcome.error().getMessage().matches(".*(queue|arrive faster|maxPendingBytes).*"),
+                    message.matches(".*(queue|arrive faster).*")
+                            || (message.contains("maxPendingBytes") && isClientFull(calls, outcome.startNs())),
                     outcome::toString);
             assertTrue(outcome.startNs() < drainedNs, outcome::toString);
             refusalsByCallIndex.put(callIndex, outcome);
@@ -189,6 +192,15 @@ final class UnfinishedIsolationTest {
             expectedCounts[callIndex % 400]++;
         });
         assertArrayEquals(expectedCounts, exportCounts());
+    }
+
+    /** Returns whether the large calls that were incomplete at timeNs leave less than two more below maxPendingBytes. */
+    private static boolean isClientFull(List<Supplier<CallOutcome<Counts>>> calls, long timeNs) {
+        long pendingCount = calls.stream()
+                .map(Supplier::get)
+                .filter(call -> call.startNs() < timeNs && timeNs <= call.endNs())
+                .count();
+        return (pendingCount + 2) * LARGE_PADDING_LENGTH > ClientOptions.DEFAULT.maxPendingBytes();
     }
 
     private long[] exportCounts() {
