@@ -9,7 +9,7 @@ unfinished checkpoint. With one replica, or the same mistake on all, putting the
 ## Fix
 If the log is compacted and rows files exist, a missing manifest counts as a damaged one (`MissingManifest`), whose files are kept
 until the next checkpoint. With the manifest back, `recover` resumes the shard with all rows. A follower that discards its checkpoint
-leaves the empty file `checkpoint.discarded`, so that an unfinished transfer is still deleted. An opening reads the segment headers twice.
+renames the manifest to `checkpoint.discarded`, so that an unfinished transfer is still deleted. An opening reads the segment headers twice.
 
 ## Damage in the log's last group
 The same review suspected a silent loss there. Neither case lost a write of a shard with three replicas, so nothing was changed.

@@ -47,7 +47,7 @@ Nothing here says when a process stops, so delayed frames need no case of their 
 The details that "linked" relies on:
 - A vote's identity is taken when the logs are compared, not when the fsync completes.
 - A higher term is saved only before a vote or an entry of that term. That spares a voter one of two fsyncs during failover, and forgetting a term in which nothing was promised is harmless.
-- A replica that resets a log without a checkpoint still refuses every candidate that the log would have refused, by its vote floor.
+- A replica that resets a log without a checkpoint still refuses every candidate that lacks an entry which it has acknowledged, by its vote floor.
 - A restored candidate can stand in one term twice, with two logs. Its voters stored the first incarnation and refuse the second.
 
 ## What cannot be prevented
@@ -61,7 +61,7 @@ The limit of detection: entries of a lost branch above the replica's stored comm
 
 ### The stored commit index
 A replica appends its commit index to its log, at most once in a heartbeat interval (`CommitRecorder`), and starts with the last one that it reads. This does not affect the argument above:
-- **A record is true.** It is written after the entries that it covers, and recovery keeps only a prefix of the records. So the log holds the entries that the process knew to be committed, also in a copy or after damage. A reset discards both, and a log that does not continue its checkpoint gives no commit index.
+- **A record is true.** It is written after the entries that it covers, and recovery keeps only a prefix of the records. So the log holds the entries that the process knew to be committed, also in a copy or after damage. A reset discards both, and the commit index of a log that does not continue its checkpoint is only compared with peers.
 - **No quorum reads it.** Trust, votes and acknowledgements are as before. Rule 3 needs a registration of the current incarnation, which no earlier process can have recorded as committed. A leader still serves only after an entry of its own term has committed.
 - **It raises no false alarm.** Within the fault model every later leader holds all committed entries. A restarted replica thus knows at most what it would know had it only been paused, and a conflict proves a forced verification or a fork.
 
@@ -84,7 +84,7 @@ A checkpoint has a position P, after which the log is replayed, and an end E. Bo
 | State at start | Cause | Action |
 |---|---|---|
 | The log lacks P, or has another term there | a crash between installation and reset; a checkpoint ahead of the local fsync; an older log | Reset the log to P. What it held is covered by P or can never commit. |
-| The log starts after P | a discarded, lost or older checkpoint | Rejoin. An undamaged replica stores the log's last position as its [vote floor](bug-discard-blocks-restart.md), and keeps its directory ID. The log may be the only copy, so it is reset only when a leader or an operator supersedes it. |
+| The log starts after P | a discarded, lost or older checkpoint | Rejoin. An undamaged replica stores the last position that it can have acknowledged as its [vote floor](bug-discard-blocks-restart.md), and keeps its directory ID. The log may be the only copy, so it is reset only when an operator or a leader [without a conflict](bug-log-without-checkpoint-deleted.md) supersedes it. |
 | The hard state's term is below the log's or E's | an older hard state | Raise the term. |
 | The log lacks E | replay has not finished | Vote, but do not stand. |
 

@@ -48,6 +48,12 @@ public record CommitPoint(Timeline timeline, long index) {
         return new CommitPoint(configuration.registry().timelines().getLast(), index);
     }
 
+    /** Returns whether both points include an entry, and assign it to different timelines. */
+    boolean conflictsWith(CommitPoint other) {
+        return timeline.id() != other.timeline.id()
+                && Math.max(timeline.startIndex(), other.timeline.startIndex()) <= Math.min(index, other.index);
+    }
+
     static CommitPoint readFrom(ByteReader reader) {
         return new CommitPoint(Timeline.readFrom(reader), reader.readLong());
     }

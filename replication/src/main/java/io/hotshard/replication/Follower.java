@@ -239,17 +239,18 @@ final class Follower implements Role {
 
     /** The log keeps its last position, so this replica's votes remain valid. */
     void handleDiscardPermit(DiscardPermit permit) {
-        LogPosition position = context.applier.getAppliedPosition();
-        if (permit.sequence() <= lastSequence || Math.max(matchedIndex, position.index()) > permit.storedIndex()) {
+        long appliedIndex = context.applier.getAppliedPosition().index();
+        LogPosition storedPosition = new LogPosition(context.getTerm(), permit.storedIndex());
+        if (permit.sequence() <= lastSequence
+                || Math.max(matchedIndex, appliedIndex) > permit.storedIndex()
+                || RaftLog.RECENCY.compare(RaftLog.getLastPosition(log), storedPosition) > 0) {
             return;
         }
         if (context.getDiscardState() == DiscardState.FILES_REMOVED) {
             throw new ReplicaFilesRemovedException(context.options.shardId());
         }
         if (context.getDiscardState() == DiscardState.REQUESTED) {
-            context.checkpoints.discardCheckpoint(
-                    position,
-                    context.membership.findConfigurationAt(position.index()).encodeBytes());
+            context.discardCheckpoint();
         }
     }
 
@@ -266,8 +267,7 @@ final class Follower implements Role {
     @Override
     public long poll() {
         long durableIndex = Math.min(matchedIndex, log.getDurableIndex());
-        if (context.checkpoints.isCheckpointDiscarded()) {
-            // A restart could not use the entries.
+        if (!context.canAcknowledgeEntries()) {
             durableIndex = 0;
         }
         if (leaderNodeId != Frames.NO_NODE

@@ -11,8 +11,10 @@ import io.hotshard.storage.log.LogPosition;
  * @param votedIncarnation the candidate that got this replica's vote in term. A node ID would not do, because a
  *     rolled-back candidate can stand in the same term again with another log.
  * @param directoryId assigned by the {@link Registration} of the last process that was verified on this directory
- * @param verifiedPoint what that process knew to be committed, which ties the directory to one history
+ * @param verifiedPoint what that process or a later one knew to be committed, which ties the directory to one history. Unless
+ *     it is the origin, its timeline is the latest committed one.
  * @param voteFloor the last position of a log that had lost its checkpoint. The replica votes as if it still had that log.
+ * @param acknowledgementsSuspended whether the replica has acknowledged no entry since its log ended at voteFloor
  * @param initialConfiguration applies only while the log and the checkpoint hold no configuration
  */
 record HardState(
@@ -21,6 +23,7 @@ record HardState(
         long directoryId,
         CommitPoint verifiedPoint,
         LogPosition voteFloor,
+        boolean acknowledgementsSuspended,
         Configuration initialConfiguration) {
     static final HardState MISSING = createInitial(Identity.NO_DIRECTORY_ID, Configuration.NONE);
 
@@ -37,7 +40,13 @@ record HardState(
 
     static HardState createInitial(long directoryId, Configuration initialConfiguration) {
         return new HardState(
-                0, Identity.NO_INCARNATION, directoryId, CommitPoint.ORIGIN, LogPosition.ORIGIN, initialConfiguration);
+                0,
+                Identity.NO_INCARNATION,
+                directoryId,
+                CommitPoint.ORIGIN,
+                LogPosition.ORIGIN,
+                false,
+                initialConfiguration);
     }
 
     static HardState decodeBytes(byte[] bytes) {
@@ -51,6 +60,7 @@ record HardState(
                 version >= VERSION_WITHOUT_VOTE_FLOOR ? reader.readLong() : readVersionTwoDirectoryId(reader),
                 version >= VERSION_WITHOUT_VOTE_FLOOR ? CommitPoint.readFrom(reader) : CommitPoint.ORIGIN,
                 version == FORMAT_VERSION ? new LogPosition(reader.readLong(), reader.readLong()) : LogPosition.ORIGIN,
+                version == FORMAT_VERSION && reader.readBoolean(),
                 Configuration.decodeBytes(reader.readBytes(reader.getRemainingBytes())));
     }
 
@@ -62,15 +72,29 @@ record HardState(
 
     HardState withVote(long newTerm, long candidateIncarnation) {
         return new HardState(
-                newTerm, candidateIncarnation, directoryId, verifiedPoint, voteFloor, initialConfiguration);
+                newTerm,
+                candidateIncarnation,
+                directoryId,
+                verifiedPoint,
+                voteFloor,
+                acknowledgementsSuspended,
+                initialConfiguration);
     }
 
     HardState withDirectoryId(long newDirectoryId, CommitPoint newVerifiedPoint) {
-        return new HardState(term, votedIncarnation, newDirectoryId, newVerifiedPoint, voteFloor, initialConfiguration);
+        return new HardState(
+                term,
+                votedIncarnation,
+                newDirectoryId,
+                newVerifiedPoint,
+                voteFloor,
+                acknowledgementsSuspended,
+                initialConfiguration);
     }
 
-    HardState withVoteFloor(LogPosition newVoteFloor) {
-        return new HardState(term, votedIncarnation, directoryId, verifiedPoint, newVoteFloor, initialConfiguration);
+    HardState withVoteFloor(LogPosition newVoteFloor, boolean suspended) {
+        return new HardState(
+                term, votedIncarnation, directoryId, verifiedPoint, newVoteFloor, suspended, initialConfiguration);
     }
 
     byte[] encodeBytes() {
@@ -82,6 +106,7 @@ record HardState(
         verifiedPoint.writeTo(writer);
         writer.writeLong(voteFloor.term());
         writer.writeLong(voteFloor.index());
+        writer.writeBoolean(acknowledgementsSuspended);
         writer.writeBytes(initialConfiguration.encodeBytes());
         return writer.toByteArray();
     }

@@ -29,6 +29,7 @@ final class PeerValidator {
         long commitIndex = context.applier.getCommitIndex();
         Registry registry = context.membership.findConfigurationAt(commitIndex).registry();
         if (registry.conflictsWith(header.commitPoint(), commitIndex)
+                || (context.hasLogGap() && context.getCommitPoint().conflictsWith(header.commitPoint()))
                 || (message instanceof Append append && contradictsCommittedEntry(append))) {
             recordConflict(senderNodeId);
             refuseMessage(senderNodeId, message, Refusal.Reason.CONFLICTING_HISTORY);
@@ -65,8 +66,9 @@ final class PeerValidator {
                 : new LogPosition(
                         append.entries().getLast().term(),
                         append.entries().getLast().index());
+        long commitIndex = context.hasLogGap() ? context.log.getCommitIndex() : context.applier.getCommitIndex();
         return append.header().term() >= context.getTerm()
-                && lastPosition.index() <= context.applier.getCommitIndex()
+                && lastPosition.index() <= commitIndex
                 && !RaftLog.containsPosition(context.log, lastPosition);
     }
 

@@ -201,6 +201,7 @@ public final class RaftReplica implements Replica {
     @Override
     public long poll() {
         prepareForInput();
+        context.updateAcknowledgementState();
         makeDueTransition();
         if (role instanceof Leader leader) {
             leader.getRegistrar().poll();

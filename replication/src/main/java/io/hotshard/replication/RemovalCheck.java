@@ -26,13 +26,19 @@ final class RemovalCheck {
         RemovalQuery query = new RemovalQuery(context.createHeader());
         if (voterNodeIds.isEmpty()
                 || query.header().commitPoint().index() == 0
-                || !context.membership.getConfiguration().voterNodeIds().contains(context.options.nodeId())
+                || hasLoggedRemoval()
                 || confirmedCommitIndex == context.applier.getCommitIndex()) {
             return true;
         }
         successorNodeIds = voterNodeIds;
         voterNodeIds.forEach(nodeId -> context.sendMessage(nodeId, query));
         return false;
+    }
+
+    /** A replica that lacks its checkpoint can have lost the configuration that names it. */
+    private boolean hasLoggedRemoval() {
+        return !context.hasLogGap()
+                && !context.membership.getConfiguration().voterNodeIds().contains(context.options.nodeId());
     }
 
     /** See {@link Replica#confirmRemoval}. */

@@ -37,6 +37,11 @@ final class ReplicaContext {
     private HardState hardState;
     private HardState savedHardState;
     private int pendingVoteCount;
+    /** The saves in progress that end a suspension of acknowledgements. */
+    private int pendingResumeCount;
+    /** The vote position at the discard of the checkpoint, until the disk has the space to store it. */
+    private @Nullable LogPosition unsavedVoteFloor;
+
     private Identity identity;
     /** Lasts from the order of an operator until this replica is verified under the recovered leader. */
     private boolean forced;
@@ -85,16 +90,33 @@ final class ReplicaContext {
         boolean damaged = options.storeDamaged() || log.wasDamaged();
         hardState =
                 damaged ? savedHardState.withDirectoryId(Identity.NO_DIRECTORY_ID, CommitPoint.ORIGIN) : savedHardState;
-        if (!damaged && hasLogGap()) {
+        if (!damaged && hasLogGap() && !hardState.acknowledgementsSuspended()) {
             // The first leader replaces this log, and the directory ID must not vouch for a shorter one.
-            hardState = hardState.withVoteFloor(getVotePosition());
+            hardState = hardState.withVoteFloor(getVotePosition(), false);
         }
         identity = new Identity(incarnation, hardState.directoryId(), false);
         membership = new Membership(options.nodeId(), log, checkpoints, hardState.initialConfiguration());
+        if (hasLogGap()) {
+            adoptLoggedCommitPoint();
+        }
         // The checkpoint and the log can be newer than the hard state.
         advanceTerm(Math.max(
                 RaftLog.getLastPosition(log).term(),
                 applier.getCheckpointEndPosition().term()));
+    }
+
+    /** The applier cannot reach the commits of a log with a gap, but peers must still compare them with their history. */
+    private void adoptLoggedCommitPoint() {
+        long index = log.getCommitIndex();
+        CommitPoint savedPoint = savedHardState.verifiedPoint();
+        CommitPoint point = new CommitPoint(savedPoint.timeline(), index);
+        if (log.getPinnedEntries().stream().anyMatch(entry -> entry.index() <= index)) {
+            point = createCommitPoint(index);
+        } else if (savedPoint.index() == 0 || index == log.getStartPosition().index()) {
+            // An installed checkpoint can have started a timeline that the hard state does not name yet.
+            return;
+        }
+        hardState = hardState.withDirectoryId(hardState.directoryId(), index > savedPoint.index() ? point : savedPoint);
     }
 
     /** Makes the disk writes that the constructor must not. */
@@ -115,7 +137,8 @@ final class ReplicaContext {
         }
     }
 
-    private boolean hasLogGap() {
+    /** Returns whether the log starts after the checkpoint, so that none of its entries can be applied. */
+    boolean hasLogGap() {
         return log.getStartPosition().index() > applier.getAppliedPosition().index();
     }
 
@@ -177,7 +200,44 @@ final class ReplicaContext {
 
     /** Returns the position that a candidate's log must reach to get this replica's vote. */
     LogPosition getVotePosition() {
-        return isBelowVoteFloor() ? hardState.voteFloor() : RaftLog.getLastPosition(log);
+        return isBelowVoteFloor() || (hasLogGap() && hardState.acknowledgementsSuspended())
+                ? hardState.voteFloor()
+                : RaftLog.getLastPosition(log);
+    }
+
+    /** Deletes the checkpoint. A majority of other replicas must store the whole log. */
+    void discardCheckpoint() {
+        LogPosition position = applier.getAppliedPosition();
+        checkpoints.discardCheckpoint(
+                position, membership.findConfigurationAt(position.index()).encodeBytes());
+        unsavedVoteFloor = getVotePosition();
+    }
+
+    /**
+     * Stores whether the entries that follow a discard are unacknowledged. After a restart they then do not count in votes,
+     * which would otherwise refuse all shorter logs although this replica cannot stand.
+     */
+    void updateAcknowledgementState() {
+        if (!checkpoints.isCheckpointDiscarded()) {
+            unsavedVoteFloor = null;
+            if (hardState.acknowledgementsSuspended() && !hasLogGap()) {
+                hardState = hardState.withVoteFloor(hardState.voteFloor(), false);
+                savedHardState = hardState;
+                pendingResumeCount++;
+                log.saveHardState(hardState.encodeBytes(), () -> pendingResumeCount--);
+            }
+        } else if (unsavedVoteFloor != null && diskState != DiskState.UNWRITABLE) {
+            hardState = hardState.withVoteFloor(unsavedVoteFloor, true);
+            unsavedVoteFloor = null;
+            saveHardState();
+        }
+    }
+
+    /** Returns whether a restart would use the log's entries, both for the rows and in votes. */
+    boolean canAcknowledgeEntries() {
+        return !checkpoints.isCheckpointDiscarded()
+                && !hardState.acknowledgementsSuspended()
+                && pendingResumeCount == 0;
     }
 
     /** Returns whether this replica restarted without its checkpoint, and has not regained its entries. */
@@ -210,8 +270,8 @@ final class ReplicaContext {
         if (index <= hardState.verifiedPoint().index()) {
             return;
         }
-        Registration registration =
-                membership.findConfigurationAt(index).registry().findRegistration(options.nodeId());
+        Registry registry = membership.findConfigurationAt(index).registry();
+        Registration registration = registry.findRegistration(options.nodeId());
         if (registration != null
                 && registration.incarnation() == incarnation
                 && registration.directoryId() != hardState.directoryId()) {
@@ -220,6 +280,12 @@ final class ReplicaContext {
             log.saveHardState(
                     hardState.encodeBytes(),
                     () -> identity = new Identity(incarnation, registration.directoryId(), true));
+        } else if (hardState.verifiedPoint().index() > 0
+                && hardState.verifiedPoint().timeline().id()
+                        != registry.timelines().getLast().id()) {
+            // After a compaction and the loss of the checkpoint, only the hard state names the log's timeline.
+            hardState = hardState.withDirectoryId(hardState.directoryId(), createCommitPoint(index));
+            saveHardState();
         }
     }
 
@@ -372,7 +438,7 @@ final class ReplicaContext {
                 && !isRebuilding()
                 && membership.allowsCandidacy()
                 && !installingCheckpoint
-                && !checkpoints.isCheckpointDiscarded()
+                && canAcknowledgeEntries()
                 && RaftLog.containsPosition(log, applier.getCheckpointEndPosition());
     }
 
@@ -414,12 +480,14 @@ final class ReplicaContext {
     }
 
     Header createHeader() {
+        return new Header(hardState.term(), identity, getCommitPoint());
+    }
+
+    /** Returns the highest point that this replica knows to be committed. */
+    CommitPoint getCommitPoint() {
         long commitIndex = applier.getCommitIndex();
         CommitPoint storedPoint = hardState.verifiedPoint();
-        return new Header(
-                hardState.term(),
-                identity,
-                commitIndex > storedPoint.index() ? createCommitPoint(commitIndex) : storedPoint);
+        return commitIndex > storedPoint.index() ? createCommitPoint(commitIndex) : storedPoint;
     }
 
     private CommitPoint createCommitPoint(long index) {

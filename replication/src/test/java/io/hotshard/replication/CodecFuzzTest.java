@@ -88,7 +88,7 @@ final class CodecFuzzTest {
     @Test
     void decodesHardState() {
         fuzzCodec(
-                new HardState(9, 1, 3, COMMIT_POINT, new LogPosition(8, 70), CONFIGURATION).encodeBytes(),
+                new HardState(9, 1, 3, COMMIT_POINT, new LogPosition(8, 70), true, CONFIGURATION).encodeBytes(),
                 input -> HardState.decodeBytes(input).encodeBytes());
     }
 

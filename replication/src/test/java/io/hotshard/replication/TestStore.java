@@ -47,6 +47,7 @@ final class TestStore implements StateMachine, CheckpointTransfer {
     private final Disk disk;
     private final TreeMap<Long, Long> digestsByIndex = new TreeMap<>();
     private Checkpoint checkpoint;
+    private Checkpoint discardedCheckpoint;
     private LogPosition pendingStart;
     private LogPosition pendingEnd;
     private long pendingDigest;
@@ -156,12 +157,16 @@ final class TestStore implements StateMachine, CheckpointTransfer {
 
     @Override
     public void discardCheckpoint(LogPosition position, byte[] metadata) {
-        throw new UnsupportedOperationException("these replicas admit every transfer");
+        assertFalse(sinkOpen, "discard during a transfer");
+        pendingStart = null;
+        checkpoint = new Checkpoint(position, position, getDigest(position.index()), metadata);
+        discardedCheckpoint = checkpoint;
+        node.durableCheckpoint = Checkpoint.NONE;
     }
 
     @Override
     public boolean isCheckpointDiscarded() {
-        return false;
+        return checkpoint == discardedCheckpoint;
     }
 
     @Override

@@ -6,8 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.hotshard.storage.log.LogPosition;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A replica restarts with an intact, compacted log, but without its checkpoint. */
 final class VoteFloorTest {
@@ -26,27 +26,67 @@ final class VoteFloorTest {
         assertEquals(1, leader.log.getTerm(index));
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "the replica can neither stand without its checkpoint nor vote for a shorter log",
-            withExceptions = AssertionFailedError.class)
-    void resumesAfterFullPowerLossWithLongestLog() {
-        cluster.commitBatches(200);
-        compactFollowerLog();
+    @ParameterizedTest(name = "powerLossCount={0}")
+    @ValueSource(ints = {1, 2})
+    void resumesAfterFullPowerLossWithLongestLog(int powerLossCount) {
+        long committedIndex = cluster.commitBatches(200);
+        discardFollowerCheckpoint();
         cluster.isolateNode(otherFollower);
         leader.setLogStalled(true);
         long index = leader.appendBatch(10);
         cluster.runForMs(20);
-        cluster.nodes.forEach(TestNode::losePower);
-        follower.durableCheckpoint = TestStore.Checkpoint.NONE;
-        leader.setLogStalled(false);
-        cluster.healNetwork();
-        cluster.nodes.forEach(TestNode::startProcess);
-        if (follower.log.getLastIndex() != index || leader.log.getLastIndex() >= index) {
-            throw new IllegalStateException("the follower's log is not the longest: " + cluster.describeNodes());
+        for (int lossCount = 0; lossCount < powerLossCount; lossCount++) {
+            cluster.runForMs(20);
+            cluster.nodes.forEach(TestNode::losePower);
+            leader.setLogStalled(false);
+            cluster.nodes.forEach(TestNode::startProcess);
         }
+        assertEquals(index, follower.log.getLastIndex());
+        assertEquals(index - 1, leader.log.getLastIndex());
+        cluster.healNetwork();
 
         cluster.waitUntilConverged();
+        assertEquals(1, leader.log.getTerm(committedIndex));
+    }
+
+    @Test
+    void refusesCandidateThatLacksEntriesFromBeforeDiscard() {
+        TestNode.Backup leaderBackup = leader.createBackup();
+        TestNode.Backup otherBackup = otherFollower.createBackup();
+        cluster.commitBatches(200);
+        discardFollowerCheckpoint();
+        follower.losePower();
+        leader.restartFrom(leaderBackup);
+        otherFollower.restartFrom(otherBackup);
+        follower.startProcess();
+
+        cluster.assertNoLeaderForMs(3_000);
+    }
+
+    @Test
+    void refusesCandidateThatLacksEntriesFromAfterNextCheckpoint() {
+        cluster.commitBatches(200);
+        discardFollowerCheckpoint();
+        follower.writeCheckpoint();
+        loseOtherCopiesOfEntries();
+
+        cluster.assertNoLeaderForMs(3_000);
+    }
+
+    @Test
+    void acknowledgesNoEntryUntilEndOfDiscardIsDurable() {
+        cluster.commitBatches(200);
+        discardFollowerCheckpoint();
+        cluster.isolateNode(otherFollower);
+        long index = leader.appendBatch(10);
+        cluster.runForMs(20);
+        follower.setLogStalled(true);
+        follower.writeCheckpoint();
+        cluster.runForMs(100);
+        assertEquals(index - 1, leader.replica.getCommitIndex());
+
+        follower.setLogStalled(false);
+        cluster.waitUntil(100, () -> leader.replica.getCommitIndex() == index);
     }
 
     @Test
@@ -101,6 +141,15 @@ final class VoteFloorTest {
         follower.startProcess();
         otherFollower.startProcess();
         return keptIndex;
+    }
+
+    private void discardFollowerCheckpoint() {
+        cluster.waitUntilConverged();
+        follower.replica.setDiscardRequested(true);
+        cluster.waitUntil(1_000, follower.store::isCheckpointDiscarded);
+        follower.replica.setDiscardRequested(false);
+        cluster.runForMs(500);
+        assertTrue(follower.log.getStartPosition().index() > 0);
     }
 
     private void stopAllAndDeleteFollowerCheckpoint() {

@@ -8,7 +8,6 @@ import io.hotshard.engine.move.RangeStatus;
 import io.hotshard.replication.ReplicaStatus;
 import io.hotshard.replication.ReplicaStatus.Role;
 import io.hotshard.replication.Survivor;
-import io.hotshard.storage.checkpoint.MissingManifest;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -136,20 +135,11 @@ final class SimulatedShard {
      */
     void recoverIfDamagedReplicaIsExcluded() {
         if (findLeader() == null && !hasVerifiedMajority()) {
-            Stream.of(
-                            openCountsAtDamage.keySet().stream(),
-                            Stream.ofNullable(duplicatedHost),
-                            hosts.stream().filter(SimulatedShard::hasDiscardedCheckpoint))
-                    .flatMap(stream -> stream)
+            Stream.concat(openCountsAtDamage.keySet().stream(), Stream.ofNullable(duplicatedHost))
                     .filter(host -> isExcluded(host.getNode().getNodeId()))
                     .findFirst()
                     .ifPresent(excludedHost -> forceReplicas(host -> host != excludedHost));
         }
-    }
-
-    /** Such a replica blocks an election if its log was the longest. */
-    private static boolean hasDiscardedCheckpoint(ReplicaHost host) {
-        return host.getFiles().copyFiles().containsKey(MissingManifest.DISCARD_MARKER_NAME);
     }
 
     private boolean isExcluded(int nodeId) {

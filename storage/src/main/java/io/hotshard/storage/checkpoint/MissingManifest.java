@@ -7,8 +7,8 @@ import java.util.List;
 
 /** Distinguishes a lost manifest, whose files can be the last copy of the rows, from one that the replica has discarded. */
 public final class MissingManifest {
-    /** An empty file that exists from a discard until the next manifest. */
-    public static final String DISCARD_MARKER_NAME = "checkpoint.discarded";
+    /** A file that exists from a discard until the next manifest. Its content is ignored. */
+    static final String DISCARD_MARKER_NAME = "checkpoint.discarded";
 
     private MissingManifest() {}
 
@@ -26,11 +26,14 @@ public final class MissingManifest {
         }
     }
 
+    /** The manifest becomes the marker, because a full file system can refuse even an empty file. */
     static void discardManifest(FileSystem files) throws IOException {
-        if (!files.listFiles().contains(DISCARD_MARKER_NAME)) {
+        if (files.listFiles().contains(Manifest.FILE_NAME)) {
+            files.renameFile(Manifest.FILE_NAME, DISCARD_MARKER_NAME);
+            files.syncDirectory();
+        } else {
             createEmptyFile(files, DISCARD_MARKER_NAME);
         }
-        files.deleteDurablyIfExists(Manifest.FILE_NAME);
     }
 
     static void deleteDiscardMarker(FileSystem files) throws IOException {

@@ -42,6 +42,7 @@ public final class MemoryFileSystem implements FileSystem {
     private long operationCount;
     private long crashOperationCount = NEVER;
     private boolean crashed;
+    private boolean creationNeedsSpace;
     private long syncsBeforeFailure = NEVER;
     private int restartCount;
 
@@ -104,6 +105,11 @@ public final class MemoryFileSystem implements FileSystem {
         unreadableFiles.clear();
     }
 
+    /** Makes the creation of a file fail while no byte is usable, as on XFS, which allocates inodes from the free space. */
+    public void failCreationsWhileFull() {
+        creationNeedsSpace = true;
+    }
+
     /** Makes writes fail that would raise the total size of the files above capacityBytes. */
     public void setCapacityBytes(long capacityBytes) {
         this.capacityBytes = capacityBytes;
@@ -161,6 +167,9 @@ public final class MemoryFileSystem implements FileSystem {
         if (existingFile != null) {
             existingFile.truncate(0);
             return new Handle(name, existingFile);
+        }
+        if (creationNeedsSpace && getUsableBytes() == 0) {
+            throw new DeviceException("No space left on device: " + name);
         }
         MemoryFile file = new MemoryFile(new byte[0]);
         files.put(name, file);

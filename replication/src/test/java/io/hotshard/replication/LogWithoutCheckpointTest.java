@@ -1,0 +1,128 @@
+package io.hotshard.replication;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.storage.log.LogPosition;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A replica returns without its checkpoint, which is damaged or discarded, and its log has committed entries. */
+final class LogWithoutCheckpointTest {
+    private static final List<Integer> SUCCESSOR_NODE_IDS = List.of(1, 2, 3);
+
+    private final TestCluster cluster = TestCluster.startCluster(1, 3);
+    private final TestNode returningNode = cluster.getNode(0);
+    private final TestNode emptiedNode = cluster.getNode(1);
+    private final TestNode laggingNode = cluster.getNode(2);
+
+    @ParameterizedTest(name = "damaged={0}")
+    @ValueSource(booleans = {false, true})
+    void keepsOnlyCopyOfCommitFromDeletion(boolean damaged) {
+        recoverWithoutLastCommit();
+        replaceReturningNode();
+        restartWithoutCheckpoint(damaged);
+
+        assertFalse(isDeletionPermitted(), cluster::describeNodes);
+        assertEquals(List.of(0), cluster.findLeader().replica.getStatus().conflictingNodeIds());
+    }
+
+    @ParameterizedTest(name = "damaged={0}")
+    @ValueSource(booleans = {false, true})
+    void keepsOnlyCopyOfCommitFromRecoveredLeader(boolean damaged) {
+        LogPosition lostPosition = recoverWithoutLastCommit();
+        // The second start finds no damage, and must still know the timeline.
+        for (int startCount = 0; startCount < 2; startCount++) {
+            restartWithoutCheckpoint(damaged && startCount == 0);
+            cluster.runForMs(1_000);
+
+            assertEquals(lostPosition, RaftLog.getLastPosition(returningNode.log));
+            assertEquals(List.of(0), cluster.findLeader().replica.getStatus().conflictingNodeIds());
+            returningNode.losePower();
+        }
+    }
+
+    @ParameterizedTest(name = "damaged={0}")
+    @ValueSource(booleans = {false, true})
+    void permitsDeletionIfSuccessorsHaveItsCommits(boolean damaged) {
+        compactLog();
+        cluster.commitBatches(1);
+        cluster.runForMs(200);
+        returningNode.losePower();
+        replaceReturningNode();
+        restartWithoutCheckpoint(damaged);
+
+        assertTrue(isDeletionPermitted(), cluster::describeNodes);
+    }
+
+    /** The replica stays verified while the two others restart, and then compacts the entry that starts the timeline. */
+    @ParameterizedTest(name = "damaged={0}")
+    @ValueSource(booleans = {false, true})
+    void rejoinsAfterTimelineStartedWithoutItsRestart(boolean damaged) {
+        long timelineId = returningNode.replica.getTimelineId();
+        List.of(emptiedNode, laggingNode).forEach(TestNode::losePower);
+        cluster.runForMs(1_000);
+        List.of(emptiedNode, laggingNode).forEach(TestNode::startProcess);
+        cluster.waitUntilConverged();
+        assertTrue(returningNode.replica.getTimelineId() != timelineId);
+        compactLog();
+        cluster.commitBatches(1);
+        cluster.runForMs(200);
+        returningNode.losePower();
+
+        restartWithoutCheckpoint(damaged);
+
+        cluster.waitUntilConverged();
+        assertEquals(List.of(), cluster.findLeader().replica.getStatus().conflictingNodeIds());
+    }
+
+    /** Returns the position of a commit that only the stopped returningNode has. */
+    private LogPosition recoverWithoutLastCommit() {
+        compactLog();
+        cluster.isolateNode(laggingNode);
+        long lostIndex = cluster.commitBatches(1);
+        cluster.runForMs(200);
+        returningNode.losePower();
+        cluster.checker.enabled = false;
+        emptiedNode.restartFrom(TestNode.Backup.EMPTY);
+        cluster.healNetwork();
+        cluster.runForMs(1_000);
+        List.of(laggingNode, emptiedNode).forEach(node -> node.runInput(node.replica::forceVerification));
+        cluster.commitBatches(5);
+        cluster.waitUntilConverged();
+        return new LogPosition(1, lostIndex);
+    }
+
+    private void compactLog() {
+        cluster.commitBatches(200);
+        cluster.waitUntilConverged();
+        returningNode.writeCheckpoint();
+        cluster.runForMs(500);
+        assertTrue(returningNode.log.getStartPosition().index() > 0);
+        assertEquals(List.of(), returningNode.log.getPinnedEntries());
+    }
+
+    private void replaceReturningNode() {
+        cluster.addLearner();
+        cluster.changeMembership(1, SUCCESSOR_NODE_IDS);
+    }
+
+    private void restartWithoutCheckpoint(boolean damaged) {
+        returningNode.durableCheckpoint = TestStore.Checkpoint.NONE;
+        returningNode.storeDamaged = damaged;
+        returningNode.startProcess();
+    }
+
+    /** Asks repeatedly, as an agent does. */
+    private boolean isDeletionPermitted() {
+        for (int attemptCount = 0; attemptCount < 10; attemptCount++) {
+            if (returningNode.replica.checkRemoval(SUCCESSOR_NODE_IDS)) {
+                return true;
+            }
+            cluster.runForMs(100);
+        }
+        return false;
+    }
+}
