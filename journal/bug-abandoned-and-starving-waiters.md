@@ -13,10 +13,7 @@ against the limit of the shard that has the row, so they delay no other calls.
 
 **Cost.** One more number in each grant.
 
-**Still open.** While their clients wait or retry, the waiters of one row can use up the limit of its owner. A call whose key
-changes between executions still cannot succeed until the key stays equal for one loan. A scheduled one fails after 1,000
-executions, which frees its rows and shows it in `status` (`ScheduledCallKeyTest`). Two complete fixes were designed and not built.
-Pausing the home partition for one loan lets a cross-shard call block a hot shard, and a key from the time would still need an
-outdated time. Lending a whole key range changes the logged loans, fences, moves and backups.
+**Still open.** While their clients wait or retry, the waiters of one row can use up the limit of its owner. Calls whose keys change have
+[a fix of their own](bug-changing-row-keys.md).
 
 **Tests.** `RowWaitTest`.

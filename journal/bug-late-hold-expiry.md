@@ -16,6 +16,9 @@ The same bursts were then at most 5 and 12 ms late, and a concurrent read took a
 **Cost.** One lookup in a sorted map for each scheduled call, and at most 5 MB of heap per shard. The calls of a burst delay clients
 as the burst itself did.
 
-**Still open.** The counts are in the leader's memory, so a new leader paces the holds of its predecessor.
+**After a failover or a move.** The counts are in the leader's memory, so a new leader paced the holds of its predecessor. Logging them
+would add to each batch, and counting the rows would delay the new term. Instead, a call whose ID this leader has not issued gets the
+most permits that clients could have reserved, unless it was already due at the start of the term or is over 1 s late. Such calls can
+also have been scheduled by other scheduled calls, and are then unpaced too. This was checked only in the simulator.
 
-**Test.** `ScheduledCallPacingTest.runsDelayedBurstWithin200MsOfItsTime`. Its variant with a restart is expected to fail.
+**Test.** `ScheduledCallPacingTest.runsDelayedBurstWithin200MsOfItsTime`. It has a variant with a restart.

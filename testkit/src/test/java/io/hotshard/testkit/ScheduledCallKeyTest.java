@@ -22,21 +22,23 @@ import org.junit.jupiter.api.Test;
 
 /** Scheduled calls whose home partition or row keys differ between executions. */
 final class ScheduledCallKeyTest {
-    record Transfer(long homeId, long otherId, boolean usesTimeAsKey) {}
+    record Transfer(long homeId, long otherId, boolean changesKey) {}
 
     private static final int DELAY_MS = 500;
-    /** Makes each loan take several milliseconds, so the time differs in each execution. */
     private static final double LATENCY_MS = 2;
 
     private static final class Version implements Application {
         final TransactionFunction<Transfer, Empty> insert;
         final TransactionFunction<Transfer, Empty> schedule;
 
+        /** State outside the context, which no function may have, gives keys that cannot be predicted. */
+        private long executionCount;
+
         Version(ToLongFunction<Transfer> homeSelector) {
             insert = TransactionFunction.define("insert", Transfer.class, Empty.class)
                     .homeIn(PARTITION, homeSelector)
                     .writes((context, transfer) -> {
-                        long key = transfer.usesTimeAsKey() ? context.getTimeMs() : 0;
+                        long key = transfer.changesKey() ? ++executionCount : 0;
                         context.put(COUNTERS, new Counter(transfer.otherId(), key, 1, ""));
                         return Result.ok();
                     });

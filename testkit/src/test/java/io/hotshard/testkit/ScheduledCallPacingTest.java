@@ -18,8 +18,6 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** A backlog of scheduled calls is spread over time, but the calls that clients schedule never fall behind. */
 final class ScheduledCallPacingTest {
@@ -66,7 +64,6 @@ final class ScheduledCallPacingTest {
     }
 
     @Test
-    @ExpectedToFail(value = "a new leader has no reserved permits", withExceptions = AssertionFailedError.class)
     void runsDelayedBurstWithin200MsOfItsTimeAfterRestart() {
         checkDelayedBurst(true);
     }

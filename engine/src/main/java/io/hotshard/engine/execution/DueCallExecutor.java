@@ -13,6 +13,7 @@ import io.hotshard.engine.transaction.FunctionRunner.Status;
 import io.hotshard.engine.transaction.Transaction;
 import io.hotshard.engine.transaction.WriteApplier;
 import io.hotshard.protocol.CallError;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Runs scheduled calls. One that fails stays pending. */
@@ -29,6 +30,8 @@ final class DueCallExecutor {
     private final Scheduler scheduler;
     private final Ownership ownership;
     private final ParkedCalls parkedCalls;
+    private final StarvingCalls starvingCalls;
+    private final Predicate<DueCall> argumentDecoder;
     private final CallStatistics statistics;
     private final ByteWriter result = new ByteWriter();
     private @Nullable String diskRefusal;
@@ -40,8 +43,11 @@ final class DueCallExecutor {
             Scheduler scheduler,
             Ownership ownership,
             ParkedCalls parkedCalls,
+            StarvingCalls starvingCalls,
             CallStatistics statistics) {
-        this.runner = new IdOrderingRunner<>(runner, transaction, call -> scheduler.tryDecodeCall(call, call.catalog));
+        this.argumentDecoder = call -> scheduler.tryDecodeCall(call, call.catalog);
+        this.runner = new IdOrderingRunner<>(runner, transaction, argumentDecoder);
+        this.starvingCalls = starvingCalls;
         this.transaction = transaction;
         this.writeApplier = writeApplier;
         this.scheduler = scheduler;
@@ -106,7 +112,7 @@ final class DueCallExecutor {
     /** No client's timeout ends a call whose keys change in each execution, and it would keep its other rows for ever. */
     private void parkCall(DueCall call) {
         if (++call.discardedExecutionCount <= MAX_DISCARDED_EXECUTION_COUNT) {
-            parkedCalls.parkCall(call, transaction.getLendableAccesses().getKeys());
+            starvingCalls.parkCall(call, argumentDecoder);
             return;
         }
         scheduler.recordFailure(

@@ -16,6 +16,7 @@ import io.hotshard.engine.call.InvalidCall;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.context.EngineContext;
 import io.hotshard.engine.context.WriteLimits;
+import io.hotshard.engine.loan.CallGate;
 import io.hotshard.engine.loan.Loans;
 import io.hotshard.engine.loan.RowKeys;
 import io.hotshard.engine.loan.RowWaiters;
@@ -40,6 +41,7 @@ import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +72,8 @@ public final class Executor {
     private final LookaheadDecoder lookaheadDecoder;
     private final Scheduler scheduler;
     private final ParkedCalls parkedCalls;
+    private final StarvingCalls starvingCalls;
+    private final Predicate<ClientCall> argumentDecoder = this::tryRestoreArguments;
     private final RowCache rowCache;
     private final Transaction transaction;
     private final WriteApplier writeApplier;
@@ -114,15 +118,17 @@ public final class Executor {
                 new Scheduler(context.shardId(), context.clock(), runner, pipeline.getEffects(), metadata, statistics);
         this.homes = new HomePartitionCache(ownership);
         this.slowCalls = new SlowCallDetector(requests, loans);
-        this.parkedCalls = new ParkedCalls(loans, context.heap());
+        PartitionLock lock = new PartitionLock();
+        this.parkedCalls = new ParkedCalls(loans, context.heap(), lock);
         this.versionLookups = new VersionLookups(requests, parkedCalls::removeCall);
         this.rowCache = new RowCache(pipeline.getEffects());
         this.transaction = new Transaction(rows, metadata, loans, scheduler, rowCache);
         this.clientRunner = new IdOrderingRunner<>(runner, transaction, decoder::tryRestoreArguments);
+        this.starvingCalls = new StarvingCalls(context.clock(), runner, transaction, metadata, parkedCalls, lock);
         this.writeApplier = new WriteApplier(
                 transaction.getAccessSet(), transaction.getLendableAccesses(), pipeline.getEffects(), rowCache);
-        this.dueCalls =
-                new DueCallExecutor(runner, transaction, writeApplier, scheduler, ownership, parkedCalls, statistics);
+        this.dueCalls = new DueCallExecutor(
+                runner, transaction, writeApplier, scheduler, ownership, parkedCalls, starvingCalls, statistics);
         this.exports = new ExportExecutor(
                 context, pipeline, rowCache, ownership, loans, parkedCalls, requests, this::createRedirect);
     }
@@ -145,6 +151,7 @@ public final class Executor {
         acceptsDeletions = writeLimits.acceptsDeletions();
         dueCalls.setDiskRefusal(writeLimits.isDiskFull() ? logRefusal : null);
         homes.forgetPartition();
+        starvingCalls.runTimers();
         exports.pollConnections(statistics.getTimeNs());
         if (canExecute) {
             slowCalls.logSlowestCall(statistics.getTimeNs());
@@ -317,6 +324,11 @@ public final class Executor {
         calls.forEach(waiters::wakeCall);
     }
 
+    /** Returns the least time that a parked call must see to finish, or Long.MAX_VALUE. */
+    public long getPlannedTimeMs() {
+        return starvingCalls.getPlannedTimeMs();
+    }
+
     public FailingCalls getFailingScheduledCalls() {
         return scheduler.getFailingCalls();
     }
@@ -460,6 +472,12 @@ public final class Executor {
                 refuseCall(call, refusal);
                 return;
             }
+            CallGate lockGate = starvingCalls.findLockGate(call);
+            if (lockGate != null) {
+                markWaiting(call);
+                starvingCalls.parkForLock(call, lockGate);
+                return;
+            }
             writeApplier.applyWrites();
         }
         requests.completeCall(call, result);
@@ -484,10 +502,14 @@ public final class Executor {
         }
         ColdAccesses accesses = transaction.getColdAccesses();
         call.setHintedRow(accesses.homeTableId, accesses.homeFirstKey, accesses.homeSecondKey);
+        markWaiting(call);
+        starvingCalls.parkCall(call, argumentDecoder);
+    }
+
+    private void markWaiting(ClientCall call) {
         requests.markWaiting(call);
         // The function may have changed them.
         call.arguments = null;
-        parkedCalls.parkCall(call, transaction.getLendableAccesses().getKeys());
     }
 
     private void refuseCall(ClientCall call, String reason) {

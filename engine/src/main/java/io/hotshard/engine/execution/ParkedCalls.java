@@ -5,15 +5,18 @@ import io.hotshard.engine.call.Call;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.engine.call.DueCall;
 import io.hotshard.engine.call.ExportCall;
+import io.hotshard.engine.call.FunctionCall;
 import io.hotshard.engine.heap.HeapAccount;
 import io.hotshard.engine.heap.HeapAccounts;
 import io.hotshard.engine.heap.HeapPool;
+import io.hotshard.engine.loan.CallGate;
 import io.hotshard.engine.loan.Loans;
 import io.hotshard.engine.loan.RowKeys;
 import io.hotshard.engine.transaction.LendableAccesses;
 import java.util.LinkedHashSet;
 import java.util.OptionalInt;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Counts the calls that wait for lendable rows. They have a limit per shard, so a dead shard delays only its own. */
 final class ParkedCalls {
@@ -28,13 +31,15 @@ final class ParkedCalls {
     private static final int RESERVATION_PART_COUNT = 16;
 
     private final Loans loans;
+    private final PartitionLock lock;
     private final HeapAccount heap;
     private final HeapAccount dueCallHeap;
     private final Set<ExportCall> exportCalls = new LinkedHashSet<>();
     private int callCount;
     private long parkedBytes;
 
-    ParkedCalls(Loans loans, HeapAccounts accounts) {
+    ParkedCalls(Loans loans, HeapAccounts accounts, PartitionLock lock) {
+        this.lock = lock;
         this.heap = accounts.openAccount(HeapPool.WAITING_CALLS);
         this.dueCallHeap = accounts.openAccount(HeapPool.WAITING_CALLS);
         this.loans = loans;
@@ -62,6 +67,11 @@ final class ParkedCalls {
                 .findFirst();
     }
 
+    /** Returns whether a call may wait although it need not. */
+    boolean hasSpareCapacity() {
+        return parkedBytes < MAX_BYTES_PER_SHARD && heap.hasCapacity();
+    }
+
     boolean hasCapacityForDueCalls() {
         return dueCallHeap.getUsedBytes() < MAX_DUE_CALL_BYTES && dueCallHeap.hasCapacity();
     }
@@ -71,21 +81,21 @@ final class ParkedCalls {
         RowKeys keys = new RowKeys(1);
         keys.addKey(key.partitionHash(), key.tableId(), key.firstKey(), key.secondKey());
         exportCalls.add(call);
-        parkCall(call, keys);
+        parkCall(call, keys, null);
     }
 
-    /** Parks call, for the first time or again, until the rows of all keys are here. */
-    void parkCall(Call call, RowKeys keys) {
+    /** Parks call, for the first time or again, until the rows of all keys are here and gate is open. */
+    void parkCall(Call call, RowKeys keys, @Nullable CallGate gate) {
         if (!call.isParked()) {
             countCall(call, 1);
         }
         chargeHeap(call, measureHeapBytes(call, keys));
-        loans.requestRows(call, keys);
+        loans.requestRows(call, keys, gate);
     }
 
     /** Parks a call that has not executed yet until the rows of keys are here, unless many calls wait already. */
     boolean tryParkForPredictedRows(ClientCall call, RowKeys keys) {
-        if (parkedBytes >= MAX_BYTES_PER_SHARD || !heap.hasCapacity() || !loans.tryRequestPredictedRows(call, keys)) {
+        if (!hasSpareCapacity() || !loans.tryRequestPredictedRows(call, keys)) {
             return false;
         }
         countCall(call, 1);
@@ -99,8 +109,20 @@ final class ParkedCalls {
             loans.releaseRows(call);
             countCall(call, -1);
             chargeHeap(call, 0);
-            if (call instanceof ExportCall) {
+            if (call instanceof FunctionCall functionCall) {
+                endStarvation(functionCall);
+            } else {
                 exportCalls.remove(call);
+            }
+        }
+    }
+
+    private void endStarvation(FunctionCall call) {
+        call.hasWaitedForLock = false;
+        if (call.starvation != null) {
+            call.starvation = null;
+            if (lock.isHeld()) {
+                lock.releaseLock(call);
             }
         }
     }

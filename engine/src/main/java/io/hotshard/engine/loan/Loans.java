@@ -189,12 +189,12 @@ public final class Loans {
         return true;
     }
 
-    /** Starts a wait for keys, of which at least one is missing. They replace the call's earlier keys. */
-    public void requestRows(RowWaiter call, RowKeys keys) {
+    /** Starts a wait for keys and a closed gate. Without a gate, a key must be missing. They replace the earlier keys. */
+    public void requestRows(RowWaiter call, RowKeys keys, @Nullable CallGate gate) {
         call.isPredicted = false;
         if (!call.isParked()) {
             call.timestamp = timestamps.issueTimestamp(nowNs);
-            int ownerShardId = findSoleOwnerShardId(keys);
+            int ownerShardId = gate == null ? findSoleOwnerShardId(keys) : Frames.NO_SHARD;
             if (ownerShardId != Frames.NO_SHARD && borrower.tryRequestOptimistically(call, keys, ownerShardId, false)) {
                 predictedAcquires.recordRequest(call, nowNs);
                 return;
@@ -203,7 +203,10 @@ public final class Loans {
         }
         borrower.claimGroupRows(call);
         Reservation reservation = Objects.requireNonNull(call.reservation);
-        reservation.releaseClaimsExcept(keys);
+        call.keyChangeCount += reservation.releaseClaimsExcept(keys) ? 1 : 0;
+        if (gate != null) {
+            reservation.claimRow(gate);
+        }
         if (claimRows(reservation, keys)) {
             throw new IllegalStateException("no row is missing among keyCount=" + keys.getKeyCount());
         }
@@ -274,6 +277,7 @@ public final class Loans {
             call.reservation = null;
         }
         call.timestamp = null;
+        call.keyChangeCount = 0;
     }
 
     /** Returns true if all claimed rows are present, and otherwise starts a wait. */

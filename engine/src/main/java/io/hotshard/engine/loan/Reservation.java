@@ -1,5 +1,6 @@
 package io.hotshard.engine.loan;
 
+import io.hotshard.protocol.Frames;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -133,13 +134,20 @@ final class Reservation {
 
     /** Defers the present rows of a call that has held them too long. The timeout doubles, so a slow call finishes. */
     void checkHoldTimeout(long nowNs) {
-        if (missingRowCount == claimCount) {
+        if (missingRowCount == claimCount || isWaitingOnlyForOwnShard()) {
             holdStartNs = nowNs;
         } else if (nowNs - holdStartNs >= holdTimeoutNs) {
             holdStartNs = nowNs;
             holdTimeoutNs *= 2;
             deferClaims(TrackedRow::isPresent);
         }
+    }
+
+    /** Such a gate has a timeout of its own, and the call needs its rows when it opens. */
+    private boolean isWaitingOnlyForOwnShard() {
+        return missingRowCount == 1
+                && findMissingRow() instanceof CallGate gate
+                && gate.getAwaitedShardId() == Frames.NO_SHARD;
     }
 
     /**
@@ -158,7 +166,7 @@ final class Reservation {
     void deferClaims(Predicate<TrackedRow> condition) {
         releaseClaims(row -> {
             boolean isDeferred = condition.test(row);
-            if (isDeferred && !(row instanceof OutboxGate)) {
+            if (isDeferred && !(row instanceof CallGate)) {
                 deferKey(row.partitionHash, row.tableId, row.firstKey, row.secondKey);
             }
             return isDeferred;
@@ -184,10 +192,22 @@ final class Reservation {
         return keys;
     }
 
-    void releaseClaimsExcept(RowKeys keys) {
-        if (firstClaim != null) {
-            releaseClaims(row -> keys.findKey(row.partitionHash, row.tableId, row.firstKey, row.secondKey) < 0);
+    /** Returns whether a claim on a borrowed row was released. */
+    boolean releaseClaimsExcept(RowKeys keys) {
+        if (firstClaim == null) {
+            return false;
         }
+        int borrowedCount = countBorrowedClaims();
+        releaseClaims(row -> keys.findKey(row.partitionHash, row.tableId, row.firstKey, row.secondKey) < 0);
+        return countBorrowedClaims() < borrowedCount;
+    }
+
+    private int countBorrowedClaims() {
+        int borrowedCount = 0;
+        for (RowClaim claim = firstClaim; claim != null; claim = claim.nextOfCall) {
+            borrowedCount += claim.row instanceof BorrowedRow ? 1 : 0;
+        }
+        return borrowedCount;
     }
 
     void releaseAll() {

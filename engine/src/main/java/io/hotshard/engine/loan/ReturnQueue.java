@@ -140,7 +140,7 @@ final class ReturnQueue {
         }
         // Half the limit, so that many of the waiting calls can run.
         if (closedGate != null && !outbox.isFull(2 * unacknowledgedBytes)) {
-            closedGate.setPresent(true);
+            closedGate.openGate();
             closedGate = null;
         }
     }

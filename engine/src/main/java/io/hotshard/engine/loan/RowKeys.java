@@ -57,6 +57,12 @@ public final class RowKeys {
         return Arrays.equals(fields, 0, FIELD_COUNT * keyCount, other.fields, 0, FIELD_COUNT * other.keyCount);
     }
 
+    public RowKeys copyKeys() {
+        RowKeys copy = new RowKeys(keyCount);
+        copy.addKeys(this);
+        return copy;
+    }
+
     boolean hasKeyAt(int index, long partitionHash, int tableId, long firstKey, long secondKey) {
         return getPartitionHash(index) == partitionHash
                 && getTableId(index) == tableId

@@ -22,6 +22,13 @@ public abstract class RowWaiter {
     @Nullable
     Reservation reservation;
 
+    int keyChangeCount;
+
+    /** Returns how often the parked call has borrowed a row, and then needed another one instead. */
+    public final int getKeyChangeCount() {
+        return keyChangeCount;
+    }
+
     /** Returns the constant number of bytes that count against the limit of the shard which the call awaits. */
     public abstract int getChargedBytes();
 

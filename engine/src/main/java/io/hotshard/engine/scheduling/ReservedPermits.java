@@ -6,7 +6,8 @@ import org.agrona.collections.MutableInteger;
 
 /**
  * Counts the calls that clients have scheduled for each future interval. As many calls of that interval start unpaced, so
- * that a burst of holds expires at the rate at which it was taken. A new leader starts without permits.
+ * that a burst of holds expires at the rate at which it was taken. Calls of an earlier leader or owner have no count, and get
+ * the most permits that clients could have reserved.
  */
 final class ReservedPermits {
     private static final long INTERVAL_MS = 100;
@@ -18,6 +19,9 @@ final class ReservedPermits {
     private static final long MAX_LATENESS_MS = 1_000;
 
     private final NavigableMap<Long, MutableInteger> countsByIntervalIndex = new TreeMap<>();
+
+    private long inheritedIntervalIndex;
+    private int inheritedCallCount;
 
     /** timeMs is the shard's time. A call that is due within one interval needs no reservation. */
     void reservePermit(long dueMs, long timeMs) {
@@ -33,6 +37,17 @@ final class ReservedPermits {
         if (countsByIntervalIndex.size() < MAX_INTERVAL_COUNT) {
             countsByIntervalIndex.put(dueMs / INTERVAL_MS, new MutableInteger(1));
         }
+    }
+
+    boolean tryTakeInheritedPermit(long dueMs, long timeMs) {
+        if (timeMs - dueMs > MAX_LATENESS_MS) {
+            return false;
+        }
+        if (inheritedIntervalIndex != dueMs / INTERVAL_MS) {
+            inheritedIntervalIndex = dueMs / INTERVAL_MS;
+            inheritedCallCount = 0;
+        }
+        return inheritedCallCount++ < MAX_PERMITS_PER_INTERVAL;
     }
 
     boolean tryTakePermit(long dueMs, long timeMs) {

@@ -47,6 +47,10 @@ public final class Scheduler implements ScheduledCallEncoder {
     private final EffectWriter effects;
     private final ShardMetadata metadata;
     private final CallStatistics statistics;
+    /** The ID counter and the time at the start of the term. */
+    private final long inheritedLastId;
+
+    private final long inheritedTimeMs;
     private final DueCallPacer pacer = new DueCallPacer();
     private final ReservedPermits reservedPermits = new ReservedPermits();
     private final ByteWriter scratch = new ByteWriter();
@@ -74,6 +78,8 @@ public final class Scheduler implements ScheduledCallEncoder {
         this.effects = effects;
         this.metadata = metadata;
         this.statistics = statistics;
+        this.inheritedLastId = metadata.getLastId();
+        this.inheritedTimeMs = metadata.getTimeMs();
     }
 
     @Override
@@ -105,7 +111,19 @@ public final class Scheduler implements ScheduledCallEncoder {
      * the most bits for the counter. The sign bit separates it from the IDs of the first release.
      */
     private long allocateCallId() {
-        return Long.reverse(2L * shardId + 1) ^ metadata.allocateId();
+        return getCallIdPrefix() ^ metadata.allocateId();
+    }
+
+    private long getCallIdPrefix() {
+        return Long.reverse(2L * shardId + 1);
+    }
+
+    /** A call that was already due at the start of the term belongs to a backlog. */
+    private boolean tryTakeReservedPermit(ScheduledCall key, long timeMs) {
+        long id = key.callId() ^ getCallIdPrefix();
+        return id > inheritedLastId && id <= metadata.getLastId()
+                ? reservedPermits.tryTakePermit(key.timeMs(), timeMs)
+                : key.timeMs() > inheritedTimeMs && reservedPermits.tryTakeInheritedPermit(key.timeMs(), timeMs);
     }
 
     /** Hands out all due calls again, after the served partitions have changed. */
@@ -143,7 +161,7 @@ public final class Scheduler implements ScheduledCallEncoder {
         dueRows.forEach((key, homeHash) -> {
             if (isServed.test(homeHash) && !startedCalls.containsKey(key)) {
                 // The pacer's permits go first, or other calls could use them in addition.
-                boolean isReserved = !pacer.hasPermit() && reservedPermits.tryTakePermit(key.timeMs(), timeMs);
+                boolean isReserved = !pacer.hasPermit() && tryTakeReservedPermit(key, timeMs);
                 DueCall call = new DueCall(key, isReserved || pacer.chargeStart(nowNs), homeHash);
                 call.isReserved = isReserved;
                 call.isRetry = retriedRows.containsKey(key);

@@ -44,6 +44,7 @@ public final class Transaction extends AbstractTransactionContext {
     private boolean readOnly;
     private boolean bulk;
     private int scannedRowCount;
+    private long predictedTimeMs = Long.MIN_VALUE;
     /** Whether the write set has come near its limits, and so holds all writes. */
     private boolean bypassesCache;
 
@@ -77,6 +78,16 @@ public final class Transaction extends AbstractTransactionContext {
         scannedRowCount = 0;
         bypassesCache = false;
         decodingFailure = null;
+    }
+
+    /** Shows a future time to the functions that execution runs. The caller must discard their writes and results. */
+    public void runAtPredictedTime(long timeMs, Runnable execution) {
+        predictedTimeMs = timeMs;
+        try {
+            execution.run();
+        } finally {
+            predictedTimeMs = Long.MIN_VALUE;
+        }
     }
 
     public LendableAccesses getLendableAccesses() {
@@ -280,7 +291,7 @@ public final class Transaction extends AbstractTransactionContext {
 
     @Override
     public long getTimeMs() {
-        return metadata.observeTimeMs(homeHash);
+        return Math.max(metadata.observeTimeMs(homeHash), predictedTimeMs);
     }
 
     @Override

@@ -1,0 +1,78 @@
+package io.hotshard.engine.execution;
+
+import io.hotshard.engine.call.FunctionCall;
+import io.hotshard.engine.loan.CallGate;
+import io.hotshard.engine.loan.RowKeys;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delays the commits that can change the rows from which one starving call computes its keys: those in its home partition,
+ * and in the partitions of its lendable rows. The starving calls of a shard hold it in turn.
+ */
+final class PartitionLock {
+    /** Bounds the delay that a failing owner causes for the calls of other partitions' owners. */
+    static final long TIMEOUT_NS = 250_000_000;
+
+    /** The first entry holds the lock. */
+    private final SequencedMap<FunctionCall, RowKeys> keysByCall = new LinkedHashMap<>();
+
+    private CallGate gate = new CallGate();
+    /** 0 until the holder's first slice. */
+    private long deadlineNs;
+
+    boolean isHeld() {
+        return !keysByCall.isEmpty();
+    }
+
+    /** Queues call, or replaces its keys. */
+    void requestLock(FunctionCall call, RowKeys keys) {
+        keysByCall.put(call, keys);
+    }
+
+    void releaseLock(FunctionCall call) {
+        boolean isHolder = keysByCall.firstEntry().getKey() == call;
+        keysByCall.remove(call);
+        if (isHolder) {
+            openGate();
+        }
+    }
+
+    /** The queued calls may wait for the same failed owner, so each must execute again before it is queued again. */
+    void checkTimeout(long nowNs) {
+        if (deadlineNs == 0) {
+            deadlineNs = nowNs + TIMEOUT_NS;
+        } else if (nowNs >= deadlineNs) {
+            keysByCall.clear();
+            openGate();
+        }
+    }
+
+    /** Returns the gate for which call must wait before it commits with the lendable rows of keys, or null. */
+    @Nullable
+    CallGate findGate(FunctionCall call, RowKeys keys) {
+        Map.Entry<FunctionCall, RowKeys> holder = keysByCall.firstEntry();
+        boolean isLocked = isLocked(holder, call.partitionHash);
+        for (int index = 0; index < keys.getKeyCount() && !isLocked; index++) {
+            isLocked = isLocked(holder, keys.getPartitionHash(index));
+        }
+        return isLocked && holder.getKey() != call ? gate : null;
+    }
+
+    private static boolean isLocked(Map.Entry<FunctionCall, RowKeys> holder, long partitionHash) {
+        RowKeys keys = holder.getValue();
+        boolean isLocked = partitionHash == holder.getKey().partitionHash;
+        for (int index = 0; index < keys.getKeyCount() && !isLocked; index++) {
+            isLocked = partitionHash == keys.getPartitionHash(index);
+        }
+        return isLocked;
+    }
+
+    private void openGate() {
+        gate.openGate();
+        gate = new CallGate();
+        deadlineNs = 0;
+    }
+}

@@ -1,0 +1,135 @@
+package io.hotshard.engine.execution;
+
+import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.engine.batch.ShardMetadata;
+import io.hotshard.engine.call.FunctionCall;
+import io.hotshard.engine.call.Starvation;
+import io.hotshard.engine.loan.CallGate;
+import io.hotshard.engine.loan.RowKeys;
+import io.hotshard.engine.transaction.FunctionRunner;
+import io.hotshard.engine.transaction.Transaction;
+import io.hotshard.protocol.Clock;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Parks the calls that have missed rows, and lets those finish that need other rows in each execution. If the keys depend on
+ * the time, the call borrows the rows for a future time, and executes when the shard's time reaches that. If they depend on
+ * rows, it takes the {@link PartitionLock}. Both only choose when calls execute. See journal/bug-changing-row-keys.md.
+ */
+final class StarvingCalls {
+    /** A wrong prediction of the rows causes one change. */
+    private static final int MIN_KEY_CHANGE_COUNT = 2;
+    /** Planned times are multiples of this, so that few slices have one. It is also the least lead. */
+    private static final long TIME_STEP_MS = 8;
+
+    private static final long MAX_LEAD_MS = 2_048;
+    /** A holder can need two loans. After a slower one, the lock would delay other calls and then time out. */
+    private static final long MAX_LOCKING_WAIT_NS = PartitionLock.TIMEOUT_NS / 2;
+
+    private final Clock clock;
+    private final FunctionRunner runner;
+    private final Transaction transaction;
+    private final ShardMetadata metadata;
+    private final ParkedCalls parkedCalls;
+    private final PartitionLock lock;
+    private final NavigableMap<Long, CallGate> gatesByTimeMs = new TreeMap<>();
+
+    StarvingCalls(
+            Clock clock,
+            FunctionRunner runner,
+            Transaction transaction,
+            ShardMetadata metadata,
+            ParkedCalls parkedCalls,
+            PartitionLock lock) {
+        this.clock = clock;
+        this.runner = runner;
+        this.transaction = transaction;
+        this.metadata = metadata;
+        this.parkedCalls = parkedCalls;
+        this.lock = lock;
+    }
+
+    /** Returns the least time at which a call has planned to execute, or Long.MAX_VALUE. */
+    long getPlannedTimeMs() {
+        return gatesByTimeMs.isEmpty() ? Long.MAX_VALUE : gatesByTimeMs.firstKey();
+    }
+
+    /** Wakes the calls whose planned time has come, and those that have waited too long for the lock. */
+    void runTimers() {
+        // The time can also go back, after all clocks were wrong.
+        while (!gatesByTimeMs.isEmpty()
+                && (gatesByTimeMs.firstKey() <= metadata.getTimeMs()
+                        || gatesByTimeMs.firstKey() > metadata.getTimeMs() + 2 * MAX_LEAD_MS)) {
+            gatesByTimeMs.pollFirstEntry().getValue().openGate();
+        }
+        if (lock.isHeld()) {
+            lock.checkTimeout(clock.getMonotonicNs());
+        }
+    }
+
+    /** Parks call, whose execution has just missed a row. argumentDecoder is that of {@link IdOrderingRunner}. */
+    <C extends FunctionCall> void parkCall(C call, Predicate<C> argumentDecoder) {
+        RowKeys keys = transaction.getLendableAccesses().getKeys();
+        call.hasWaitedForLock = false;
+        if (call.getKeyChangeCount() < MIN_KEY_CHANGE_COUNT) {
+            parkedCalls.parkCall(call, keys, null);
+            return;
+        }
+        long nowNs = clock.getMonotonicNs();
+        Starvation starvation = call.starvation != null ? call.starvation : new Starvation();
+        boolean wasLoanPrompt = call.starvation != null && nowNs - starvation.parkedNs <= MAX_LOCKING_WAIT_NS;
+        boolean wasOnTime = starvation.plannedTimeMs == metadata.getTimeMs();
+        call.starvation = starvation;
+        starvation.parkedNs = nowNs;
+        if (!wasOnTime) {
+            starvation.leadMs = Math.clamp(2 * starvation.leadMs, TIME_STEP_MS, MAX_LEAD_MS);
+        }
+
+        RowKeys currentKeys = keys.copyKeys();
+        long timeMs = Math.ceilDiv(metadata.getTimeMs() + starvation.leadMs, TIME_STEP_MS) * TIME_STEP_MS;
+        RowKeys futureKeys = predictKeys(call, argumentDecoder, timeMs);
+        boolean dependsOnTime = futureKeys != null && !futureKeys.hasSameKeys(currentKeys);
+        if (wasLoanPrompt && (!dependsOnTime || wasOnTime)) {
+            lock.requestLock(call, currentKeys);
+        }
+        starvation.plannedTimeMs = dependsOnTime ? timeMs : 0;
+        if (futureKeys != null && dependsOnTime) {
+            parkedCalls.parkCall(call, futureKeys, gatesByTimeMs.computeIfAbsent(timeMs, _ -> new CallGate()));
+        } else {
+            parkedCalls.parkCall(call, currentKeys, null);
+        }
+    }
+
+    /** Returns the gate for which a call must wait before the execution that has just succeeded is repeated, or null. */
+    @Nullable
+    CallGate findLockGate(FunctionCall call) {
+        boolean isExempt = !lock.isHeld()
+                || call.hasWaitedForLock
+                || call.function.isReadOnly()
+                || (call.starvation != null && call.starvation.plannedTimeMs != 0)
+                || !parkedCalls.hasSpareCapacity();
+        return isExempt
+                ? null
+                : lock.findGate(call, transaction.getLendableAccesses().getKeys());
+    }
+
+    void parkForLock(FunctionCall call, CallGate gate) {
+        call.hasWaitedForLock = true;
+        parkedCalls.parkCall(call, transaction.getLendableAccesses().getKeys(), gate);
+    }
+
+    /** Returns the keys that call would access at timeMs, or null if it has none or cannot be decoded. */
+    private <C extends FunctionCall> @Nullable RowKeys predictKeys(C call, Predicate<C> argumentDecoder, long timeMs) {
+        if (!argumentDecoder.test(call)) {
+            return null;
+        }
+        transaction.runAtPredictedTime(timeMs, () -> runner.runFunction(call, transaction, new ByteWriter()));
+        call.arguments = null;
+        return transaction.getLendableAccesses().isEmpty()
+                ? null
+                : transaction.getLendableAccesses().getKeys();
+    }
+}
