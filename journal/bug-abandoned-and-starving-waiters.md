@@ -13,7 +13,8 @@ against the limit of the shard that has the row, so they delay no other calls.
 
 **Cost.** One more number in each grant.
 
-**Still open.** While their clients wait or retry, the waiters of one row can use up the limit of its owner. Calls whose keys change have
+**Calls that are not abandoned** could still use up the owner's limit, while their clients waited or retried. The last eighth of that
+limit is now kept for calls whose rows have no waiter. Calls for a busy row are refused that much earlier. Calls whose keys change have
 [a fix of their own](bug-changing-row-keys.md).
 
 **Tests.** `RowWaitTest`.

@@ -20,3 +20,4 @@ retry of that version's client. Once the Java client's version has expired, no n
 the next deploy that changes the constructor.
 
 **Test.** `RetryAcrossVersionsTest.sharesResultsBetweenOldJavaClientAndHttpAfterAnArgumentWithDefaultIsAppended`.
+Its test of a reused ID is expected to fail.

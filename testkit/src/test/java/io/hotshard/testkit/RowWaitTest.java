@@ -14,6 +14,7 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.engine.loan.LoanMessage.Acquire;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -23,6 +24,29 @@ final class RowWaitTest {
     private final Scenario scenario = Scenario.startCluster();
 
     private final CounterId counter = scenario.getCounterId(OWNER, 0);
+
+    @Test
+    void borrowsOtherRowWhileCallsForOneUnavailableRowExceedOwnersLimit() {
+        HeldFrames grants = scenario.network.holdFrames(frame ->
+                frame.isFromShardToShard(OWNER, THIRD) && !frame.messages().isEmpty());
+        scenario.sendCall(INCREMENT, THIRD, counter);
+        grants.waitForFrames(1);
+        DirectCall lastCall = scenario.sendCall(INCREMENT, HOME, counter);
+        for (int count = 0; count < 20_000; count++) {
+            lastCall = scenario.sendCall(INCREMENT, HOME, counter);
+            if (count % 100 == 0) {
+                scenario.cluster.runFor(2);
+            }
+        }
+        assertEquals(ErrorCode.OVERLOADED, lastCall.awaitError().code());
+
+        CounterId otherCounter = scenario.getCounterId(OWNER, 1);
+        assertEquals(1, scenario.sendCall(INCREMENT, HOME, otherCounter).awaitCount());
+        assertEquals(
+                List.of(2L, 1L),
+                scenario.sendCall(INCREMENT, HOME, otherCounter, scenario.getCounterId(HOME, 1))
+                        .awaitCounts());
+    }
 
     @Test
     void refusesAbandonedCallWhoseRowIsAtUnreachableBorrower() {

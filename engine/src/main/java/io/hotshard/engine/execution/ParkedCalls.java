@@ -56,10 +56,11 @@ final class ParkedCalls {
     /** Returns a shard for which call would wait and is not allowed to. A parked call keeps the share that it has. */
     OptionalInt findShardWithoutCapacity(ClientCall call, LendableAccesses accesses) {
         boolean hasHeap = heap.hasCapacity();
-        if (hasHeap && parkedBytes < MAX_BYTES_PER_SHARD) {
+        if (hasSpareCapacity()) {
             return OptionalInt.empty();
         }
-        long maxShardBytes = hasHeap ? MAX_BYTES_PER_SHARD : computeReservedShardBytes(call, accesses.getKeys());
+        long shardBytes = hasHeap ? MAX_BYTES_PER_SHARD : computeReservedShardBytes(call, accesses.getKeys());
+        long maxShardBytes = loans.hasWaiters(accesses.getKeys()) ? computeSharedRowBytes(shardBytes) : shardBytes;
         return accesses.streamAwaitedShardIds()
                 .filter(shardId -> call.isParked()
                         ? shardId != loans.getAwaitedShardId(call) && isShardFull(shardId, maxShardBytes)
@@ -69,7 +70,7 @@ final class ParkedCalls {
 
     /** Returns whether a call may wait although it need not. */
     boolean hasSpareCapacity() {
-        return parkedBytes < MAX_BYTES_PER_SHARD && heap.hasCapacity();
+        return parkedBytes < computeSharedRowBytes(MAX_BYTES_PER_SHARD) && heap.hasCapacity();
     }
 
     boolean hasCapacityForDueCalls() {
@@ -125,6 +126,11 @@ final class ParkedCalls {
                 lock.releaseLock(call);
             }
         }
+    }
+
+    /** The rest of a shard's limit is for rows without a waiter, since the others may be at an unavailable borrower. */
+    private static long computeSharedRowBytes(long shardBytes) {
+        return shardBytes - shardBytes / 8;
     }
 
     /** Converts one shard's part of the reservation to the charged bytes of calls like call. */

@@ -113,6 +113,12 @@ final class Borrower {
         return row != null && row.isPresent() ? row : null;
     }
 
+    /** Returns whether a call already waits for the row with the key at index. */
+    boolean hasWaiters(RowKeys keys, int index) {
+        BorrowedRow row = rows.findRow(keys, index);
+        return row != null && !row.isPresent() && row.hasClaims();
+    }
+
     /** Requests keys, which all belong to ownerShardId, unless one is tracked, or isPredicted and the owner is late.
      * Returns whether it did. */
     boolean tryRequestOptimistically(RowWaiter call, RowKeys keys, int ownerShardId, boolean isPredicted) {

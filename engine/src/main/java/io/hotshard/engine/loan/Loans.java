@@ -98,6 +98,11 @@ public final class Loans {
         return borrower.findPresentRow(partitionHash, tableId, firstKey, secondKey);
     }
 
+    /** Returns whether a call already waits for another shard's row among keys. */
+    public boolean hasWaiters(RowKeys keys) {
+        return IntStream.range(0, keys.getKeyCount()).anyMatch(index -> borrower.hasWaiters(keys, index));
+    }
+
     /** Returns whether any row has been borrowed that cannot grow. */
     public boolean hasSeenFullOwner() {
         return borrower.hasSeenFullOwner();

@@ -34,6 +34,8 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Retries requests across versions whose differences the samples of a deploy do not show. */
 final class RetryAcrossVersionsTest {
@@ -136,6 +138,26 @@ final class RetryAcrossVersionsTest {
             assertEquals("{\"status\":\"OK\",\"count\":2}", postPayment(httpFirstId));
             assertEquals(2, pay(client, PAY_AT_SENDER, PAYMENT, httpFirstId));
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "it equals the retry of a request that the replaced version's Java client has sent",
+            withExceptions = AssertionFailedError.class)
+    void refusesReusedIdWhoseArgumentsOnlyTheReplacedConstructorEquates() throws IOException {
+        startCluster(
+                1,
+                AT_SENDER.insertCode("check", "amount = Math.min(amount, 100);").buildJar(directory));
+        deployJar(AT_SENDER.buildJar(directory));
+        RequestId requestId = RequestId.generate();
+        String firstResponse = postPayment(requestId, new Payment(1, RECIPIENT_ID, 100));
+        if (!firstResponse.contains("OK")) {
+            throw new IllegalStateException("firstResponse=" + firstResponse);
+        }
+
+        String response = postPayment(requestId, new Payment(1, RECIPIENT_ID, 500));
+
+        assertTrue(response.contains(ErrorCode.REQUEST_ID_CONFLICT.name()), response);
     }
 
     private boolean hasClosedVersion() throws IOException {
@@ -342,12 +364,16 @@ final class RetryAcrossVersionsTest {
     }
 
     private String postPayment(RequestId requestId) throws IOException {
+        return postPayment(requestId, PAYMENT);
+    }
+
+    private String postPayment(RequestId requestId, Payment payment) throws IOException {
         return new NodeHttpClient(cluster.file, cluster.file.token(), TestCluster.TIMEOUT)
                 .sendPost(
                         cluster.file.getNode(0),
                         "/v1/functions/pay",
                         Map.of("Idempotency-Key", requestId.toString()),
-                        Deployment.MAPPER.writeValueAsString(PAYMENT))
+                        Deployment.MAPPER.writeValueAsString(payment))
                 .getText();
     }
 
