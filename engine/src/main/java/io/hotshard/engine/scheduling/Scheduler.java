@@ -121,7 +121,8 @@ public final class Scheduler implements ScheduledCallEncoder {
     /** A call that was already due at the start of the term belongs to a backlog. */
     private boolean tryTakeReservedPermit(ScheduledCall key, long timeMs) {
         long id = key.callId() ^ getCallIdPrefix();
-        return id > inheritedLastId && id <= metadata.getLastId()
+        boolean isOwnCall = id > inheritedLastId && id <= metadata.getLastId();
+        return isOwnCall
                 ? reservedPermits.tryTakePermit(key.timeMs(), timeMs)
                 : key.timeMs() > inheritedTimeMs && reservedPermits.tryTakeInheritedPermit(key.timeMs(), timeMs);
     }
