@@ -19,9 +19,17 @@ to 2 s if one is down.
 
 IDs can still repeat if the clocks have gone back and no running witness or other shard knows them. Nothing else records them.
 
-Only the first leader waits. If it fails before the replies, its successor allocates lower IDs than the lost ones
-(`WitnessCheckTest.allocatesNoLowerIdIfFirstLeaderOfRecoveryFails`, expected to fail).
+Two gaps remained, and were closed later:
+
+- Only the first leader waited, so its successor allocated lower IDs than the lost ones. The successor in a shard that markers had created
+  again answered from empty rows for the same reason. The log now says whether that wait has ended, and a successor waits again.
+- A leader skipped only 4,096 IDs beyond a witness's record, which on a busy shard is up to 250 ms old. It thus continued in the middle of
+  the lost IDs. It now skips what an executor can allocate in a second. A review of the first gap, by a model, found this one.
+
+The floor was suspected of the first gap too. A crash of the first leader 0 to 20 ms after its start, at 11 times, executed no request again,
+so nothing was changed.
 
 ## Tests
-`LostLogRecoveryTest.executesNoRequestAgainWhoseResultWasDeleted` and
-`WitnessCheckTest.repeatsNoIdAfterRecoveryIfClocksOfLostTermWereAhead`.
+`LostLogRecoveryTest.executesNoRequestAgainWhoseResultWasDeleted`. In `WitnessCheckTest`:
+`repeatsNoIdAfterRecoveryIfClocksOfLostTermWereAhead`, `allocatesNoLowerIdIfFirstLeaderOfRecoveryFails`,
+`repeatsNoIdThatWasAllocatedAfterTheLastReport` and `servesNothingIfFirstLeaderOfShardThatMarkersCreatedAgainFails`.

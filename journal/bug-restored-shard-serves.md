@@ -50,4 +50,11 @@ A change of leader during the wait starts it again. An ordinary failover waits f
 **What remains.** No running node can know of a loss if all witnesses were restored, as in a cluster of three nodes, or stay down for over
 30 s. A busy shard's last 250 ms are not witnessed.
 
+**Why the shard cannot tell.** Compare two runs. In one, the shard's nodes are copied at time *t*, commit more, and are restored from the copies.
+In the other, all nodes lose power at *t*, and the shard's nodes start at the same later time. The other witnesses stay down in both. The running
+nodes have the same files, clocks and messages, so they act alike: they serve old state in the first run, or never serve in the second, in
+which nothing was lost. The timeout chooses the first, since a power loss that destroys nodes is a tolerated fault and restoring a majority is not.
+`status` is unhealthy meanwhile, and the first witness that returns stops the shard, also after writes and a failover
+(`stopsServingWhenWitnessReturnsAfterWritesAndFailover`). If the lost term's clocks were ahead, it can be only reported.
+
 **Tests.** `RestoredNodesTest` (`servesNoMovedPartitionWhileItsNewOwnerIsStopped`, `reportsLossOfSingleShardTransaction`) and `WitnessCheckTest`.

@@ -68,6 +68,7 @@ An open check is logged, keeps `status` unhealthy, and ends with the last answer
 arrives, with one exception. If the wait has ended, and the position's ID is later than the shard's last resumption, copies of the
 shard have committed it in a second history. The shard then reports that and keeps serving. IDs follow the clocks, so a wrong clock can only
 exchange these two outcomes. The first leader of a new or recovered shard waits at most 2 s, which catches a shard that was founded again, and lost IDs.
+So does each successor until the end of that wait has committed.
 
 ## Recovery
 A recovery moves the shard's term to a later epoch of 10^7 terms (`Terms`). A lost position of an earlier epoch counts as

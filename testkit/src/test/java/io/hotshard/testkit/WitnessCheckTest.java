@@ -12,6 +12,7 @@ import io.hotshard.cluster.ShardReplica;
 import io.hotshard.cluster.backup.BackupMessage;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.tree.ControlMessage;
+import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.history.HistoryPosition;
 import io.hotshard.engine.history.WitnessReport;
 import io.hotshard.engine.history.WitnessStatus;
@@ -37,6 +38,9 @@ final class WitnessCheckTest {
     private static final int SETTLING_MS = 5_000;
 
     private static final int START_TIMEOUT_MS = 30_000;
+
+    /** Each call takes one ID, and its batch another. */
+    private static final int UNREPORTED_CALL_COUNT = (int) ShardMetadata.RESERVED_ID_COUNT;
 
     @AutoClose
     private final RestorableCluster test = new RestorableCluster(1, 7, 0, 1, false);
@@ -103,11 +107,8 @@ final class WitnessCheckTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only a recovery's first leader waits for the witnesses",
-            withExceptions = AssertionFailedError.class)
     void allocatesNoLowerIdIfFirstLeaderOfRecoveryFails() {
-        long lostId = callSetup(this::recoverWithoutPositionReports);
+        long lostId = recoverWithoutPositionReports();
 
         getLeader().getNode().crashProcess(false);
         test.waitUntil(() -> getLeader() != null);
@@ -116,9 +117,35 @@ final class WitnessCheckTest {
         test.cluster.getNetwork().setFrameFilter((_, _, _) -> true);
         test.cluster.runFor(SETTLING_MS);
 
-        long id = callSetup((earlyCall.hasResult() ? earlyCall : sendIdCall())::awaitCounts)
-                .getLast();
+        long id =
+                (earlyCall.hasResult() ? earlyCall : sendIdCall()).awaitCounts().getLast();
         assertTrue(id > lostId, "id=" + id + " does not exceed lostId=" + lostId);
+    }
+
+    @Test
+    void repeatsNoIdThatWasAllocatedAfterTheLastReport() {
+        long lostId = recoverWithoutPositionReports(UNREPORTED_CALL_COUNT);
+        test.cluster.getNetwork().setFrameFilter((_, _, _) -> true);
+        test.cluster.runFor(SETTLING_MS);
+
+        long id = sendIdCall().awaitCounts().getLast();
+        assertTrue(id > lostId, "id=" + id + " does not exceed lostId=" + lostId);
+    }
+
+    @Test
+    void servesNothingIfFirstLeaderOfShardThatMarkersCreatedAgainFails() {
+        incrementCounter();
+        test.cluster.getNetwork().setFrameFilter((_, _, frame) -> !isPositionReport(frame));
+        crashNodes(shardNodeIds);
+        shardNodeIds.forEach(nodeId -> test.cluster.getNodes().get(nodeId).formatAsInitialVoter());
+        shardNodeIds.forEach(nodeId -> test.cluster.getNodes().get(nodeId).startProcess());
+        test.waitUntil(() -> getLeader() != null);
+        test.cluster.runFor(500);
+
+        getLeader().getNode().crashProcess(false);
+        test.waitUntil(() -> getLeader() != null);
+
+        assertEquals(List.of(), readCounter());
     }
 
     @Test
@@ -206,6 +233,25 @@ final class WitnessCheckTest {
         restoreShardNodes(copies);
         test.cluster.runFor(START_TIMEOUT_MS);
         assertEquals(new WitnessStatus(false, true, otherNodeIds, List.of()), getStatus());
+
+        startNodes(otherNodeIds.subList(0, 1));
+
+        assertEquals(otherNodeIds.subList(0, 1), getStatus().conflictingNodeIds());
+        assertEquals(List.of(), readCounter());
+    }
+
+    @Test
+    void stopsServingWhenWitnessReturnsAfterWritesAndFailover() {
+        List<DiskImage> copies = test.copyDisks();
+        incrementCounter();
+        test.cluster.runFor(SETTLING_MS);
+        crashNodes(otherNodeIds);
+        restoreShardNodes(copies);
+        test.cluster.runFor(START_TIMEOUT_MS);
+        sendIdCall().awaitResult();
+        getLeader().getNode().crashProcess(false);
+        test.cluster.runFor(SETTLING_MS);
+        sendIdCall().awaitResult();
 
         startNodes(otherNodeIds.subList(0, 1));
 
@@ -337,20 +383,30 @@ final class WitnessCheckTest {
                 && ControlMessage.decodeFrame(frame) instanceof ControlMessage.PositionReport;
     }
 
-    /** Loses a term whose clocks were ahead, and returns its last ID. No witness has answered the new leader yet. */
     private long recoverWithoutPositionReports() {
+        return recoverWithoutPositionReports(0);
+    }
+
+    /**
+     * Loses a term whose clocks were ahead, and returns its last ID. No witness knows the term's last unreportedCallCount
+     * calls, or has answered the new leader yet.
+     */
+    private long recoverWithoutPositionReports(int unreportedCallCount) {
         List<DiskImage> copies = test.copyDisks();
         shardNodeIds.forEach(nodeId -> test.cluster.getNodes().get(nodeId).setWallOffsetMs(3_600_000));
         crashNodes(shardNodeIds);
         startNodes(shardNodeIds);
         long lostId = sendIdCall().awaitCounts().getLast();
         test.cluster.runFor(SETTLING_MS);
+        test.cluster.getNetwork().setFrameFilter((_, _, frame) -> !isPositionReport(frame));
+        for (int callCount = 0; callCount < unreportedCallCount; callCount++) {
+            lostId = sendIdCall().awaitCounts().getLast();
+        }
         shardNodeIds.forEach(nodeId -> test.cluster.getNodes().get(nodeId).setWallOffsetMs(0));
         shardNodeIds.forEach(nodeId -> test.restoreNode(
                 nodeId, nodeId.equals(shardNodeIds.getFirst()) ? copies.get(nodeId) : DiskImage.EMPTY));
         test.cluster.runFor(SETTLING_MS);
 
-        test.cluster.getNetwork().setFrameFilter((_, _, frame) -> !isPositionReport(frame));
         test.cluster.getShard(SHARD_ID).forceRecovery();
         test.waitUntil(() -> getLeader() != null);
         test.cluster.runFor(500);

@@ -29,12 +29,13 @@ final class HistoryTable {
     }
 
     /**
-     * The latest timeline in which the shard has stopped waiting for its witnesses.
+     * The latest timeline in which the shard has stopped waiting for its witnesses, or was created or recovered.
      *
+     * @param isWaiting whether the wait that follows a creation or a recovery has yet to end
      * @param isOpen whether answers are missing
      * @param resumeLastId the ID counter when the shard last resumed in a way that can lose commits
      */
-    record CheckedTimeline(long timelineId, boolean isOpen, long resumeLastId) {}
+    record CheckedTimeline(long timelineId, boolean isWaiting, boolean isOpen, long resumeLastId) {}
 
     private final EffectWriter effects;
     private final ByteWriter scratch = new ByteWriter();

@@ -7,6 +7,12 @@ import io.hotshard.replication.Terms;
 
 /** Tells which positions this shard's log has passed through. It keeps one row per term, which outlives compaction. */
 final class LocalHistory {
+    /**
+     * What an executor can allocate in a second, and so after its last report to a witness. It includes the {@link
+     * ShardMetadata#RESERVED_ID_COUNT} IDs of early grants.
+     */
+    private static final long MAX_UNREPORTED_ID_COUNT = 4_096_000;
+
     private final HistoryTable table;
     private final CommitPipeline pipeline;
     private final ShardMetadata metadata;
@@ -95,7 +101,7 @@ final class LocalHistory {
 
     /** Moves the ID counter past the IDs of lostPosition, whatever the clocks say. Returns whether that has committed. */
     boolean skipLostIds(HistoryPosition lostPosition) {
-        long lastLostId = lostPosition.lastId() + ShardMetadata.RESERVED_ID_COUNT;
+        long lastLostId = lostPosition.lastId() + MAX_UNREPORTED_ID_COUNT;
         metadata.raiseLastId(lastLostId);
         if (lastLostId <= pipeline.getCommittedLastId()) {
             return true;

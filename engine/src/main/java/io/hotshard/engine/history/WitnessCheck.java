@@ -88,6 +88,7 @@ public final class WitnessCheck {
             isWaiting = true;
             logTimeline(timelineId);
         } else if (loggedTimeline != null && loggedTimeline.timelineId() == timelineId) {
+            isWaiting = loggedTimeline.isWaiting();
             isOpen = loggedTimeline.isOpen();
             resumeLastId = loggedTimeline.resumeLastId();
         } else {
@@ -190,7 +191,7 @@ public final class WitnessCheck {
     }
 
     private void logTimeline(long timelineId) {
-        CheckedTimeline timeline = new CheckedTimeline(timelineId, isOpen, resumeLastId);
+        CheckedTimeline timeline = new CheckedTimeline(timelineId, isWaiting, isOpen, resumeLastId);
         if (!timeline.equals(loggedTimeline)) {
             loggedTimeline = timeline;
             table.writeCheckedTimeline(loggedTimeline);
