@@ -10,7 +10,8 @@ the shard waited. `status` said "electing a leader; if this lasts, check that it
 The text of an outage named closed replicas only. It now also names each replica that refuses data, with the reason.
 
 ## Limits
-The shard still waits until the space is freed. `recover` selects it only with `--shard`, since it resumes without an operator.
+The shard still waits until the space is freed. `recover` at first said "no shard needs a recovery", and acted only with `--shard`. It now
+also selects a shard that has no leader, no verified majority and a replica that refuses data.
 
 ## Tests
-`ConsoleSnapshotTest.namesReplicaThatRefusesDataDuringOutage`.
+`ConsoleSnapshotTest.namesReplicaThatRefusesDataDuringOutage` and `RecoverSelectionTest`.

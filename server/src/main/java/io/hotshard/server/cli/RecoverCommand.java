@@ -53,9 +53,8 @@ final class RecoverCommand extends ClusterCommand {
             throw new IOException("no node gave its status: "
                     + survey.status().nodes().getFirst().error());
         }
-        List<ShardSummary> shards = shardId == null
-                ? listShardsInNeed(survey.status())
-                : List.of(getRecoverableShard(survey.status(), shardId));
+        List<ShardSummary> shards =
+                shardId == null ? listShardsInNeed(survey) : List.of(getRecoverableShard(survey.status(), shardId));
         if (shards.isEmpty()) {
             throw new ConfigurationException("no shard needs a recovery");
         }
@@ -184,18 +183,27 @@ final class RecoverCommand extends ClusterCommand {
     }
 
     /** Omits a shard that is only electing a leader. */
-    private static List<ShardSummary> listShardsInNeed(ClusterStatus status) {
-        return status.listAllShards().stream()
-                .filter(shard -> lacksQuorum(shard) || status.hasHistoryConflict(shard.shardId()))
+    private static List<ShardSummary> listShardsInNeed(ClusterSurvey survey) {
+        return survey.status().listAllShards().stream()
+                .filter(shard -> lacksQuorum(shard, survey) || survey.status().hasHistoryConflict(shard.shardId()))
                 .toList();
     }
 
-    /** After a full restart, a shard whose replicas all run with their data resumes by itself. */
-    private static boolean lacksQuorum(ShardSummary shard) {
+    /** After a full restart, a shard whose replicas all run with their data, and can store more, resumes by itself. */
+    private static boolean lacksQuorum(ShardSummary shard, ClusterSurvey survey) {
         return shard.leaderNodeId() == null
                 && !shard.hasMajority(ReplicaSummary::verified)
                 && shard.replicas().stream()
-                        .anyMatch(replica -> !replica.hasOpenState() || replica.state() == ReplicaState.REJOINING);
+                        .anyMatch(replica -> !replica.hasOpenState()
+                                || replica.state() == ReplicaState.REJOINING
+                                || hasWriteRefusal(survey, shard.shardId(), replica.nodeId()));
+    }
+
+    private static boolean hasWriteRefusal(ClusterSurvey survey, int shardId, int nodeId) {
+        return Optional.ofNullable(survey.reportsByNodeId().get(nodeId))
+                .flatMap(report -> report.findShard(shardId))
+                .filter(replica -> replica.writeRefusal() != null)
+                .isPresent();
     }
 
     private static boolean hasRecoveredRanges(ClusterSurvey survey, int shardId) {

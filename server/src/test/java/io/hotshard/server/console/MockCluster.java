@@ -61,6 +61,7 @@ final class MockCluster implements AutoCloseable {
     volatile boolean hasMeasuredHotPartitions = true;
     volatile long shardRefusalsPerSecond;
     volatile boolean hasDirectoryLeader = true;
+    volatile boolean isDirectoryVerified = true;
     volatile int reportedLeaderNodeId = -1;
 
     private final int nodeCount;
@@ -159,7 +160,7 @@ final class MockCluster implements AutoCloseable {
                  "history": {"conflictingShardIds": [], "uncheckedShardIds": [],
                   "witnesses": {"awaitedNodeIds": [], "conflictingNodeIds": []}},
                  "progress": {"wallTimeMs": %d, "diskFull": %b, "stalledNodeIds": [], "unresponsiveShardIds": []},
-                 "replica": {"role": "%s", "leaderNodeId": %d, "term": 1, "verified": true, "followers": [%s],
+                 "replica": {"role": "%s", "leaderNodeId": %d, "term": 1, "verified": %b, "followers": [%s],
                   "outdatedNodeIds": [], "conflictingNodeIds": %s,
                   "membership": {"voterNodeIds": %s, "outgoingVoterNodeIds": []}}}""".formatted(
                         shardId,
@@ -171,6 +172,7 @@ final class MockCluster implements AutoCloseable {
                         nodeIdsWithFullDisk.contains(nodeId),
                         leading ? "LEADER" : "FOLLOWER",
                         reportedLeaderNodeId,
+                        isDirectoryVerified || shardId != DirectoryShard.SHARD_ID,
                         followers,
                         nodeId == 0 ? conflictingNodeIds : Set.of(),
                         getReplicaNodeIds(shardId));
