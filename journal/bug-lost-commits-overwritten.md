@@ -35,10 +35,9 @@ put each returned row's key in the log a second time.
 - The purchase stays half applied while the recovered history serves. The shard that has its other half keeps no undo record,
   and the operator has accepted the loss. To get it back, empty the two recovered replicas and run `recover` again, which gives up
   what they have committed since. `leavesNoTransactionHalfAppliedAfterRecovery` is expected to fail.
-- Without TLS, [copies of removed nodes](bug-removed-copies-unreported.md) that know no current node are never compared.
 
 ### Why the purchase cannot be kept whole
-This is an argument; none of these was built. A shard that serves after the recovery must have both halves or neither.
+The undo was [built](#the-undo-that-was-built); the other three are arguments. A shard that serves after the recovery must have both halves or neither.
 
 | Way | Counterexample |
 |---|---|
@@ -49,6 +48,25 @@ This is an argument; none of these was built. A shard that serves after the reco
 
 Logging each transaction's whole effects on every owner as well would allow a redo of that transaction, but not of the lost local
 ones that it has read, such as its hold.
+
+### The undo that was built
+An owner's leader kept the old values of the last 128 rows that each borrower had returned. A recovered borrower sent it the first
+lost ID. The owner restored the rows that had arrived since, and lent them again, so that the borrower's outbox would repeat any change that
+it had kept. It undid all of them or none: none if an old value was missing, if a writing call or another borrower had used one of the rows, or if
+it had borrowed a row from the lost history. The old values were only in memory.
+
+With real processes, the original case then ended with no seat sold and the wallet refunded, and `leavesNoTransactionHalfAppliedAfterRecovery`
+passed. It was not kept, because it broke three cases that are right without it, and could not repair a fourth:
+
+| Case | Result with the undo | Test |
+|---|---|---|
+| The stopped node returns, and the operator recovers from its history, as `status` offers | **The seat is sold and the wallet is not charged.** The undo had deleted the only copy of the payment. Without it, both halves are back. Also run with real processes, once each. | `LostCommitReportTest.regainsTransactionByRecoveryFromReturningReplica` |
+| The lost transaction changed rows of two owners, and one row was used since | One owner undoes and the other cannot, which splits a transaction that had survived whole | `SurvivingEffectsTest.keepsLostTransactionWholeOnTwoOwners` |
+| A third shard has borrowed the recovered shard's half, and committed | The owner undoes a transaction on which that acknowledged one depends | `keepsLostChangeIfThirdShardHasReadTheOtherHalf` |
+| An acknowledged transaction has read the owner's row | The guard refuses, so the lost one stays half applied | `keepsLostChangeThatLaterTransactionHasRead` |
+
+A vote of all shards could refuse the undo in the second and third case, which then equal the fourth. A redo could repair the first
+only until the fan spends the refund. The fourth has no repair: one half exists on no running node, and a later acknowledged result contains the other.
 
 ## Cost
 Log segments have format version 2; version 1 is still read. A record has 43 bytes. There are at most 25 a second, and each can

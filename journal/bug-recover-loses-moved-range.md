@@ -26,5 +26,10 @@ leader's free disk space; none is written on a disk that is low. The deletion wa
 
 **What remains.** There is no image of a larger range, of an older move, or of one that an earlier release made. Such a range is only named.
 
+**An image without a bound was tried.** It recovered the larger range. But with 24 MB of rows and 12 MB free, the source's leader closed its
+replica while it wrote the image (`RangeImageBacklogTest.deletesMovedRowsIfDisksHaveNoSpaceForTheImage`). No design covers every range:
+a move must be able to empty a full disk or a node that leaves. The destination's replicas then have the only copies, and restoring
+all of them from older files deletes those.
+
 **Tests.** `RestoredNodesTest.recoversRowsThatMovedInAfterTheCopies`, six cases of `RangeRecoveryScenarioTest`,
 `RangeRecoverySimulationTest.keepsRowsThatAreOlderThanAllCopies` and `CommandLineTest.recoverNamesAndReloadsPartitionWhoseArrivalWasLost`.

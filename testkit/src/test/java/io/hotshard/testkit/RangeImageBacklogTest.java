@@ -19,14 +19,8 @@ final class RangeImageBacklogTest {
     @Test
     void refusesNoWriteWhileItStoresTheImageOnSlowDisks() {
         try (Scenario scenario = Scenario.startWithResultMemory(8 << 20)) {
-            for (int key = 0; key < ROW_COUNT; key++) {
-                scenario.sendPaddedCall(INCREMENT, HOME, scenario.getCounterIds(HOME, key, 1), ROW_BYTES)
-                        .awaitResult();
-            }
-            ReplicaHost source = scenario.getLeader(HOME);
-            ShardRange range = source.findStatus().ranges().owned().getFirst().withShardId(THIRD);
-            source.deliverInput(replica -> replica.startMove(range));
-            scenario.waitUntil(() -> source.findStatus().ranges().owned().isEmpty());
+            writeRows(scenario);
+            ReplicaHost source = handOffRange(scenario);
             source.setDiskSlowdown(DISK_SLOWDOWN);
 
             scenario.waitUntil(() -> {
@@ -34,5 +28,35 @@ final class RangeImageBacklogTest {
                 return source.findStatus().rowCount() < ROW_COUNT / 10;
             });
         }
+    }
+
+    @Test
+    void deletesMovedRowsIfDisksHaveNoSpaceForTheImage() {
+        try (Scenario scenario = Scenario.startWithResultMemory(8 << 20)) {
+            writeRows(scenario);
+            for (ReplicaHost host : scenario.getHosts(HOME)) {
+                host.getFiles().setCapacityBytes(host.getFiles().getUsedBytes() + ROW_COUNT * ROW_BYTES / 2);
+            }
+            ReplicaHost source = handOffRange(scenario);
+
+            scenario.waitUntil(() -> source.findStatus().rowCount() < ROW_COUNT / 10
+                    && source.findStatus().writeRefusal() == null);
+        }
+    }
+
+    private static void writeRows(Scenario scenario) {
+        for (int key = 0; key < ROW_COUNT; key++) {
+            scenario.sendPaddedCall(INCREMENT, HOME, scenario.getCounterIds(HOME, key, 1), ROW_BYTES)
+                    .awaitResult();
+        }
+    }
+
+    /** Returns the source's leader, which has yet to delete the rows. */
+    private static ReplicaHost handOffRange(Scenario scenario) {
+        ReplicaHost source = scenario.getLeader(HOME);
+        ShardRange range = source.findStatus().ranges().owned().getFirst().withShardId(THIRD);
+        source.deliverInput(replica -> replica.startMove(range));
+        scenario.waitUntil(() -> source.findStatus().ranges().owned().isEmpty());
+        return source;
     }
 }
