@@ -13,9 +13,14 @@ The directory's leader sends one frame every 5 s to a removed node, each in turn
 directory, and the existing check of its removal reports the conflict and stops it from serving. A time limit was rejected: copies can
 start at any time. With 100 removed nodes, a round takes over 8 minutes, during which the copies serve.
 
-## What remains
-Without TLS nothing is sent, because the handshake would give the node secret to the address's next owner. With TLS the certificate is
-verified first. A handshake that proves the secret without revealing it would close the gap, and was not built.
+At first nothing was sent without TLS, because the handshake would give the node secret to the address's next owner. A connection to a
+removed node now starts with a probe in which both sides prove the secret with an HMAC of a random challenge (`SecretProof`). The code
+covers the cluster, both node IDs and the direction, so neither an echo nor a current node can supply the answer. Only then does the usual
+handshake follow, on a second connection.
+
+## Cost and limits
+One more connection for each dial of a removed node. Without TLS, the address's next owner sees an HMAC, against which it can test guesses of
+a secret that an operator chose; a generated one has 192 bits. It could also forward the challenge to a running copy of that node.
 
 ## Tests
-`ReturningVotersScenarioTest.reportsConflictIfCopiesKnowNoCurrentNode`. Its variant without TLS is expected to fail.
+`ReturningVotersScenarioTest.reportsConflictIfCopiesKnowNoCurrentNode`, and `RemovedNodeProbeTest` with real sockets and without TLS.

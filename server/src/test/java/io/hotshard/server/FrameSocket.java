@@ -28,11 +28,18 @@ final class FrameSocket implements AutoCloseable {
     private final DataInputStream input;
 
     FrameSocket(ClusterFile cluster) throws IOException {
-        InetSocketAddress address = Addresses.parseAddress(cluster.getNode(0).address());
-        socket = new Socket(address.getHostString(), address.getPort());
+        this(connectSocket(Addresses.parseAddress(cluster.getNode(0).address())));
+    }
+
+    FrameSocket(Socket socket) throws IOException {
+        this.socket = socket;
         socket.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
         socket.setTcpNoDelay(true);
         input = new DataInputStream(socket.getInputStream());
+    }
+
+    private static Socket connectSocket(InetSocketAddress address) throws IOException {
+        return new Socket(address.getHostString(), address.getPort());
     }
 
     static FrameSocket connectClient(ClusterFile cluster, String token) throws IOException {

@@ -158,11 +158,6 @@ final class SimulatedAgent implements NodeHost, Disk {
     }
 
     @Override
-    public boolean usesTls() {
-        return cluster.usesTls();
-    }
-
-    @Override
     public int measureBusyPercent() {
         long elapsedNs = Math.max(1, events.getMonotonicNs() - busySampleTimeNs);
         busySampleTimeNs = events.getMonotonicNs();

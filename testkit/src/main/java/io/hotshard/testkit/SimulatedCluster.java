@@ -30,7 +30,6 @@ public final class SimulatedCluster implements AutoCloseable {
     private final EventQueue events;
     private final ClusterState initialState;
     private final SimulatedNetwork network;
-    private boolean usesTls = true;
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final List<SimulatedNode> replacedMachines = new ArrayList<>();
     private final Map<Integer, SimulatedShard> shardsById = new HashMap<>();
@@ -292,13 +291,5 @@ public final class SimulatedCluster implements AutoCloseable {
 
     List<SimulatedShard> getShards() {
         return shards;
-    }
-
-    boolean usesTls() {
-        return usesTls;
-    }
-
-    void disableTls() {
-        usesTls = false;
     }
 }

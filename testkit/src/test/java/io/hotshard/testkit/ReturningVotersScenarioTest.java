@@ -24,8 +24,6 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Former voters return to a cluster with a controller. Nodes 0 to 2 found both shard 0 and the directory shard. */
 final class ReturningVotersScenarioTest {
@@ -124,17 +122,6 @@ final class ReturningVotersScenarioTest {
 
     @Test
     void reportsConflictIfCopiesKnowNoCurrentNode() {
-        assertConflictIsReportedWithoutKnownNode();
-    }
-
-    @Test
-    @ExpectedToFail(value = "without TLS, no node contacts a removed one", withExceptions = AssertionFailedError.class)
-    void reportsConflictWithoutTlsIfCopiesKnowNoCurrentNode() {
-        cluster.disableTls();
-        assertConflictIsReportedWithoutKnownNode();
-    }
-
-    private void assertConflictIsReportedWithoutKnownNode() {
         List<DiskImage> backups =
                 initialVoters.stream().map(SimulatedNode::copyDisk).toList();
         IntStream.range(0, INITIAL_VOTER_COUNT).forEach(this::replaceVoter);

@@ -202,10 +202,7 @@ public final class NodeAgent {
             controller = new Controller(
                     directoryConnection, initialState, options, environment.network(), environment.random(), nowMs);
         }
-        // A removed node's address can have another owner, who must not get the node secret.
-        if (host.usesTls()) {
-            removedNodeProber.sendDueProbe(state, nowMs);
-        }
+        removedNodeProber.sendDueProbe(state, nowMs);
         return controller.poll(nowMs);
     }
 

@@ -32,7 +32,4 @@ public interface NodeHost {
 
     /** Returns the utilization of the node's processors since the previous call. */
     int measureBusyPercent();
-
-    /** Returns whether this node verifies a peer's certificate before it sends the node secret. */
-    boolean usesTls();
 }

@@ -191,11 +191,6 @@ final class ControlFuzzTest {
         public void applySetting(SettingRecord setting, Runnable onApplied) {}
 
         @Override
-        public boolean usesTls() {
-            return true;
-        }
-
-        @Override
         public int measureBusyPercent() {
             return 0;
         }

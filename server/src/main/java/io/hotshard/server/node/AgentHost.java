@@ -43,7 +43,6 @@ final class AgentHost implements NodeHost {
 
     private final String name;
     private final int nodeId;
-    private final boolean usesTls;
     private final DataDirectory data;
     private final NodeLoops loops;
     private final BooleanSupplier warmingUp;
@@ -80,7 +79,6 @@ final class AgentHost implements NodeHost {
             throws IOException {
         this.name = name;
         this.nodeId = config.nodeId();
-        this.usesTls = tls != null;
         this.data = data;
         this.loops = loops;
         this.warmingUp = warmingUp;
@@ -256,11 +254,6 @@ final class AgentHost implements NodeHost {
     public void applySetting(SettingRecord setting, Runnable onApplied) {
         undeliveredSettings.put(setting.name(), listener -> listener.applySetting(setting, onApplied));
         deliverSetting(setting.name());
-    }
-
-    @Override
-    public boolean usesTls() {
-        return usesTls;
     }
 
     @Override

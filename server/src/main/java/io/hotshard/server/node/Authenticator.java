@@ -32,6 +32,7 @@ final class Authenticator {
     private final PartialFrameLimit partialFrameLimit = new PartialFrameLimit(MAX_PARTIAL_FRAME_BYTES);
     private final NodeIdentity identity;
     private final Credentials credentials;
+    private final SecretProof secretProof;
     private final long helloTimeoutMs;
 
     private final FrameRouter router;
@@ -42,6 +43,7 @@ final class Authenticator {
     Authenticator(NodeConfig config, FrameRouter router, PeerLinks peers, HeapBudget heapBudget) {
         this.identity = config.getIdentity();
         this.credentials = config.credentials();
+        this.secretProof = new SecretProof(config);
         this.helloTimeoutMs = config.getSetting(Setting.HELLO_TIMEOUT_MS);
 
         this.router = router;
@@ -116,7 +118,9 @@ final class Authenticator {
         }
 
         private void admitPeer(Hello hello) {
-            if (!credentials.isNodeSecret(hello.token())) {
+            if (secretProof.isValidRequest(hello)) {
+                connection.sendFrame(secretProof.createResponse(hello).encodeFrame());
+            } else if (!credentials.isNodeSecret(hello.token())) {
                 connection.closeWithError(ErrorCode.UNAUTHENTICATED, "the node secret is not that of this cluster");
             } else if (hello.probe()) {
                 connection.sendFrame(peers.getProcess().createHelloFrame(hello.nodeId(), true));

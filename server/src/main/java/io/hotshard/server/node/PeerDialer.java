@@ -37,7 +37,7 @@ final class PeerDialer {
         InetAddress[] resolveHost(String host) throws UnknownHostException;
     }
 
-    private record Dial(int nodeId, NodeAddress address, boolean probe, Callbacks callbacks) {}
+    private record Dial(NodeAddress address, byte[] helloFrame, Predicate<Hello> isExpectedPeer, Callbacks callbacks) {}
 
     /** Below the kernel's first SYN retransmission, so that a healed partition is noticed sooner. */
     private static final int CONNECT_TIMEOUT_MS = 900;
@@ -66,7 +66,31 @@ final class PeerDialer {
     }
 
     void dialPeer(NodeRecord peer, Callbacks callbacks) {
-        startDial(new Dial(peer.nodeId(), NodeAddress.parseAddress(peer.address()), false, callbacks));
+        Dial dial = createDial(peer.nodeId(), NodeAddress.parseAddress(peer.address()), false, callbacks);
+        startDial(peer.isRemoved() ? prependSecretProof(peer.nodeId(), dial) : dial);
+    }
+
+    /** A removed node's address can have another owner, who must not get the node secret. */
+    private Dial prependSecretProof(int nodeId, Dial dial) {
+        SecretProof proof = new SecretProof(config);
+        Hello request = proof.createRequest(nodeId);
+        ObjLongConsumer<Connection> onProven = (connection, _) -> {
+            connection.closeNow();
+            startDial(dial);
+        };
+        return new Dial(
+                dial.address(),
+                request.encodeFrame(),
+                hello -> proof.isValidResponse(hello, request),
+                new Callbacks(onProven, dial.callbacks().onFailure()));
+    }
+
+    private Dial createDial(int nodeId, NodeAddress address, boolean probe, Callbacks callbacks) {
+        return new Dial(
+                address,
+                process.createHelloFrame(nodeId, probe),
+                hello -> hello.nodeId() == nodeId && config.credentials().isNodeSecret(hello.token()),
+                callbacks);
     }
 
     /** Asks which process of nodeId answers at address, without affecting its links. */
@@ -75,7 +99,7 @@ final class PeerDialer {
             connection.closeNow();
             onProcessId.accept(processId);
         };
-        startDial(new Dial(nodeId, address, true, new Callbacks(onConnected, onFailure)));
+        startDial(createDial(nodeId, address, true, new Callbacks(onConnected, onFailure)));
     }
 
     void stopDialing() {
@@ -142,12 +166,10 @@ final class PeerDialer {
             channel.pipeline().addLast(tls.createClientHandler(channel, dial.address()));
         }
         Connection connection = new Connection(channel, loop);
-        Predicate<Hello> isExpectedPeer =
-                hello -> hello.nodeId() == dial.nodeId() && config.credentials().isNodeSecret(hello.token());
-        DialHandler handler = new DialHandler(connection, process, isExpectedPeer, dial.callbacks());
+        DialHandler handler = new DialHandler(connection, process, dial.isExpectedPeer(), dial.callbacks());
         Sockets.installFrameCodec(channel);
         channel.pipeline().addLast(handler);
-        connection.sendFrame(process.createHelloFrame(dial.nodeId(), dial.probe()));
+        connection.sendFrame(dial.helloFrame());
         channel.eventLoop()
                 .schedule(
                         () -> handler.failHandshake("HELLO was not answered in time"),
