@@ -45,7 +45,8 @@ too small for two checkpoints goes through this repeatedly under load. The repli
 ## Limits
 - Other files can take the freed space, as independent testing showed. The replica then stays without a checkpoint, which `status` reports.
 - Result files are not discarded, so a disk that results fill still waits for their expiry.
-- A shard with one replica has no other copy, so it still needs the space for an increment.
+- A shard with one replica has no other copy, so it still needs the space for an increment. Freeing later segments first
+  would need a log with holes, which is a new format, and was not built (`UnreplicatedFullDiskTest`).
 - A new replica still leaves room for the next checkpoint of its node's other replicas.
 
 ## Tests

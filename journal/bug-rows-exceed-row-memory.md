@@ -17,7 +17,8 @@ and the disk thread allocated from another. The loader now calls `malloc_trim` f
 and its backup sessions end. Memory that has been returned comes back in small pages. A row of 15 to 108 bytes without a key has a block of
 its own. Small machines look up more results on disk, and with 8 GiB the filter for old IDs has 16 to 36 MiB instead of 80. None of these was timed.
 
-**Not fixed.** A partition whose few rows have keys still rounds its leaf up to whole cache lines. No node ran under a real memory limit.
+**Not fixed.** A partition whose few rows have keys still rounds its leaf up to whole cache lines. A leaf's word has seven unused
+capacity codes, too few for steps of 16 bytes through two rows, so a fix needs a new layout on the hot path. None was built. No node ran under a real memory limit.
 
 **Tests.** `ReceivedRowMemoryTest`, `FreedRowMemoryTest`, `RowCompactorTest`, `SettingTest` and `SingleRowPartitionMemoryTest`, whose case
 with keys is expected to fail.

@@ -19,6 +19,8 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 /** Counts the resident pages of one allocator's blocks, so the rest of the process has no effect. */
 @EnabledOnOs(value = OS.LINUX, architectures = "amd64")
@@ -26,6 +28,7 @@ import org.junit.jupiter.api.condition.OS;
 final class FreedRowMemoryTest {
     private static final int PAGE_BYTES = 4096;
     private static final long TOTAL_BYTES = 64L << 20;
+    private static final long TOLERATED_GAP_BYTES = 8L << 20;
     private static final int SMALL_ROW_BYTES = 4_000;
     private static final int LARGE_ROW_BYTES = 20_000;
 
@@ -45,17 +48,45 @@ final class FreedRowMemoryTest {
         }
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "the C allocator keeps the gaps between large blocks",
+            withExceptions = AssertionFailedError.class)
+    void holdsLittleMoreThanUsedBytesAfterScatteredDeletionsOfLargeRows() throws Throwable {
+        try (BlockAllocator allocator = new BlockAllocator()) {
+            List<Long> blocks = allocateBlocks(allocator, LARGE_ROW_BYTES);
+            for (int index = 0; index < blocks.size(); index++) {
+                if (index % 5 != 0) {
+                    allocator.free(blocks.get(index), LARGE_ROW_BYTES);
+                }
+            }
+            for (int index = 0; index < blocks.size(); index += 5) {
+                touchPages(allocator.compactBlock(blocks.get(index), LARGE_ROW_BYTES), LARGE_ROW_BYTES);
+            }
+
+            long residentBytes = countResidentBytes();
+
+            assertTrue(
+                    residentBytes <= 1.2 * allocator.getUsedBytes() + TOLERATED_GAP_BYTES,
+                    "residentBytes=" + residentBytes + " with usedBytes=" + allocator.getUsedBytes());
+        }
+    }
+
     private List<Long> allocateBlocks(BlockAllocator allocator, int blockBytes) {
         List<Long> blocks = new ArrayList<>();
         while (blocks.size() < TOTAL_BYTES / blockBytes) {
             long block = allocator.allocate(blockBytes);
             blocks.add(block);
-            for (long page = block & -PAGE_BYTES; page < block + blockBytes; page += PAGE_BYTES) {
-                NativeMemory.setUnsignedByte(Math.max(page, block), 1);
-                writtenPages.add(page);
-            }
+            touchPages(block, blockBytes);
         }
         return blocks;
+    }
+
+    private void touchPages(long block, int blockBytes) {
+        for (long page = block & -PAGE_BYTES; page < block + blockBytes; page += PAGE_BYTES) {
+            NativeMemory.setUnsignedByte(Math.max(page, block), 1);
+            writtenPages.add(page);
+        }
     }
 
     private long countResidentBytes() throws Throwable {
