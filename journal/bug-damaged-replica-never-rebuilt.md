@@ -33,8 +33,7 @@ Each measurement lists the replica's directory.
 ## Limits
 - A replica that writes to a removed directory before the next measurement fails and reopens at once, as before.
 - Each failed opening still adds an empty segment, while the shard has no leader.
-- A read fault of all disks that outlasts the 45 s, with one restart, still needs `recover`, without a loss. A leader would have to prove that it
-  can read its files, or survive a failed read for a transfer.
+- A read fault of all disks that outlasts the 45 s needed `recover`, until [a later fix](bug-read-fault-stops-shard.md).
 
 ## Tests
 `DamagedReplicaTest`, which replaces `UnreadableCheckpointTest`, and `EmptiedRunningNodeTest`.

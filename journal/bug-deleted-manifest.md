@@ -19,8 +19,7 @@ The same review suspected a silent loss there. Neither case lost a write of a sh
 | After its commit record, which follows within 80 ms | Recognized. The replica rejoins. |
 | Before that record | Equals a torn write. The restarted replica is unverified, so the election includes the other copy. |
 
-A shard with one replica has no other copy, so it loses that group if it both stops within those 80 ms and is damaged there, or if the
-damage also covers the record. Only a second fsync before each reply, to another place, could tell that from a torn write.
+A shard with one replica has no other copy, so it needs [a second fsync](bug-sole-voter-loses-last-group.md) to tell that from a torn write.
 
 ## Tests
 `UnrecognizedDamageTest`. Its two tests of the log pass without the fix.

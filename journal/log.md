@@ -82,3 +82,4 @@ because the kernel visits every block of a large folio. The effect of the larger
 
 - Damage inside the very last group looks like a torn write. That is safe only because a restarted replica is unverified.
   On an idle shard the last group is now a [commit record](bug-lost-commits-overwritten.md), so damage to any entry is recognized.
+  A shard's only voter [records its log's end](bug-sole-voter-loses-last-group.md) in a second file.

@@ -6,6 +6,7 @@ import io.hotshard.replication.Message.TransferProgress;
 import io.hotshard.storage.checkpoint.CheckpointTransfer;
 import io.hotshard.storage.log.LogPosition;
 import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
 
 /**
  * Streams the latest checkpoint to one follower, with go-back-N retransmission. It has no timer: a chunk counts as
@@ -41,14 +42,19 @@ final class CheckpointSender {
     private boolean endRead;
     private boolean closed;
 
-    /** optional is passed to the follower's {@link TransferAdmission}. */
-    CheckpointSender(ReplicaContext context, FrameSender frameSender, CatchUpThrottle throttle, boolean optional) {
+    /** optional is passed to the follower's {@link TransferAdmission}, and onReadError to the checkpoint's source. */
+    CheckpointSender(
+            ReplicaContext context,
+            FrameSender frameSender,
+            CatchUpThrottle throttle,
+            boolean optional,
+            BooleanSupplier onReadError) {
         this.optional = optional;
         this.context = context;
         this.frameSender = frameSender;
         this.throttle = throttle;
         transferId = context.allocateSequence();
-        source = context.checkpoints.openSource();
+        source = context.checkpoints.openSource(onReadError);
         position = source.getPosition();
         sizeBytes = source.getSizeBytes();
         readChunks();

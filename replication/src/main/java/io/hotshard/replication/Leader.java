@@ -1,6 +1,7 @@
 package io.hotshard.replication;
 
 import io.hotshard.api.codec.MalformedDataException;
+import io.hotshard.protocol.Frames;
 import io.hotshard.replication.Message.AppendResponse;
 import io.hotshard.replication.Message.TransferRefusal;
 import io.hotshard.replication.ReplicaStatus.FollowerStatus;
@@ -35,7 +36,7 @@ final class Leader implements Role {
         log = context.log;
         applier = context.applier;
         termStartIndex = log.getLastIndex() + 1;
-        replicators = new Replicators(context);
+        replicators = new Replicators(context, this::handleReadError);
         replicators.updateLinks(
                 List.of(),
                 nodeId -> new Replicator(context, nodeId, termStartIndex, candidate.getVoterIdentity(nodeId)));
@@ -120,6 +121,19 @@ final class Leader implements Role {
         if (replicator != null) {
             replicator.handleTransferRefusal(refusal.transferId());
         }
+    }
+
+    /**
+     * Returns whether to continue after a failed read for follower. A restart makes this replica unverified, so it continues if
+     * that would stop a shard which can commit. It then hands over, since another replica's files may be readable.
+     */
+    private boolean handleReadError(Replicator follower) {
+        if (!replicators.needsLeaderButNot(follower)) {
+            return false;
+        }
+        context.recordReadError();
+        transfer.startTransfer(Frames.NO_NODE);
+        return true;
     }
 
     private void advanceCommitIndex() {

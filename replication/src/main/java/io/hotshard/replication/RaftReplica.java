@@ -207,6 +207,8 @@ public final class RaftReplica implements Replica {
             leader.getRegistrar().poll();
             leader.getMembershipChange().poll();
         }
+        // With other voters, a restarted replica is unverified, so their logs reveal damage to the end of this one.
+        log.setDurableEndRecorded(context.membership.getMemberNodeIds().size() == 1);
         context.diskLatency.poll();
         long recordDeadlineNs = commitRecorder.poll();
         if (log.getDurableIndex() < log.getLastIndex()) {

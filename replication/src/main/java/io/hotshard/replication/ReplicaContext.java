@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The state and services that outlive a role. */
 final class ReplicaContext {
+    /** How long a replica avoids leading after a read error, so that its successor can finish a large transfer. */
+    private static final long READ_ERROR_BACKOFF_NS = TimeUnit.MINUTES.toNanos(10);
 
     final ReplicaOptions options;
     final Log log;
@@ -48,6 +50,7 @@ final class ReplicaContext {
 
     private boolean electable = true;
     private boolean lastResort;
+    private long readErrorDeadlineNs = Long.MIN_VALUE;
     private long competingLoad;
     private boolean outOfMemory;
     private boolean nearlyFull;
@@ -428,7 +431,11 @@ final class ReplicaContext {
     }
 
     boolean isLastResort() {
-        return lastResort;
+        return lastResort || getNowNs() < readErrorDeadlineNs;
+    }
+
+    void recordReadError() {
+        readErrorDeadlineNs = getNowNs() + READ_ERROR_BACKOFF_NS;
     }
 
     /** A replica whose log lacks its checkpoint's end could never make its rows consistent as leader. */

@@ -9,6 +9,7 @@ import io.hotshard.storage.log.Log;
 import io.hotshard.storage.log.LogEntry;
 import io.hotshard.storage.log.LogPosition;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,8 @@ final class Replicator {
     private long retentionDeadlineNs = Long.MIN_VALUE;
     private long nextTransferNs = Long.MIN_VALUE;
     private long nextOptionalTransferNs;
+    private long nextReadNs = Long.MIN_VALUE;
+    private Predicate<Replicator> onReadError = _ -> false;
     private boolean hasRefusedTransfer;
     private boolean paused;
     private boolean dispensable;
@@ -385,7 +388,7 @@ final class Replicator {
             return;
         }
         if (context.getNowNs() >= nextTransferNs) {
-            checkpointSender = new CheckpointSender(context, frameSender, throttle, false);
+            checkpointSender = new CheckpointSender(context, frameSender, throttle, false, this::handleReadError);
         } else {
             heartbeatDue = false;
         }
@@ -409,7 +412,7 @@ final class Replicator {
                 && durableIndex < context.checkpoints.getCheckpointPosition().index()) {
             nextOptionalTransferNs = context.getNowNs() + PAUSE_NS;
             startProbing(nextIndex - 1);
-            checkpointSender = new CheckpointSender(context, frameSender, throttle, true);
+            checkpointSender = new CheckpointSender(context, frameSender, throttle, true, this::handleReadError);
         }
     }
 
@@ -466,21 +469,40 @@ final class Replicator {
     }
 
     private void readEntries() {
-        if (reading) {
+        if (reading || context.getNowNs() < nextReadNs) {
             return;
         }
         reading = true;
-        log.readEntries(nextIndex, RaftLog.CHUNK_BYTES, entries -> {
-            reading = false;
-            if (!probing
-                    && !window.isFull()
-                    && getSendableBytes() > 0
-                    && !entries.isEmpty()
-                    && entries.getFirst().index() == nextIndex
-                    && nextIndex > log.getStartPosition().index()) {
-                sendFrame(createFrame(entries));
-            }
-        });
+        log.readEntries(
+                nextIndex,
+                RaftLog.CHUNK_BYTES,
+                entries -> {
+                    reading = false;
+                    if (!probing
+                            && !window.isFull()
+                            && getSendableBytes() > 0
+                            && !entries.isEmpty()
+                            && entries.getFirst().index() == nextIndex
+                            && nextIndex > log.getStartPosition().index()) {
+                        sendFrame(createFrame(entries));
+                    }
+                },
+                () -> {
+                    reading = false;
+                    return handleReadError();
+                });
+    }
+
+    /** onReadError returns whether the leader continues after a failed read for this follower. */
+    void setReadErrorHandler(Predicate<Replicator> onReadError) {
+        this.onReadError = onReadError;
+    }
+
+    private boolean handleReadError() {
+        closeCheckpointSender();
+        nextReadNs = context.getNowNs() + PAUSE_NS;
+        nextTransferNs = nextReadNs;
+        return onReadError.test(this);
     }
 
     private AppendFrame createFrame(List<LogEntry> availableEntries) {
@@ -575,6 +597,8 @@ final class Replicator {
     void close() {
         // Keeps a read that is in progress from sending its entries.
         probing = true;
+        // Nothing needs the result of that read.
+        onReadError = _ -> true;
         closeCheckpointSender();
     }
 

@@ -11,9 +11,12 @@ import org.jspecify.annotations.Nullable;
 /** The leader's links: one to each other member of the latest configuration, and one to each learner. */
 final class Replicators {
     private final ReplicaContext context;
+    private final Predicate<Replicator> onReadError;
     private Replicator[] replicators = {};
 
-    Replicators(ReplicaContext context) {
+    /** See {@link Replicator#setReadErrorHandler} for onReadError. */
+    Replicators(ReplicaContext context, Predicate<Replicator> onReadError) {
+        this.onReadError = onReadError;
         this.context = context;
     }
 
@@ -46,6 +49,7 @@ final class Replicators {
                     Replicator existing = findReplicator(nodeId);
                     Replicator replicator = existing != null ? existing : factory.apply(nodeId);
                     replicator.setLearner(!context.membership.isMember(nodeId));
+                    replicator.setReadErrorHandler(onReadError);
                     return replicator;
                 })
                 .toArray(Replicator[]::new);
@@ -74,6 +78,12 @@ final class Replicators {
                         context.getTrust() == Trust.VERIFIED ? 1 : 0,
                         replicator -> replicator.getTrust() == Trust.VERIFIED ? 1 : 0)
                 == 1;
+    }
+
+    /** Returns whether the shard commits without follower, but would have no quorum without its leader. */
+    boolean needsLeaderButNot(Replicator follower) {
+        return hasQuorumWithout(other -> other == follower)
+                && computeQuorumValue(0, other -> other.isReachable() ? 1 : 0) != 1;
     }
 
     boolean hasQuorumWithDiskSpace() {

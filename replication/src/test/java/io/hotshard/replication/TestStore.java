@@ -11,6 +11,7 @@ import io.hotshard.storage.log.LogPosition;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** A state machine whose state is a digest of its batches, with checkpoints that pass through a disk's queues. */
@@ -170,7 +171,7 @@ final class TestStore implements StateMachine, CheckpointTransfer {
     }
 
     @Override
-    public Source openSource() {
+    public Source openSource(BooleanSupplier onReadError) {
         assertNotEquals(Checkpoint.NONE, checkpoint);
         openSourceCount++;
         return new TestSource(checkpoint);

@@ -3,6 +3,7 @@ package io.hotshard.testkit;
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
 import static io.hotshard.testkit.Scenario.HOME;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotSame;
 import static org.junit.jupiter.api.Assertions.assertNull;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -14,7 +15,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A replica whose files are unreadable or removed is rebuilt, but only while a majority of others has its data. */
 final class DamagedReplicaTest {
@@ -75,9 +75,6 @@ final class DamagedReplicaTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the leader cannot read its files for the rebuild, and restarts unverified",
-            withExceptions = AssertionError.class)
     void servesAfterLongReadFaultOfAllReplicas() throws IOException {
         assertServesAfterReadFault(90_000);
     }
@@ -101,6 +98,31 @@ final class DamagedReplicaTest {
 
         assertTrue(scenario.cluster.isHealthy(), scenario.cluster::describeShards);
         assertEquals(WRITE_COUNT + 1, incrementCounter());
+    }
+
+    /** The leader's restart would leave no quorum, so the other follower must do the rebuild. */
+    @ParameterizedTest
+    @ValueSource(strings = {"rows-", "log-"})
+    void rebuildsEmptiedFollowerIfFilesOfLeaderStayUnreadable(String namePrefix) throws IOException {
+        ReplicaHost leader = scenario.getLeader(HOME);
+        ReplicaHost follower = scenario.getHosts(HOME).getLast();
+        assertNotSame(leader, follower);
+        follower.closeReplica();
+        ShardReplica.deleteFiles(follower.getFiles());
+        incrementCounter();
+        scenario.cluster.runFor(1_000);
+        for (String name : leader.getFiles().listFiles()) {
+            if (name.startsWith(namePrefix)) {
+                leader.getFiles().failReads(name);
+            }
+        }
+        follower.openReplica();
+
+        scenario.cluster.runFor(10_000);
+
+        assertTrue(scenario.cluster.isHealthy(), scenario.cluster::describeShards);
+        assertNotSame(leader, scenario.getLeader(HOME));
+        assertEquals(WRITE_COUNT + 2, incrementCounter());
     }
 
     @Test

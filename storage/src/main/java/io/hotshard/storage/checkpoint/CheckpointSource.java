@@ -3,11 +3,13 @@ package io.hotshard.storage.checkpoint;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;
+import io.hotshard.storage.disk.OptionalReads;
 import io.hotshard.storage.files.VerifyingReader;
 import io.hotshard.storage.log.LogPosition;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -24,6 +26,7 @@ final class CheckpointSource implements CheckpointTransfer.Source {
     private final Disk disk;
     private final Checkpoint checkpoint;
     private final int chunkBytes;
+    private final BooleanSupplier onReadError;
     private boolean isClosed;
 
     // Used only by BACKGROUND tasks.
@@ -31,10 +34,11 @@ final class CheckpointSource implements CheckpointTransfer.Source {
     private ByteBuffer unreadHeader = ByteBuffer.allocate(0);
     private boolean isStarted;
 
-    CheckpointSource(Disk disk, Checkpoint checkpoint, int chunkBytes) {
+    CheckpointSource(Disk disk, Checkpoint checkpoint, int chunkBytes, BooleanSupplier onReadError) {
         this.disk = disk;
         this.checkpoint = checkpoint;
         this.chunkBytes = chunkBytes;
+        this.onReadError = onReadError;
         checkpoint.retainFiles();
     }
 
@@ -53,11 +57,17 @@ final class CheckpointSource implements CheckpointTransfer.Source {
         if (isClosed) {
             throw new IllegalStateException("the source at position=" + getPosition() + " is closed");
         }
-        disk.submit(Disk.Queue.BACKGROUND, this::readNextChunk, chunk -> {
+        Consumer<byte[]> onCompleted = chunk -> {
             if (!isClosed) {
                 onRead.accept(chunk);
             }
-        });
+        };
+        OptionalReads.submitRead(
+                disk,
+                Disk.Queue.BACKGROUND,
+                this::readNextChunk,
+                onCompleted,
+                () -> isClosed || onReadError.getAsBoolean());
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.hotshard.storage.checkpoint;
 
 import io.hotshard.storage.log.LogPosition;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -49,8 +50,11 @@ public interface CheckpointTransfer {
     /** Returns whether {@link #discardCheckpoint} has left this replica without a state that survives a restart. */
     boolean isCheckpointDiscarded();
 
-    /** Opens the latest durable checkpoint, which must exist. */
-    Source openSource();
+    /**
+     * Opens the latest durable checkpoint, which must exist. After a read error, onReadError runs instead of the chunk's
+     * callback, and returns whether the replica continues.
+     */
+    Source openSource(BooleanSupplier onReadError);
 
     /** Starts receiving a checkpoint, and cancels any that is being written locally. One sink at a time. */
     Sink openSink();

@@ -13,6 +13,7 @@ import io.hotshard.storage.rows.RowStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -265,11 +266,11 @@ public final class CheckpointedShardStore implements ShardStore {
     }
 
     @Override
-    public Source openSource() {
+    public Source openSource(BooleanSupplier onReadError) {
         if (durableCheckpoint == null || isCheckpointDiscarded()) {
             throw new IllegalStateException("there is no durable checkpoint to send");
         }
-        return new CheckpointSource(disk, durableCheckpoint, sizes.chunkBytes());
+        return new CheckpointSource(disk, durableCheckpoint, sizes.chunkBytes(), onReadError);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.hotshard.storage.log;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,12 @@ public interface Log {
     /** Records that the entries through index are committed. It is written by the next {@link #flush}. */
     void appendCommitIndex(long index);
 
+    /**
+     * Sets whether entries count as durable only once a second file says so, which takes a second fsync. An opening then
+     * recognizes damage to the last entries too.
+     */
+    void setDurableEndRecorded(boolean recorded);
+
     /** Starts writing appended entries. Entries appended during a write share the next fsync. */
     void flush();
 
@@ -51,7 +58,12 @@ public interface Log {
      * Reads consecutive entries from fromIndex, up to about maxBytes. The list is empty only if a truncation, reset
      * or compaction intervened.
      */
-    void readEntries(long fromIndex, int maxBytes, Consumer<List<LogEntry>> onRead);
+    default void readEntries(long fromIndex, int maxBytes, Consumer<List<LogEntry>> onRead) {
+        readEntries(fromIndex, maxBytes, onRead, () -> false);
+    }
+
+    /** After a read error, onReadError runs instead of onRead, and returns whether the replica continues. */
+    void readEntries(long fromIndex, int maxBytes, Consumer<List<LogEntry>> onRead, BooleanSupplier onReadError);
 
     /** Removes the entries from fromIndex on. */
     void truncateSuffix(long fromIndex);

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Reads the longest intact prefix of a log, makes it durable and deletes all other segment files.
  *
  * <p>Only one group is ever unsynced. An unreadable record is therefore a torn write if no later group exists, and
- * damage otherwise. Damage within the very last group looks like a torn write.
+ * damage otherwise. Damage within the very last group looks like a torn write, unless a {@link DurableEndFile} covers it.
  */
 final class LogRecovery {
     /** What a log continues from. */
@@ -78,6 +78,10 @@ final class LogRecovery {
         }
         sealLastSegment();
         deleteUnusedFiles(fileNames);
+        if (!intact) {
+            // The repaired log uses the lost sequences again.
+            files.deleteDurablyIfExists(DurableEndFile.NAME);
+        }
         long lastFileNumber =
                 fileNames.stream().mapToLong(LogFiles::parseFileNumber).max().orElse(0);
         boolean damaged = !intact || (vote != null && vote.logDamaged());
@@ -90,9 +94,18 @@ final class LogRecovery {
 
     /** Builds the index without writing, and returns whether the log is intact. */
     private boolean replayLog(List<String> fileNames, @Nullable VoteFile vote) throws IOException {
+        DurableEndFile.End durableEnd = DurableEndFile.readEnd(files);
         readHeaders(fileNames);
         // The first segment is written before the first vote.
-        return (segmentsBySequence.isEmpty() ? vote == null : replaySegments()) && !hasLostNewestHeader();
+        return (segmentsBySequence.isEmpty() ? vote == null : replaySegments())
+                && !hasLostNewestHeader()
+                && (durableEnd == null || reachesEnd(durableEnd));
+    }
+
+    private boolean reachesEnd(DurableEndFile.End end) {
+        return !index.getSegments().isEmpty()
+                && !end.isAfter(new DurableEndFile.End(
+                        getLastSegment().getSequence(), getLastSegment().getEndOffset()));
     }
 
     private void readHeaders(List<String> fileNames) throws IOException {

@@ -2,6 +2,7 @@ package io.hotshard.storage.log;
 
 import io.hotshard.storage.disk.Disk;
 import io.hotshard.storage.disk.FileSystem;
+import io.hotshard.storage.disk.OptionalReads;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -9,6 +10,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,7 @@ public final class SegmentedLog implements Log, AutoCloseable {
     private final int segmentBytes;
     private final SegmentWriter writer;
     private final SpareFiles spareFiles;
+    private final DurableEndFile durableEndFile = new DurableEndFile();
     private final boolean damaged;
     private final Long2ObjectHashMap<LogEntry> cache = new Long2ObjectHashMap<>();
 
@@ -61,6 +64,7 @@ public final class SegmentedLog implements Log, AutoCloseable {
     /** Whether the queued writes end with a record that the next one shares its fsync with. */
     private boolean groupOpen;
 
+    private boolean durableEndRecorded;
     private boolean flushRequested;
     private boolean taskRunning;
 
@@ -191,6 +195,11 @@ public final class SegmentedLog implements Log, AutoCloseable {
     }
 
     @Override
+    public void setDurableEndRecorded(boolean recorded) {
+        durableEndRecorded = recorded;
+    }
+
+    @Override
     public void flush() {
         flushRequested = !queuedWrites.isEmpty();
         if (flushRequested && !taskRunning) {
@@ -218,7 +227,8 @@ public final class SegmentedLog implements Log, AutoCloseable {
     }
 
     @Override
-    public void readEntries(long fromIndex, int maxBytes, Consumer<List<LogEntry>> onRead) {
+    public void readEntries(
+            long fromIndex, int maxBytes, Consumer<List<LogEntry>> onRead, BooleanSupplier onReadError) {
         Segment segment = index.findSegment(fromIndex);
         Disk.Task<List<LogEntry>> read;
         if (fromIndex > evictedIndex) {
@@ -228,7 +238,8 @@ public final class SegmentedLog implements Log, AutoCloseable {
             read = SegmentRead.planRead(segment, fromIndex, evictedIndex, maxBytes)::readEntries;
         }
         long expectedRemovalCount = removalCount.get();
-        disk.submit(
+        OptionalReads.submitRead(
+                disk,
                 Disk.Queue.READ,
                 files -> {
                     try {
@@ -240,7 +251,8 @@ public final class SegmentedLog implements Log, AutoCloseable {
                         return List.<LogEntry>of();
                     }
                 },
-                entries -> onRead.accept(removalCount.get() == expectedRemovalCount ? entries : List.of()));
+                entries -> onRead.accept(removalCount.get() == expectedRemovalCount ? entries : List.of()),
+                onReadError);
     }
 
     @Override
@@ -345,6 +357,7 @@ public final class SegmentedLog implements Log, AutoCloseable {
     public void close() {
         try {
             writer.close();
+            durableEndFile.close();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -402,11 +415,17 @@ public final class SegmentedLog implements Log, AutoCloseable {
         flushRequested = false;
         taskRunning = true;
         writingIndex = getLastIndex();
+        DurableEndFile.End end = durableEndRecorded && writingIndex > durableIndex
+                ? new DurableEndFile.End(lastSequence, getLastSegment().getEndOffset())
+                : null;
         Disk.Task<List<Runnable>> task = files -> {
             for (Write write : writes) {
                 write.run(files);
             }
             writer.finishGroup();
+            if (end != null) {
+                durableEndFile.writeEnd(files, end);
+            }
             return callbacks;
         };
         disk.submit(Disk.Queue.LOG, task, this::completeWrites);

@@ -40,7 +40,7 @@ final class CheckpointTransferTest {
 
     @Test
     void replacesStateWhateverWorkIsPending() throws IOException {
-        List<byte[]> chunks = readChunks(leader.store.openSource());
+        List<byte[]> chunks = readChunks(leader.store.openSource(() -> false));
         for (long seed = 10; seed < 60; seed++) {
             try (StoreScenario receiver = new StoreScenario(seed)) {
                 receiver.runRandomSteps(300);
@@ -49,7 +49,8 @@ final class CheckpointTransferTest {
                 assertEquals(leader.store.getCheckpointEndPosition(), receiver.store.getCheckpointEndPosition());
                 assertEquals(
                         chunks.size(),
-                        readChunks(receiver, receiver.store.openSource()).size());
+                        readChunks(receiver, receiver.store.openSource(() -> false))
+                                .size());
                 receiver.followLeader(leader);
                 receiver.assertMatchesModel();
                 receiver.runRandomSteps(300);
@@ -63,7 +64,7 @@ final class CheckpointTransferTest {
     @Test
     void sourceRetainsFilesUntilItIsClosed() throws IOException {
         String rowsName = Manifest.read(leader.files).rowsEntries().getFirst().fileName();
-        CheckpointTransfer.Source source = leader.store.openSource();
+        CheckpointTransfer.Source source = leader.store.openSource(() -> false);
         leader.runRandomSteps(700);
         leader.writeCheckpoint();
         assertTrue(leader.files.listFiles().contains(rowsName));
@@ -77,7 +78,7 @@ final class CheckpointTransferTest {
 
     @Test
     void rejectsCorruptMissingAndRepeatedChunks() throws IOException {
-        List<byte[]> chunks = readChunks(leader.store.openSource());
+        List<byte[]> chunks = readChunks(leader.store.openSource(() -> false));
         List<String> expectedNames = follower.files.listFiles();
         for (int index = 0; index < chunks.size(); index++) {
             List<byte[]> changedChunks = new ArrayList<>(chunks);
@@ -99,7 +100,7 @@ final class CheckpointTransferTest {
         List<String> expectedNames = follower.files.listFiles();
         CheckpointTransfer.Sink sink = follower.store.openSink();
         AtomicInteger callbackCount = new AtomicInteger();
-        readChunks(leader.store.openSource())
+        readChunks(leader.store.openSource(() -> false))
                 .subList(0, 5)
                 .forEach(chunk -> sink.writeChunk(chunk, callbackCount::incrementAndGet));
         sink.abort();
@@ -113,7 +114,7 @@ final class CheckpointTransferTest {
     @Test
     void acknowledgesChunkOfRowsOnlyWhenItIsWrittenAndDecoded() {
         for (Disk.Queue slowQueue : List.of(Disk.Queue.READ, Disk.Queue.BACKGROUND)) {
-            List<byte[]> chunks = readChunks(leader.store.openSource());
+            List<byte[]> chunks = readChunks(leader.store.openSource(() -> false));
             CheckpointTransfer.Sink sink = follower.store.openSink();
             AtomicInteger callbackCount = new AtomicInteger();
             int chunkCount = 0;
@@ -140,7 +141,10 @@ final class CheckpointTransferTest {
             leader.files.restoreFiles(contents);
             leader.reopenStore();
             leader.files.flipBit(entry.fileName(), 100);
-            assertThrows(UncheckedIOException.class, () -> readChunks(leader.store.openSource()), entry.fileName());
+            assertThrows(
+                    UncheckedIOException.class,
+                    () -> readChunks(leader.store.openSource(() -> false)),
+                    entry.fileName());
             leader.reopenStore();
             assertTrue(leader.store.wasDamaged(), entry.fileName());
         }
@@ -148,7 +152,7 @@ final class CheckpointTransferTest {
 
     @Test
     void powerLossDuringInstallLeavesOldOrNewCheckpoint() throws IOException {
-        List<byte[]> chunks = readChunks(leader.store.openSource());
+        List<byte[]> chunks = readChunks(leader.store.openSource(() -> false));
         long initialOperationCount = follower.files.getOperationCount();
         assertTrue(installChunks(follower, chunks));
         long operationCount = follower.files.getOperationCount() - initialOperationCount;

@@ -64,7 +64,7 @@ final class FullSizeStoreTest {
             checkResults(store.getResults(), disk);
 
             startNs = System.nanoTime();
-            transferCheckpoint(store.openSource(), disk, receiver.openSink(), receiverDisk);
+            transferCheckpoint(store.openSource(() -> false), disk, receiver.openSink(), receiverDisk);
             printThroughput("transfer and install", countBytes(secondDirectory, ""), startNs);
             checkResults(receiver.getResults(), receiverDisk);
         }

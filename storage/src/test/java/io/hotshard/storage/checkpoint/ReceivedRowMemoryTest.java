@@ -42,7 +42,7 @@ final class ReceivedRowMemoryTest {
     /** Installs the checkpoint of leader on follower, and samples the old and the decoded rows after each chunk and each step of the installation. */
     private static long measurePeakBytesOfTransfer(StoreScenario leader, StoreScenario follower)
             throws ReflectiveOperationException {
-        CheckpointTransfer.Source source = leader.store.openSource();
+        CheckpointTransfer.Source source = leader.store.openSource(() -> false);
         CheckpointTransfer.Sink sink = follower.store.openSink();
         long peakBytes = 0;
         for (byte[] chunk = readChunk(leader, source); chunk.length > 0; chunk = readChunk(leader, source)) {

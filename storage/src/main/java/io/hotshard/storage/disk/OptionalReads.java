@@ -1,0 +1,42 @@
+package io.hotshard.storage.disk;
+
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Submits reads whose failure need not stop the replica, because they serve another one. */
+public final class OptionalReads {
+    private static final Logger LOGGER = LoggerFactory.getLogger(OptionalReads.class);
+
+    private OptionalReads() {}
+
+    /**
+     * Is {@link Disk#submit}, except after an {@link UnreadableFileException}. onReadError then runs on the shard thread
+     * instead of onCompleted, and returns whether the replica continues.
+     */
+    public static <T> void submitRead(
+            Disk disk, Disk.Queue queue, Disk.Task<T> read, Consumer<T> onCompleted, BooleanSupplier onReadError) {
+        Disk.Task<Runnable> task = files -> {
+            try {
+                T result = read.run(files);
+                return () -> onCompleted.accept(result);
+            } catch (UnreadableFileException error) {
+                return () -> handleReadError(disk, queue, error, onReadError);
+            }
+        };
+        disk.submit(queue, task, Runnable::run);
+    }
+
+    private static void handleReadError(
+            Disk disk, Disk.Queue queue, UnreadableFileException error, BooleanSupplier onReadError) {
+        if (onReadError.getAsBoolean()) {
+            LOGGER.warn("A read for another replica failed: {}", error.getMessage());
+            return;
+        }
+        Disk.Task<Boolean> failure = _ -> {
+            throw error;
+        };
+        disk.submit(queue, failure, _ -> {});
+    }
+}
