@@ -2,13 +2,15 @@ package io.hotshard.testkit;
 
 import io.hotshard.cluster.backup.BackupEnvironment;
 import io.hotshard.cluster.backup.BackupMessage;
-import io.hotshard.protocol.Directory;
+import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.directory.ClusterState;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
@@ -19,6 +21,7 @@ import java.util.random.RandomGenerator;
  */
 final class SimulatedBackupEnvironment implements BackupEnvironment {
     private static final int REQUEST_TIMEOUT_MS = 500;
+    private static final int COMMAND_TIMEOUT_MS = 60_000;
     private static final int MAX_TASK_DELAY_MS = 100;
 
     private final SimulatedCluster cluster;
@@ -35,8 +38,30 @@ final class SimulatedBackupEnvironment implements BackupEnvironment {
     }
 
     @Override
-    public Directory fetchDirectory() {
-        return cluster.getLatestState().getDirectory();
+    public ClusterState fetchState() {
+        return cluster.getLatestState();
+    }
+
+    @Override
+    public long submitCommand(Command command) throws IOException {
+        CompletableFuture<Long> version = new CompletableFuture<>();
+        cluster.getNodes().stream()
+                .filter(SimulatedNode::isRunning)
+                .findFirst()
+                .orElseThrow()
+                .getAgent()
+                .deliverInput(agent -> agent.submitCommand(command, (storedVersion, error) -> {
+                    if (error == null) {
+                        version.complete(storedVersion);
+                    } else {
+                        version.completeExceptionally(error);
+                    }
+                }));
+        events.runUntil(version::isDone, COMMAND_TIMEOUT_MS, () -> command + " has no reply");
+        if (version.isCompletedExceptionally()) {
+            throw new IOException(version.exceptionNow().getMessage());
+        }
+        return version.resultNow();
     }
 
     @Override

@@ -37,7 +37,7 @@ final class ControlledCluster implements AutoCloseable {
         events = cluster.getEvents();
     }
 
-    private static SimulatedCluster createCluster(
+    static SimulatedCluster createCluster(
             long seed,
             Application application,
             int nodeCount,

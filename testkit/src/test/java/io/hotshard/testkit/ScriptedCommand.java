@@ -3,7 +3,8 @@ package io.hotshard.testkit;
 import io.hotshard.cluster.backup.BackupEnvironment;
 import io.hotshard.cluster.backup.BackupMessage;
 import io.hotshard.cluster.backup.BackupOptions;
-import io.hotshard.protocol.Directory;
+import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.directory.ClusterState;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.Collection;
@@ -48,8 +49,13 @@ record ScriptedCommand(BackupEnvironment environment, Interceptor interceptor) i
     }
 
     @Override
-    public Directory fetchDirectory() throws IOException {
-        return environment.fetchDirectory();
+    public ClusterState fetchState() throws IOException {
+        return environment.fetchState();
+    }
+
+    @Override
+    public long submitCommand(Command command) throws IOException {
+        return environment.submitCommand(command);
     }
 
     @Override

@@ -1,25 +1,31 @@
 package io.hotshard.testkit;
 
+import io.hotshard.protocol.ShardRange;
 import static io.hotshard.testkit.ControlledCluster.TIMEOUT_MS;
 import static io.hotshard.testkit.CounterApplication.COUNTERS;
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
 import static io.hotshard.testkit.CounterApplication.PARTITION;
 import static io.hotshard.testkit.Preconditions.requireState;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.cluster.ControlOptions;
 import io.hotshard.cluster.RowMemoryBudget;
+import io.hotshard.cluster.backup.BackupOptions;
+import io.hotshard.cluster.backup.Progress;
+import io.hotshard.cluster.backup.Restorer;
 import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.ScriptedCommand.Interceptor;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
-/** A backup does not list a partition that was isolated on reserved nodes, as it lists no automatic isolation. */
+/** The rows of a backup fit only on shards that the old cluster had added. */
 final class UnlistedIsolationRestoreTest {
     private static final long ROW_MEMORY_BYTES = 16L << 20;
     private static final int ROWS_PER_PARTITION = 170;
@@ -32,32 +38,102 @@ final class UnlistedIsolationRestoreTest {
     @AutoClose
     private final ControlledCluster target = startCluster();
 
+    private final List<String> messages = new ArrayList<>();
+
     @Test
-    @ExpectedToFail(
-            value = "a restore creates no shard for such a partition",
-            withExceptions = AssertionFailedError.class)
     void restoresIntoClusterWithEqualOptions() throws IOException {
+        isolatePartition();
+        joinMemoryBudgets(source);
+        fillPartition(ISOLATED_PARTITION_ID);
+        fillPartition(ISOLATED_PARTITION_ID + 1);
+
+        restoreBackup(List.of());
+
+        assertEquals(List.of(), messages);
+        assertEquals(2 * ROWS_PER_PARTITION, countRestoredRows());
+        // The controller tries to return the partition, for which no general shard has memory.
+        target.cluster.runFor(TIMEOUT_MS);
+        assertEquals(
+                Set.copyOf(RESERVED_NODE_IDS), Set.copyOf(getIsolatedOwner().getVoterNodeIds()));
+        assertEquals(2 * ROWS_PER_PARTITION, countRestoredRows());
+    }
+
+    @Test
+    void addsNoShardForSmallBackup() throws IOException {
+        isolatePartition();
+
+        restoreBackup(List.of());
+
+        assertEquals(3, target.getState().getDataShards().size());
+    }
+
+    @Test
+    void addsGeneralShardsOfBackup() throws IOException {
+        // The isolated shard precedes the added one, so the shard IDs of the two clusters differ.
+        isolatePartition();
+        for (ControlledCluster test : List.of(source, target)) {
+            runCommand(test, new Command.AddNode(SimulatedCluster.createNodeRecord(6, 6, false)));
+        }
+        source.waitUntilSettled();
+        requireState(source.getState().getShard(4).isGeneral() && !source.getState().getShard(4).ranges().isEmpty(), "the balancer has added no shard");
+        requireState(countGeneralShards(target) == 3, "the target has added a shard");
+        fillPartition(ISOLATED_PARTITION_ID + 1);
+
+        restoreBackup(List.of());
+
+        target.cluster.runFor(3000);
+        assertEquals(4, countGeneralShards(target));
+        for (ShardRange range : source.getState().getShard(4).ranges()) {
+            assertTrue(target.getState().getDirectory().getRangeMap().isAssigned(range.withShardId(3)), range::toString);
+        }
+        assertEquals(ROWS_PER_PARTITION, countRestoredRows());
+    }
+
+    @Test
+    void repeatsIsolationThatNodeFailureHasCancelled() throws IOException {
+        isolatePartition();
+        SimulatedBackup backup = new ScriptedCommand(source.cluster, Interceptor.NONE).takeBackup();
+        // The controller still selects this node for the first attempt.
+        target.getNode(RESERVED_NODE_IDS.getFirst()).destroyMachine();
+
+        restoreBackup(backup, List.of(RestorableCluster.getPartition(ISOLATED_PARTITION_ID)));
+
+        requireState(target.getState().getShard(3).getVoterNodeIds().isEmpty(), "no shard was abandoned");
+        assertTrue(getIsolatedOwner().isIsolatedByOperator());
+    }
+
+    private void isolatePartition() {
         runCommand(source, new Command.Isolate(RestorableCluster.getPartition(ISOLATED_PARTITION_ID)));
         source.waitForState(
                 state -> state.getOwner(PARTITION.hashPartition(ISOLATED_PARTITION_ID))
                         .dedicated(),
                 TIMEOUT_MS);
-        joinMemoryBudgets(source);
+    }
+
+    private void restoreBackup(List<String> partitions) throws IOException {
+        restoreBackup(new ScriptedCommand(source.cluster, Interceptor.NONE).takeBackup(), partitions);
+    }
+
+    private void restoreBackup(SimulatedBackup backup, List<String> partitions) throws IOException {
+        ScriptedCommand command = new ScriptedCommand(target.cluster, Interceptor.NONE);
+        Restorer restorer = new Restorer(command, backup.backup(), BackupOptions.DEFAULT);
+        restorer.createShards(partitions, messages::add);
         joinMemoryBudgets(target);
-        fillPartition(ISOLATED_PARTITION_ID);
-        fillPartition(ISOLATED_PARTITION_ID + 1);
-        SimulatedBackup backup = new ScriptedCommand(source.cluster, Interceptor.NONE).takeBackup();
+        restorer.restoreCluster(_ -> {}, Progress.NONE);
+    }
 
-        try {
-            new ScriptedCommand(target.cluster, Interceptor.NONE).restoreBackup(backup);
-        } catch (IOException e) {
-            assertFalse(e.getMessage().contains("does not fit"), e.getMessage());
-            throw e;
-        }
+    private ShardRecord getIsolatedOwner() {
+        return target.getState().getOwner(PARTITION.hashPartition(ISOLATED_PARTITION_ID));
+    }
 
-        assertEquals(
-                2 * ROWS_PER_PARTITION,
-                target.cluster.getRequests().exportTable(COUNTERS).size());
+    private int countRestoredRows() {
+        return target.cluster.getRequests().exportTable(COUNTERS).size();
+    }
+
+    private static long countGeneralShards(ControlledCluster test) {
+        return test.getState().getDataShards().stream()
+                .filter(ShardRecord::isGeneral)
+                .count();
     }
 
     private void fillPartition(long partitionId) {
@@ -76,7 +152,13 @@ final class UnlistedIsolationRestoreTest {
     }
 
     private static ControlledCluster startCluster() {
-        ControlledCluster test = new ControlledCluster(new CounterApplication(), 3, RESERVED_NODE_IDS.size());
+        ControlledCluster test = new ControlledCluster(ControlledCluster.createCluster(
+                1,
+                new CounterApplication(),
+                3,
+                RESERVED_NODE_IDS.size() + 1,
+                3,
+                ControlOptions.createDefault(8 * ROW_MEMORY_BYTES)));
         test.cluster.waitUntilHealthy(TIMEOUT_MS);
         RESERVED_NODE_IDS.forEach(nodeId ->
                 runCommand(test, new Command.AddNode(SimulatedCluster.createNodeRecord(nodeId, nodeId, true))));

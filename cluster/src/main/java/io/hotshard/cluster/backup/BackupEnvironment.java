@@ -1,13 +1,17 @@
 package io.hotshard.cluster.backup;
 
-import io.hotshard.protocol.Directory;
+import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.directory.ClusterState;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 
 /** Everything that the backup and restore commands use of the outside world. Methods block. Thread-safe. */
 public interface BackupEnvironment extends TaskRunner {
-    /** Returns a recent directory. */
-    Directory fetchDirectory() throws IOException;
+    /** Returns a recent state. */
+    ClusterState fetchState() throws IOException;
+
+    /** Has the controller store command, and returns the version of the state that reflects it. */
+    long submitCommand(Command command) throws IOException;
 
     /** Returns the reply of the replica of shardId on nodeId. After an IOException, it may still get the request. */
     BackupMessage sendRequest(int nodeId, int shardId, BackupMessage request) throws IOException;

@@ -1,73 +1,147 @@
 package io.hotshard.cluster.backup;
 
+import io.hotshard.cluster.backup.BackupManifest.ShardFiles;
+import io.hotshard.cluster.directory.ClusterState;
+import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.protocol.RangeMap;
 import io.hotshard.protocol.ShardRange;
-import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
- * The ranges of a backup's cluster, for a new cluster with the same general shards. The old cluster has balanced them by
- * size, so its rows may fit in no other way.
+ * The shards and ranges of a backup's cluster, for a new cluster with as many general shards. The old cluster has balanced
+ * them by size, so its rows may fit in no other way.
  */
 final class RestoreLayout {
-    private final Set<Integer> generalShardIds;
-    private final RangeMap generalOwners;
+    private final RangeMap owners;
+    private final Map<Integer, Long> sizesByShardId;
+    private final List<Integer> generalShardIds;
 
-    RestoreLayout(List<ShardRange> backupRanges) {
-        generalShardIds = collectGeneralShardIds(backupRanges);
-        RangeMap owners = new RangeMap(backupRanges);
-        int precedingShardId = generalShardIds.stream().min(Integer::compare).orElseThrow();
-        for (ShardRange range : backupRanges) {
-            if (generalShardIds.contains(range.shardId())) {
-                precedingShardId = range.shardId();
-            } else {
-                owners = owners.withRange(range.withShardId(precedingShardId));
-            }
-        }
-        generalOwners = owners;
+    /** The shards that have only single hashes, the largest first. */
+    private final List<Integer> dedicatedShardIds;
+
+    RestoreLayout(BackupManifest manifest) {
+        owners = new RangeMap(manifest.owners());
+        sizesByShardId = manifest.shards().stream()
+                .collect(Collectors.toMap(
+                        ShardFiles::shardId,
+                        files -> files.scan().digest().sizeBytes()
+                                + files.changes().digest().sizeBytes()));
+        generalShardIds = manifest.owners().stream()
+                .filter(range -> range.firstHash() != range.lastHash())
+                .map(ShardRange::shardId)
+                .distinct()
+                .sorted()
+                .toList();
+        dedicatedShardIds = manifest.owners().stream()
+                .map(ShardRange::shardId)
+                .distinct()
+                .filter(shardId -> !generalShardIds.contains(shardId))
+                .sorted(Comparator.comparingLong(this::getSizeBytes).reversed())
+                .toList();
     }
 
-    /**
-     * Returns whether a cluster with shardIds and ranges has the same general shards. One of them can be without ranges,
-     * as it can between two moves.
-     */
-    boolean matchesCluster(Collection<Integer> shardIds, List<ShardRange> ranges) {
-        Set<Integer> presentShardIds = collectGeneralShardIds(ranges);
-        return shardIds.containsAll(generalShardIds)
-                && generalShardIds.containsAll(presentShardIds)
-                && ranges.stream()
-                        .map(ShardRange::shardId)
-                        .allMatch(shardId -> presentShardIds.contains(shardId) || !generalShardIds.contains(shardId));
+    int getGeneralShardCount() {
+        return generalShardIds.size();
     }
 
-    /** Returns, by source shard ID, the next moves from ranges toward this layout. Isolated partitions stay. */
-    Map<Integer, ShardRange> planMoves(List<ShardRange> ranges) {
+    /** Returns a negative count if state has more general shards than the backup. */
+    int countMissingGeneralShards(ClusterState state) {
+        return generalShardIds.size() - listGeneralShardIds(state).size();
+    }
+
+    boolean lacksDedicatedShard(ClusterState state) {
+        return !mapShards(state).keySet().containsAll(dedicatedShardIds);
+    }
+
+    /** Returns, by node ID, the bytes of the backup for which the node has a replica. */
+    Map<Integer, Long> computeBytesByNodeId(ClusterState state) {
+        Map<Integer, Long> bytesByNodeId = new HashMap<>();
+        mapShards(state)
+                .forEach((backupShardId, shardId) -> state.getShard(shardId)
+                        .getVoterNodeIds()
+                        .forEach(nodeId -> bytesByNodeId.merge(nodeId, getSizeBytes(backupShardId), Long::sum)));
+        return bytesByNodeId;
+    }
+
+    /** Returns, by source shard ID, the next moves from ranges toward this layout, or none if it does not apply. */
+    Map<Integer, ShardRange> planMoves(ClusterState state, List<ShardRange> ranges) {
         Map<Integer, ShardRange> movesBySourceShardId = new HashMap<>();
+        if (countMissingGeneralShards(state) != 0) {
+            return movesBySourceShardId;
+        }
+        List<ShardRange> plannedRanges = planOwners(state).getRanges();
         for (ShardRange range : ranges) {
-            if (generalShardIds.contains(range.shardId())) {
-                generalOwners.getRanges().stream()
-                        .filter(planned -> planned.shardId() != range.shardId() && planned.overlapsAny(List.of(range)))
-                        .findFirst()
-                        .ifPresent(planned -> movesBySourceShardId.putIfAbsent(
-                                range.shardId(),
-                                new ShardRange(
-                                        Math.max(range.firstHash(), planned.firstHash()),
-                                        Math.min(range.lastHash(), planned.lastHash()),
-                                        planned.shardId())));
-            }
+            plannedRanges.stream()
+                    .filter(planned -> planned.shardId() != range.shardId() && planned.overlapsAny(List.of(range)))
+                    .findFirst()
+                    .ifPresent(planned -> movesBySourceShardId.putIfAbsent(
+                            range.shardId(),
+                            new ShardRange(
+                                    Math.max(range.firstHash(), planned.firstHash()),
+                                    Math.min(range.lastHash(), planned.lastHash()),
+                                    planned.shardId())));
         }
         return movesBySourceShardId;
     }
 
-    /** A shard that has only single hashes serves an isolated partition. */
-    private static Set<Integer> collectGeneralShardIds(List<ShardRange> ranges) {
-        return ranges.stream()
-                .filter(range -> range.firstHash() != range.lastHash())
-                .map(ShardRange::shardId)
-                .collect(Collectors.toSet());
+    /** A partition without a dedicated shard joins the preceding range. The isolations of state take precedence. */
+    private RangeMap planOwners(ClusterState state) {
+        Map<Integer, Integer> shardIdsByBackupShardId = mapShards(state);
+        RangeMap planned = RangeMap.UNASSIGNED;
+        int precedingShardId = listGeneralShardIds(state).getFirst();
+        for (ShardRange range : owners.getRanges()) {
+            int shardId = shardIdsByBackupShardId.getOrDefault(range.shardId(), precedingShardId);
+            planned = planned.withRange(range.withShardId(shardId));
+            if (generalShardIds.contains(range.shardId())) {
+                precedingShardId = shardId;
+            }
+        }
+        for (ShardRecord shard : state.getDataShards()) {
+            if (shard.isolation() != null) {
+                long hash = shard.isolation().getHash();
+                planned = planned.withRange(new ShardRange(hash, hash, shard.shardId()));
+            }
+        }
+        return planned;
+    }
+
+    /** Returns the shard IDs of state by those of the backup. They do not depend on ranges, so moves leave them as they are. */
+    private Map<Integer, Integer> mapShards(ClusterState state) {
+        Map<Integer, Integer> shardIdsByBackupShardId = new HashMap<>();
+        List<Integer> presentShardIds = listGeneralShardIds(state);
+        for (int index = 0; index < Math.min(generalShardIds.size(), presentShardIds.size()); index++) {
+            shardIdsByBackupShardId.put(generalShardIds.get(index), presentShardIds.get(index));
+        }
+        Iterator<ShardRecord> spares = state.getDataShards().stream()
+                .filter(shard -> shard.dedicated() && shard.isolation() == null)
+                .filter(shard -> !shard.getVoterNodeIds().isEmpty())
+                .iterator();
+        for (int backupShardId : dedicatedShardIds) {
+            owners.getRangesOfShard(backupShardId).stream()
+                    .map(range -> state.findIsolatingShard(range.firstHash()))
+                    .filter(Objects::nonNull)
+                    .findFirst()
+                    .or(() -> spares.hasNext() ? Optional.of(spares.next()) : Optional.empty())
+                    .ifPresent(shard -> shardIdsByBackupShardId.put(backupShardId, shard.shardId()));
+        }
+        return shardIdsByBackupShardId;
+    }
+
+    private long getSizeBytes(int backupShardId) {
+        return sizesByShardId.getOrDefault(backupShardId, 0L);
+    }
+
+    private static List<Integer> listGeneralShardIds(ClusterState state) {
+        return state.getDataShards().stream()
+                .filter(ShardRecord::isGeneral)
+                .map(ShardRecord::shardId)
+                .toList();
     }
 }

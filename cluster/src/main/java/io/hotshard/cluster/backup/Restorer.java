@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 
@@ -38,7 +39,7 @@ public final class Restorer {
         this.backupId = backup.getManifest().backupId();
         this.options = options;
         this.client = new ShardClient(environment, options.timeoutNs());
-        this.layout = new RestoreLayout(backup.getManifest().owners());
+        this.layout = new RestoreLayout(backup.getManifest());
     }
 
     /** Returns whether every shard has finished a restore of this backup. */
@@ -47,15 +48,18 @@ public final class Restorer {
         return hasShardInPhase(Phase.RESTORED) && !hasShardInPhase(Phase.LOADING);
     }
 
-    /** Returns whether no shard has data or has begun a restore, and the general shards are those of the backup. */
-    public boolean isEmptyWithSameShards() throws IOException {
+    /**
+     * Creates the backup's shards that the cluster lacks, unless it has data or has begun a restore. partitions are those
+     * that an operator had isolated.
+     */
+    public void createShards(List<String> partitions, Consumer<String> progress) throws IOException {
         askAllShards(new GetRestoreStatus());
-        return statusesByShardId.values().stream().allMatch(status -> status.phase() == Phase.EMPTY)
-                && layout.matchesCluster(
-                        statusesByShardId.keySet(),
-                        statusesByShardId.values().stream()
-                                .flatMap(status -> status.ownedRanges().stream())
-                                .toList());
+        if (statusesByShardId.values().stream().allMatch(status -> status.phase() == Phase.EMPTY)) {
+            new ShardProvisioner(
+                            environment, layout, backup.getManifest().getSizeBytes(), options.timeoutNs(), progress)
+                    .createShards(partitions);
+            client.refreshState();
+        }
     }
 
     /** Runs preparation once the cluster is known to be empty and serves nothing, and before any data is loaded. */
@@ -110,11 +114,10 @@ public final class Restorer {
 
     /** Returns whether any range has yet to move. */
     private boolean startLayoutMoves(List<ShardRange> ranges) throws IOException {
-        if (statusesByShardId.values().stream().anyMatch(RestoreStatus::hasChunks)
-                || !layout.matchesCluster(statusesByShardId.keySet(), ranges)) {
+        if (statusesByShardId.values().stream().anyMatch(RestoreStatus::hasChunks)) {
             return false;
         }
-        Map<Integer, ShardRange> moves = layout.planMoves(ranges);
+        Map<Integer, ShardRange> moves = layout.planMoves(client.getState(), ranges);
         environment.runTasks(
                 moves.entrySet(),
                 move -> client.askLeader(move.getKey(), new MoveRange(backupId, move.getValue()), RestoreReply.class));

@@ -2,6 +2,7 @@ package io.hotshard.cluster.backup;
 
 import io.hotshard.cluster.backup.BackupMessage.LeaderRequest;
 import io.hotshard.cluster.backup.BackupMessage.Refusal;
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.protocol.Directory;
 import io.hotshard.protocol.RateLimitedLog;
 import java.io.IOException;
@@ -31,23 +32,32 @@ final class ShardClient {
     private final BackupEnvironment environment;
     private final long timeoutNs;
     private final Map<Integer, Integer> leaderNodeIdsByShardId = new ConcurrentHashMap<>();
-    private volatile Directory directory;
+    private volatile ClusterState state;
     private long directoryFetchedNs;
 
     ShardClient(BackupEnvironment environment, long timeoutNs) throws IOException {
         this.environment = environment;
         this.timeoutNs = timeoutNs;
-        this.directory = environment.fetchDirectory();
+        this.state = environment.fetchState();
         this.directoryFetchedNs = environment.getMonotonicNs();
     }
 
     Directory getDirectory() {
-        return directory;
+        return state.getDirectory();
+    }
+
+    ClusterState getState() {
+        return state;
+    }
+
+    synchronized void refreshState() throws IOException {
+        state = environment.fetchState();
+        directoryFetchedNs = environment.getMonotonicNs();
     }
 
     /** Returns no nodes for a shard that is newer than the directory, or whose creation was abandoned. */
     List<Integer> getReplicaNodeIds(int shardId) {
-        Directory current = directory;
+        Directory current = getDirectory();
         return shardId < current.getShardCount() ? current.getReplicaNodeIds(shardId) : List.of();
     }
 
@@ -105,8 +115,7 @@ final class ShardClient {
 
     private synchronized void refreshDirectory() throws IOException {
         if (environment.getMonotonicNs() - directoryFetchedNs >= MAX_DIRECTORY_AGE_NS) {
-            directory = environment.fetchDirectory();
-            directoryFetchedNs = environment.getMonotonicNs();
+            refreshState();
         }
     }
 

@@ -9,8 +9,8 @@ import java.util.List;
 
 /** An operator's request to the controller. Repeating one has no further effect. */
 public sealed interface Command {
-    Codec<Command> CODEC = new UnionCodec<>(
-            List.of(AddNode.class, RemoveNode.class, Isolate.class, EndIsolation.class, PutSetting.class));
+    Codec<Command> CODEC = new UnionCodec<>(List.of(
+            AddNode.class, RemoveNode.class, Isolate.class, EndIsolation.class, PutSetting.class, AddShard.class));
 
     /** Adds node, whose ID must be the next unused one. */
     record AddNode(NodeRecord node) implements Command {}
@@ -31,6 +31,13 @@ public sealed interface Command {
     record PutSetting(String name, byte[] value, long expectedVersion) implements Command {
         public static final long ANY_VERSION = -1;
     }
+
+    /**
+     * Adds an empty shard for the restore of a backup of backupBytes, unless shardId is in use, or any one node could hold
+     * all the rows. Nodes are selected in the order of preferredNodeIds, as far as their zones allow.
+     */
+    record AddShard(int shardId, boolean dedicated, List<Integer> preferredNodeIds, long backupBytes)
+            implements Command {}
 
     default byte[] encodeBytes() {
         ByteWriter writer = new ByteWriter();

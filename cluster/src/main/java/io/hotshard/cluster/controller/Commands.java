@@ -2,15 +2,20 @@ package io.hotshard.cluster.controller;
 
 import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.cluster.directory.NodeRecord;
+import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.cluster.directory.ShardRecord;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Turns operators' commands into changes of the cluster state. */
 final class Commands {
 
     private static final int MAX_ISOLATION_COUNT = 256;
+
+    /** An upper bound, which tiny rows in partitions of their own approach most closely. */
+    private static final int MAX_ROW_BYTES_PER_BACKUP_BYTE = 16;
 
     private Commands() {}
 
@@ -22,6 +27,7 @@ final class Commands {
             case Command.Isolate(String partition) -> isolatePartition(view, plan, partition);
             case Command.EndIsolation(String partition) -> endIsolation(view, plan, partition);
             case Command.PutSetting setting -> putSetting(plan, setting);
+            case Command.AddShard shard -> addShard(view, plan, shard);
         }
     }
 
@@ -86,6 +92,31 @@ final class Commands {
             throw new IllegalArgumentException("isolating " + partition + " needs live nodes with free memory on "
                     + NodeSelector.getReplicationFactor(plan.getState()) + " machines");
         }
+    }
+
+    private static void addShard(ClusterView view, Plan plan, Command.AddShard command) {
+        int shardId = plan.getNextShardId();
+        boolean fitsOnAnyNode = plan.getState().getNodes().stream()
+                .flatMap(node -> Stream.ofNullable(view.findReport(node.nodeId())))
+                .allMatch(report -> command.backupBytes() <= report.rowMemoryBytes() / MAX_ROW_BYTES_PER_BACKUP_BYTE);
+        if (command.shardId() < shardId || fitsOnAnyNode) {
+            return;
+        }
+        if (command.shardId() > shardId || view.isRecovering()) {
+            throw new IllegalArgumentException(
+                    "shardId=" + command.shardId() + " is not known to be the next unused ID");
+        }
+        ReplicaSet noReplicas = ReplicaSet.createStable(List.of());
+        ShardRecord shard = command.dedicated()
+                ? ShardRecord.createSpare(shardId, noReplicas)
+                : ShardRecord.createGeneral(shardId, noReplicas, List.of());
+        NodeSelector selector = new NodeSelector(view, plan.getState(), command.preferredNodeIds());
+        List<Integer> nodeIds = selector.selectAllNodes(shard, _ -> true);
+        if (nodeIds.isEmpty()) {
+            throw new IllegalArgumentException("a new shard needs live nodes with free memory on "
+                    + NodeSelector.getReplicationFactor(plan.getState()) + " machines");
+        }
+        plan.putShard(shard.withReplicas(selector.createInitialVoters(nodeIds)));
     }
 
     private static void putSetting(Plan plan, Command.PutSetting command) {

@@ -23,6 +23,7 @@ final class NodeSelector {
 
     private final ClusterView view;
     private final ClusterState state;
+    private final List<Integer> preferredNodeIds;
     private final int[] replicaCounts;
     private final int[] leaderCounts;
     private final int[] changeCounts;
@@ -30,6 +31,12 @@ final class NodeSelector {
     private final long[] callsPerSecond;
 
     NodeSelector(ClusterView view, ClusterState state) {
+        this(view, state, List.of());
+    }
+
+    /** The order of preferredNodeIds takes precedence over the nodes' present load. */
+    NodeSelector(ClusterView view, ClusterState state, List<Integer> preferredNodeIds) {
+        this.preferredNodeIds = preferredNodeIds;
         this.view = view;
         this.state = state;
         int nodeCount = state.getNodes().size();
@@ -69,6 +76,7 @@ final class NodeSelector {
                         keptNodes.stream().noneMatch(kept -> kept.machine().equals(node.machine())))
                 .min(byZoneUse
                         .thenComparing(node -> lacksDiskSpace(view, node, shard))
+                        .thenComparingInt(node -> -preferredNodeIds.reversed().indexOf(node.nodeId()))
                         .thenComparing(shard.dedicated() ? orderByActivity() : orderByReplicaCount())
                         .thenComparing(orderByInterference(shard, keptNodeIds)))
                 .map(NodeRecord::nodeId);

@@ -4,7 +4,8 @@ import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.cluster.backup.BackupEnvironment;
 import io.hotshard.cluster.backup.BackupMessage;
-import io.hotshard.protocol.Directory;
+import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.AdminPaths;
 import io.hotshard.server.admin.NodeHttpClient;
@@ -27,8 +28,13 @@ public final class HttpBackupEnvironment implements BackupEnvironment {
     }
 
     @Override
-    public Directory fetchDirectory() throws IOException {
-        return admin.getClusterState().getDirectory();
+    public ClusterState fetchState() throws IOException {
+        return admin.getClusterState();
+    }
+
+    @Override
+    public long submitCommand(Command command) throws IOException {
+        return admin.submitCommand(command);
     }
 
     @Override

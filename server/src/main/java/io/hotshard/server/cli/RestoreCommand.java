@@ -5,7 +5,6 @@ import io.hotshard.cluster.backup.Backup;
 import io.hotshard.cluster.backup.BackupOptions;
 import io.hotshard.cluster.backup.Progress;
 import io.hotshard.cluster.backup.Restorer;
-import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.backup.HttpBackupEnvironment;
 import io.hotshard.server.backup.IsolationArchive;
 import io.hotshard.server.backup.ParallelTaskRunner;
@@ -36,9 +35,7 @@ final class RestoreCommand extends ClusterCommand {
         ApplicationArchive application = new ApplicationArchive(backup);
         application.checkCluster(cluster);
         Restorer restorer = new Restorer(new HttpBackupEnvironment(cluster), backup, BackupOptions.DEFAULT);
-        if (restorer.isEmptyWithSameShards()) {
-            IsolationArchive.isolatePartitions(backup, new AdminClient(cluster), getErrorOutput()::println);
-        }
+        restorer.createShards(IsolationArchive.readPartitions(backup), getErrorOutput()::println);
         restorer.restoreCluster(_ -> application.installApplication(cluster, getErrorOutput()::println), progress);
         getOutput().println("Restored " + progress.summarizeBackup(backup.getManifest()) + ".");
         return SUCCESS;
