@@ -21,7 +21,7 @@ After a restore of those copies and `recover`, the event did not exist, and `sta
 It now pauses at half of that (`RangeImageBacklogTest`).
 
 **Cost.** A move writes its rows once more, to the source's log and result files. They stay for `resultRetentionMs`, and a backup
-contains them, but a restore skips them unless the range has returned. Images take at most 1 GiB for each shard, and a sixteenth of the
+[omits them](bug-backup-contains-images.md). Images take at most 1 GiB for each shard, and a sixteenth of the
 leader's free disk space; none is written on a disk that is low. The deletion waits while the result store is behind.
 
 **What remains.** There is no image of a larger range, of an older move, or of one that an earlier release made. Such a range is only named.

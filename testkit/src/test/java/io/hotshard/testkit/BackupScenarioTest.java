@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AutoClose;
@@ -145,6 +146,45 @@ final class BackupScenarioTest {
             failover.interceptRequest(nodeId, shardId, request);
         });
         assertEquals(Map.of(), counts);
+    }
+
+    @Test
+    void outlastsSeriesOfFailedCopies() throws IOException {
+        incrementBothCounters();
+        AtomicInteger failureCount = new AtomicInteger();
+        Map<CounterId, Long> counts = backUpCounts((_, shardId, request) -> {
+            if (shardId == OWNER && request instanceof ReadScan && failureCount.incrementAndGet() <= 15) {
+                throw new IOException("the source does not reply");
+            }
+        });
+        assertEquals(Map.of(homeCounter, 1L, ownerCounter, 1L), counts);
+    }
+
+    @Test
+    void failsIfCopiesKeepFailing() {
+        IOException failure = assertThrows(
+                IOException.class,
+                () -> backUpCounts((_, shardId, request) -> {
+                    if (shardId == OWNER && request instanceof ReadScan) {
+                        throw new IOException("the source does not reply");
+                    }
+                }));
+        assertTrue(failure.getMessage().contains("copies of shardId=1 "), failure.getMessage());
+    }
+
+    @Test
+    void omitsImageOfMovedRange() throws IOException {
+        int paddingLength = 3000;
+        scenario.sendPaddedCall(INCREMENT, HOME, List.of(homeCounter), paddingLength)
+                .awaitResult();
+        startMoveToThird(HOME);
+        scenario.checkConvergence();
+
+        SimulatedBackup backup = new ScriptedCommand(scenario.cluster, Interceptor.NONE).takeBackup();
+
+        assertEquals(1, backup.exportTable(COUNTERS).size());
+        long sizeBytes = backup.backup().getManifest().getSizeBytes();
+        assertTrue(sizeBytes > paddingLength && sizeBytes < 2 * paddingLength, "sizeBytes=" + sizeBytes);
     }
 
     @Test

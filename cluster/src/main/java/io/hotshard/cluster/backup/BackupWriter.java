@@ -31,8 +31,13 @@ public final class BackupWriter implements AutoCloseable {
     private static final long PACED_LOG_INTERVAL_NS = 20_000_000;
     /** Above this rate of changes the cluster is busy, and scans are paced. A checkpoint has the same threshold. */
     private static final long MAX_QUIET_BYTES_PER_SECOND = 1_000_000;
-    /** Ends a backup that is too slow for the cluster's writes, whose copies would fail for ever. */
-    private static final int MAX_COPIES_PER_SHARD = 10;
+    /**
+     * Ends a backup that is too slow for the cluster's writes, whose copies would fail for ever. Failures in quick
+     * succession count as one, so that no series of faults reaches this count before the timeout.
+     */
+    private static final int MAX_FAILURES_PER_SHARD = 10;
+
+    private record Failures(int count, long lastCountedNs) {}
 
     private final BackupEnvironment environment;
     private final FileSystem files;
@@ -42,7 +47,7 @@ public final class BackupWriter implements AutoCloseable {
     private final ShardClient client;
     private final SourceSelector sources;
     private final Map<Integer, ShardCopy> copiesByShardId = new ConcurrentSkipListMap<>();
-    private final Map<Integer, Integer> copyCountsByShardId = new ConcurrentHashMap<>();
+    private final Map<Integer, Failures> failuresByShardId = new ConcurrentHashMap<>();
     private final AtomicLong lastSessionId;
     private final Cut cut;
     private boolean isPaced = true;
@@ -134,9 +139,12 @@ public final class BackupWriter implements AutoCloseable {
         if (previous != null && previous.getFailure() == null) {
             return previous;
         }
-        if (copyCountsByShardId.merge(shardId, 1, Integer::sum) > MAX_COPIES_PER_SHARD && previous != null) {
-            throw new IOException(MAX_COPIES_PER_SHARD + " copies of shardId=" + shardId + " have failed; the last: "
-                    + previous.getFailure());
+        if (previous != null) {
+            if (countFailure(shardId) > MAX_FAILURES_PER_SHARD) {
+                throw new IOException("more than " + MAX_FAILURES_PER_SHARD + " copies of shardId=" + shardId
+                        + " have failed; the last: " + previous.getFailure());
+            }
+            environment.sleepFor(ShardClient.RETRY_DELAY_NS);
         }
         ShardCopy copy = client.retryUntilTimeout("shardId=" + shardId, () -> {
             int nodeId = sources.selectSource(shardId, previous == null ? Frames.NO_NODE : previous.getNodeId());
@@ -153,6 +161,18 @@ public final class BackupWriter implements AutoCloseable {
             previous.getImage().close();
         }
         return copy;
+    }
+
+    private int countFailure(int shardId) {
+        long intervalNs = options.timeoutNs() / MAX_FAILURES_PER_SHARD;
+        return failuresByShardId
+                .merge(
+                        shardId,
+                        new Failures(1, environment.getMonotonicNs()),
+                        (earlier, latest) -> latest.lastCountedNs() - earlier.lastCountedNs() < intervalNs
+                                ? earlier
+                                : new Failures(earlier.count() + 1, latest.lastCountedNs()))
+                .count();
     }
 
     private void continueScan(ShardCopy copy) throws IOException {

@@ -10,6 +10,7 @@ import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.batch.SystemTables;
 import io.hotshard.engine.history.HistoryPosition;
 import io.hotshard.engine.loan.LoanSettlement;
+import io.hotshard.engine.move.ImagePart;
 import io.hotshard.replication.Replica;
 import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.log.LogEntry;
@@ -124,7 +125,21 @@ final class ShardImage implements AutoCloseable {
     }
 
     private void addBatch(byte[] batch, BatchFile file) throws IOException {
-        EffectRouter router = (_, tableId) -> SystemTables.isSystemTable(tableId) ? systemSink : file.getSink();
+        EffectRouter router = new EffectRouter() {
+            @Override
+            public EffectSink selectSink(long partitionHash, int tableId) {
+                return SystemTables.isSystemTable(tableId) ? systemSink : file.getSink();
+            }
+
+            /** The image of a moved range serves only the recovery of this cluster. */
+            @Override
+            public void addResult(
+                    long partitionHash, long requestIdHigh, long requestIdLow, byte[] result, int offset, int length) {
+                if (!ImagePart.isPart(requestIdHigh)) {
+                    file.getSink().addResult(partitionHash, requestIdHigh, requestIdLow, result, offset, length);
+                }
+            }
+        };
         BatchFormat.applyBatch(batch, router);
         file.flushIfFull();
     }

@@ -10,14 +10,14 @@ import io.hotshard.api.codec.ByteWriter;
  *
  * @param batch puts the rows
  */
-record ImagePart(long moveId, byte[] batch) {
+public record ImagePart(long moveId, byte[] batch) {
     private static final int TIMESTAMP_SHIFT = 16;
 
     static long createRequestIdHigh(long timestampMs) {
         return timestampMs << TIMESTAMP_SHIFT;
     }
 
-    static boolean isPart(long requestIdHigh) {
+    public static boolean isPart(long requestIdHigh) {
         return requestIdHigh == createRequestIdHigh(RequestId.getTimestampMs(requestIdHigh));
     }
 
