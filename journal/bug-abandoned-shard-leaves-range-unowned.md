@@ -12,7 +12,7 @@ a range that it had never owned.
 That claim is orphaned, so the shard takes the range, loads its former owner's image if one is left, and reports the lost arrival. A change
 of the shard's ranges in the directory starts a new round, since the reports may have been compared with an older directory.
 
-`status` still does not check that every range has an owner.
+`status` [now checks](bug-status-misses-unowned-range.md) that every range has an owner.
 
 **Cost.** None outside a recovery.
 

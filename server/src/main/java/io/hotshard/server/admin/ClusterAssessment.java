@@ -47,6 +47,13 @@ final class ClusterAssessment {
                 .map(shard -> shard.createSummary(wallTimeMs))
                 .map(histories::addProblem)
                 .toList();
+        // Any other problem can explain a range without an owner, and so can reports from before a move.
+        if (shardSummaries.stream().allMatch(ShardSummary::healthy)
+                && leaders.stream().allMatch(this::hasCurrentState)) {
+            shardSummaries = shardSummaries.stream()
+                    .map(new OwnershipAssessment(state, leaders)::addProblem)
+                    .toList();
+        }
         List<String> quarantines = reportsByNodeId.values().stream()
                 .flatMap(report -> report.quarantines().stream())
                 .distinct()
@@ -70,6 +77,10 @@ final class ClusterAssessment {
                 describeOperations(),
                 hotPartitions,
                 quarantines);
+    }
+
+    private boolean hasCurrentState(ShardStatus leader) {
+        return Objects.requireNonNull(reportsByNodeId.get(leader.nodeId())).directoryVersion() == state.getVersion();
     }
 
     private List<Integer> listNodeIdsWithoutApplication() {
