@@ -12,7 +12,7 @@ it, or for a majority with the same replacement.
 
 **Cost.** Such a start takes a second or two longer.
 
-**What remains.** A `node.json` of an earlier release has no such record, and a node that restarts before it has met a peer trusts its jar. A majority with a replaced jar that cannot reach the other nodes for
+**What remains.** A `node.json` of an earlier release has no such record. A [second start](bug-second-start-trusts-jar.md) is now checked too. A majority with a replaced jar that cannot reach the other nodes for
 10 s starts without them, and those stop when they meet it.
 
 **Rejected.** Making every first start wait for a majority: each of 1,000 nodes would poll all others.

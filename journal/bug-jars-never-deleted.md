@@ -11,6 +11,6 @@ a retained version nor its configured application uses. A part that was uploaded
 jar can be in progress.
 
 **Rejected.** Deleting every unreferenced part: after a restart, the directory can hold a deployment that names parts which the node's stored
-deployment does not. So the small documents of each deploy, and a jar whose deploy never switched the shards, still stay.
+deployment does not. So the small documents of each deploy still stay. A [later fix](bug-staged-jars-never-deleted.md) deletes jars that were only staged.
 
 **Test.** `DeployRemnantTest.deletesJarOfExpiredVersion`.

@@ -14,6 +14,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A node's durable copies of blob parts, the deployment and the version history. Other nodes can replace any of them. */
@@ -21,7 +22,7 @@ record ApplicationFiles(Path directory) {
     static final Duration UPLOAD_RETENTION = Duration.ofHours(1);
 
     private static final int DIGEST_LENGTH = 64;
-    private static final String DEPLOYMENT_PREFIX = "{\"formatVersion\":1,\"revision\":";
+    private static final Pattern DEPLOYMENT_PREFIX = Pattern.compile("\\{\"formatVersion\":[12],\"revision\":");
 
     static ApplicationFiles openDirectory(Path directory) throws IOException {
         PrivateFiles.createDirectories(directory);
@@ -79,14 +80,17 @@ record ApplicationFiles(Path directory) {
         writeIfChanged(getDeploymentFile(), Blob.computeDigest(json).getBytes(StandardCharsets.US_ASCII));
     }
 
-    /** Returns every deployment of format version 1 that this node has stored. It reads all parts. */
+    /** Returns every deployment that this node has stored. It reads all parts below the full size. */
     List<Deployment> listDeployments() throws IOException {
         List<Deployment> deployments = new ArrayList<>();
         try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory)) {
             for (Path path : paths) {
                 String name = path.getFileName().toString();
-                byte[] part = isDigest(name) ? findPart(name) : null;
-                if (part != null && new String(part, StandardCharsets.ISO_8859_1).startsWith(DEPLOYMENT_PREFIX)) {
+                byte[] part = isDigest(name) && Files.size(path) < Blob.PART_BYTES ? findPart(name) : null;
+                if (part != null
+                        && DEPLOYMENT_PREFIX
+                                .matcher(new String(part, StandardCharsets.ISO_8859_1))
+                                .lookingAt()) {
                     deployments.add(Deployment.decodeJson(part));
                 }
             }
@@ -110,6 +114,20 @@ record ApplicationFiles(Path directory) {
     void writeHistory(VersionHistory history) throws IOException {
         byte[] json = history.encodeJson();
         ConfigFiles.writeText(getHistoryFile(), Blob.computeDigest(json) + new String(json, StandardCharsets.UTF_8));
+        Files.deleteIfExists(getFirstStartFile());
+    }
+
+    /** Makes later starts continue the first one, until a history is stored. */
+    void markUnfinishedFirstStart() throws IOException {
+        writeIfChanged(getFirstStartFile(), new byte[0]);
+    }
+
+    boolean hasUnfinishedFirstStart() {
+        return Files.exists(getFirstStartFile()) && !hasHistory();
+    }
+
+    private Path getFirstStartFile() {
+        return directory.resolve("first-start.unfinished");
     }
 
     boolean hasHistory() {

@@ -103,10 +103,10 @@ public final class ApplicationHost implements AutoCloseable {
             ApplicationCode configured, Path directory, ClusterFile cluster, NodeConfig config, boolean hasUnusedMarker)
             throws IOException {
         // The first release left no trace of a used marker.
-        this.isFirstStart = hasUnusedMarker && !Files.exists(directory);
+        this.isFirstStart = (hasUnusedMarker && !Files.exists(directory))
+                || new ApplicationFiles(directory).hasUnfinishedFirstStart();
         // Nodes can make their first start at once, and only the application of init is known to be equal on all.
-        boolean ownsData = (isFirstStart && config.isInitialApplication(configured.jar))
-                || Files.exists(directory)
+        boolean ownsData = (isFirstStart ? config.isInitialApplication(configured.jar) : Files.exists(directory))
                 || cluster.nodes().size() == 1;
         this.initialApplication = configured.application;
         this.files = ApplicationFiles.openDirectory(directory);

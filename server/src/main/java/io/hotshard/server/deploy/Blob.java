@@ -11,7 +11,7 @@ import java.util.List;
 
 /** Names an immutable byte string by the SHA-256 digests of its parts, each of which fits one HTTP request. */
 record Blob(List<String> partDigests) {
-    private static final int PART_BYTES = 512 * 1024;
+    static final int PART_BYTES = 512 * 1024;
 
     @FunctionalInterface
     interface PartReader {

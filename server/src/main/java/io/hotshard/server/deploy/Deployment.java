@@ -31,7 +31,7 @@ record Deployment(
         @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Blob retainedVersions) {
     static final ObjectMapper MAPPER = new ObjectMapper();
 
-    private static final int FIRST_FORMAT_VERSION = 1;
+    static final int FIRST_FORMAT_VERSION = 1;
     private static final int FORMAT_VERSION = 2;
     private static final Release INITIAL_RELEASE = new Release(0, null, 0);
 

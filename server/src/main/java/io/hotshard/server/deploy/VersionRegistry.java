@@ -102,7 +102,9 @@ final class VersionRegistry implements AutoCloseable {
         this.history = Objects.requireNonNullElse(stored, VersionHistory.EMPTY);
         this.storedHistory = history;
         this.mayStartHistory = stored == null && ownsData;
-        if (stored == null && !ownsData && !isFirstStart) {
+        if (!ownsData && isFirstStart) {
+            files.markUnfinishedFirstStart();
+        } else if (!ownsData && stored == null) {
             // Without the file, the next start would take the directory for one of a release that kept no history.
             files.writeHistory(VersionHistory.EMPTY);
         }
@@ -229,21 +231,26 @@ final class VersionRegistry implements AutoCloseable {
         }
     }
 
-    /** Deletes the jars that no request ID can need any more. */
+    /** Deletes the jars that no request ID can need any more, and those that a later deploy has replaced before they ran. */
     synchronized void deleteExpiredJars() throws IOException {
         Usage current = usage;
         if (current == null || current.deployment().retainedVersions() == null) {
             return;
         }
         Set<String> digests = new HashSet<>();
-        history.listVersions().stream()
-                .map(Version::jar)
+        Stream.concat(
+                        history.listVersions().stream().map(Version::jar),
+                        files.listDeployments().stream()
+                                .filter(stored ->
+                                        stored.revision() < current.deployment().revision())
+                                .map(stored -> stored.staged().jar()))
                 .filter(Objects::nonNull)
                 .forEach(jar -> digests.addAll(jar.partDigests()));
         digests.removeAll(listRequiredDigests(current.deployment()));
         Stream.of(
                         List.of(configuredVersion, Objects.requireNonNullElse(history.configured(), configuredVersion)),
-                        announcedVersions)
+                        announcedVersions,
+                        current.applications().keySet())
                 .flatMap(Collection::stream)
                 .forEach(version -> version.listPartDigests().forEach(digests::remove));
         for (String digest : digests) {
@@ -295,6 +302,7 @@ final class VersionRegistry implements AutoCloseable {
 
     private List<Version> listStoredDeployedVersions() throws IOException {
         return files.listDeployments().stream()
+                .filter(deployment -> deployment.formatVersion() == Deployment.FIRST_FORMAT_VERSION)
                 .map(Deployment::engines)
                 .filter(release -> release.jar() != null)
                 .map(Release::toVersion)

@@ -1,6 +1,7 @@
 package io.hotshard.server.deploy;
 
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.RequestId;
@@ -16,6 +17,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CancellationException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -73,12 +75,7 @@ final class DeployRemnantTest {
         restartNode();
         assertTrue(files.containsPart(digest), "a recent upload can belong to a deploy in progress");
 
-        FileTime uploadTime = FileTime.from(Instant.now().minus(ApplicationFiles.UPLOAD_RETENTION));
-        try (Stream<Path> paths = Files.list(partDirectory)) {
-            for (Path path : paths.toList()) {
-                Files.setLastModifiedTime(path, uploadTime);
-            }
-        }
+        expireUploads(partDirectory);
         restartNode();
 
         assertFalse(files.containsPart(digest), "the expired jar is still stored as " + digest);
@@ -87,6 +84,50 @@ final class DeployRemnantTest {
         assertTrue(postCall(0, "second").contains("\"OK\""));
         deployFunction("first");
         assertTrue(postCall(0, "first").contains("\"OK\""));
+    }
+
+    @Test
+    void deletesJarThatWasStagedAndNeverRan() throws IOException, InterruptedException {
+        startCluster(1);
+        String replacedDigest = stageFunction("first");
+        deployFunction("second");
+        String stagedDigest = stageFunction("third");
+        Path partDirectory = cluster.getNodeDirectory(0).path().resolve("data/application");
+        ApplicationFiles files = new ApplicationFiles(partDirectory);
+
+        expireUploads(partDirectory);
+        restartNode();
+
+        long deadlineNs = System.nanoTime() + TestCluster.TIMEOUT.toNanos() / 2;
+        while (files.containsPart(replacedDigest) && System.nanoTime() - deadlineNs < 0) {
+            Thread.sleep(100);
+        }
+        assertFalse(files.containsPart(replacedDigest), "the replaced jar is still stored as " + replacedDigest);
+        assertTrue(files.containsPart(stagedDigest), "the jar that is still staged was deleted");
+        restartNode();
+        assertTrue(postCall(0, "second").contains("\"OK\""));
+    }
+
+    /** Interrupts a deploy before it switches the shards. Returns the digest of its jar. */
+    private String stageFunction(String name) throws IOException {
+        byte[] jar = Files.readAllBytes(CounterJar.BASE.addFunction(name, "").buildJar(directory));
+        Deployer deployer = new Deployer(cluster.file, step -> {
+            if (step.startsWith("Switching")) {
+                throw new CancellationException();
+            }
+        });
+        assertThrows(CancellationException.class, () -> deployer.deployJar(jar, true));
+        return Blob.computeDigest(jar);
+    }
+
+    private static void expireUploads(Path partDirectory) throws IOException {
+        FileTime uploadTime = FileTime.from(Instant.now().minus(ApplicationFiles.UPLOAD_RETENTION));
+        try (Stream<Path> paths = Files.list(partDirectory)) {
+            for (Path path : paths.filter(file -> file.getFileName().toString().length() == 64)
+                    .toList()) {
+                Files.setLastModifiedTime(path, uploadTime);
+            }
+        }
     }
 
     private void restartNode() throws IOException, InterruptedException {

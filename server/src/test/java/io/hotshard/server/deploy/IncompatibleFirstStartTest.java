@@ -16,6 +16,8 @@ import java.nio.file.StandardCopyOption;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two nodes make their first start at once, so each loads its application before the other serves HTTP. */
 final class IncompatibleFirstStartTest {
@@ -37,7 +39,25 @@ final class IncompatibleFirstStartTest {
     }
 
     @Test
-    void startsWithEqualReplacementOnAllNodes() throws IOException {
+    void checksReplacedJarAlsoAtSecondStart() throws IOException {
+        Path firstJar = CounterJar.BASE.appendField("long", "price", "0").buildJar(directory);
+        Path secondJar = CounterJar.BASE.appendField("String", "owner", "\"\"").buildJar(directory);
+        try (TestCluster cluster =
+                new TestCluster(directory.resolve("cluster"), 3, Transport.LOOPBACK, Map.of(), firstJar)) {
+            startHost(cluster, 1, secondJar).close();
+
+            try (ApplicationHost host = startHost(cluster, 1, secondJar)) {
+                assertFalse(canExecuteCalls(host), "the node trusts a jar that no other node has seen");
+            }
+            try (ApplicationHost host = startHost(cluster, 1, firstJar)) {
+                assertTrue(canExecuteCalls(host), "the node distrusts the jar of init");
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void startsWithEqualReplacementOnAllNodes(boolean isSecondStart) throws IOException {
         Path initialJar = CounterJar.BASE.buildJar(directory);
         Path replacementJar = CounterJar.BASE.addFunction("added", "").buildJar(directory);
         try (TestCluster cluster =
@@ -45,6 +65,9 @@ final class IncompatibleFirstStartTest {
             for (int nodeId = 0; nodeId < 3; nodeId++) {
                 Path nodeJar = cluster.getNodeDirectory(nodeId).path().resolve("application.jar");
                 Files.copy(replacementJar, nodeJar, StandardCopyOption.REPLACE_EXISTING);
+                if (isSecondStart) {
+                    startHost(cluster, nodeId, nodeJar).close();
+                }
             }
 
             cluster.startAllNodes();
