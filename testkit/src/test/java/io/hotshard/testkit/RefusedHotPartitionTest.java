@@ -10,10 +10,8 @@ import io.hotshard.testkit.CounterApplication.CounterId;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
-/** One partition gets 5,000 calls/s, of which a slow executor with a small queue refuses nearly all. */
+/** A shard gets 5,000 calls/s, of which a slow executor with a small queue refuses nearly all. */
 final class RefusedHotPartitionTest {
     private static final int KIB = 1024;
     private static final long GIB = 1L << 30;
@@ -45,18 +43,28 @@ final class RefusedHotPartitionTest {
                             1_000)));
 
     @Test
-    @ExpectedToFail(value = "only executed calls are sampled", withExceptions = AssertionFailedError.class)
     void reportsHotPartitionWhoseCallsAreRefused() {
+        assertEquals(1, countHotPartitions(1));
+    }
+
+    @Test
+    void reportsNoneIfManyPartitionsShareTheCalls() {
+        assertEquals(0, countHotPartitions(50));
+    }
+
+    private int countHotPartitions(int partitionCount) {
         cluster.waitUntilHealthy(Scenario.TIMEOUT_MS);
         cluster.runFor(Scenario.TIMEOUT_MS);
         ReplicaHost leader = cluster.getShard(0).findLeader();
-        var command = new CounterApplication.Command(0, List.of(new CounterId(0, 0)), "x".repeat(200));
 
         for (int elapsedMs = 0; elapsedMs < DURATION_MS; elapsedMs++) {
             if (elapsedMs % (STALL_MS + 2) == 0) {
                 leader.deliverInput(replica -> replica.stallExecutor(STALL_MS));
             }
             for (int index = 0; index < CALLS_PER_MS; index++) {
+                long partitionId = (elapsedMs * CALLS_PER_MS + index) % partitionCount;
+                var command = new CounterApplication.Command(
+                        partitionId, List.of(new CounterId(partitionId, 0)), "x".repeat(200));
                 new DirectCall(
                                 cluster,
                                 INCREMENT,
@@ -71,6 +79,6 @@ final class RefusedHotPartitionTest {
         requireState(
                 statistics.refusedCallCount() > 0.8 * CALLS_PER_MS * DURATION_MS,
                 "refusedCallCount=" + statistics.refusedCallCount());
-        assertEquals(1, statistics.hotPartitions().size(), "hotPartitionCount");
+        return statistics.hotPartitions().size();
     }
 }

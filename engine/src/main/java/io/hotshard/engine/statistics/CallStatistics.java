@@ -16,7 +16,6 @@ public final class CallStatistics {
     private final HotPartitionTracker partitions = new HotPartitionTracker();
     private @Nullable TransactionFunction<?, ?> lastFunction;
     private ReplyCounter lastCounter = new ReplyCounter();
-    private int callsUntilSample;
     private long timeNs;
     private long failedScheduledCallCount;
 
@@ -32,8 +31,7 @@ public final class CallStatistics {
     }
 
     public void sampleCall(TransactionFunction<?, ?> function, long partitionHash) {
-        if (--callsUntilSample < 0) {
-            callsUntilSample = HotPartitionTracker.SAMPLE_INTERVAL - 1;
+        if (partitions.countCall()) {
             partitions.addSample(function.getHomeKind(), partitionHash, timeNs);
         }
     }

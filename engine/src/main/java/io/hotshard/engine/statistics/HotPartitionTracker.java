@@ -7,19 +7,24 @@ import java.util.List;
 import org.agrona.collections.Long2ObjectHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the hot partitions of each second by sampling calls, and counts the replies of those that it has found. */
+/** Finds the hot partitions of each second by sampling calls, and counts the replies of those that it has found. Refused
+ * calls name no partition, so they are attributed only to one that has the majority of the executed calls. */
 final class HotPartitionTracker {
     /** Prime, so that the samples do not fall in step with a client's batches. */
-    static final int SAMPLE_INTERVAL = 127;
+    private static final int SAMPLE_INTERVAL = 127;
 
     private static final long WINDOW_NS = 1_000_000_000;
     private static final int MIN_HOT_CALLS_PER_WINDOW = 1000;
     private static final int MAX_HOT_PARTITIONS = 5;
 
+    /** A majority of fewer samples can be chance. */
+    private static final int MIN_MAJORITY_SAMPLE_COUNT = 8;
+
     private static final class Partition {
         final PartitionKind kind;
         final long hash;
         int sampleCount;
+        long estimatedCallCount;
 
         Partition(PartitionKind kind, long hash) {
             this.kind = kind;
@@ -36,10 +41,26 @@ final class HotPartitionTracker {
     private List<HotPartition> hotPartitions = List.of();
     private long windowStartNs;
     private long windowStartRefusedCallCount;
+    private long estimatedCallCount;
+
+    /** Whether the last window had refusals. Few calls may execute, so the first ones of this window are all sampled. */
+    private boolean isOverloaded;
+
+    private int callsUntilSample;
+
+    /** Returns whether the caller must pass its call to {@link #addSample}. */
+    boolean countCall() {
+        return --callsUntilSample < 0;
+    }
 
     void addSample(PartitionKind kind, long hash, long nowNs) {
-        int sampleCount = ++partitionsByHash.computeIfAbsent(hash, _ -> new Partition(kind, hash)).sampleCount;
-        if (sampleCount * SAMPLE_INTERVAL >= MIN_HOT_CALLS_PER_WINDOW
+        int interval = isOverloaded && estimatedCallCount < SAMPLE_INTERVAL ? 1 : SAMPLE_INTERVAL;
+        callsUntilSample = interval - 1;
+        Partition partition = partitionsByHash.computeIfAbsent(hash, _ -> new Partition(kind, hash));
+        partition.sampleCount++;
+        partition.estimatedCallCount += interval;
+        estimatedCallCount += interval;
+        if ((partition.estimatedCallCount >= MIN_HOT_CALLS_PER_WINDOW || (isOverloaded && hasMajority(partition)))
                 && countedPartitions.size() < 2 * MAX_HOT_PARTITIONS
                 && findCounter(hash) == null) {
             countedPartitions.add(new CountedPartition(hash, new ReplyCounter(), nowNs));
@@ -60,13 +81,15 @@ final class HotPartitionTracker {
         if (nowNs - windowStartNs < WINDOW_NS) {
             return;
         }
+        long refusalsPerSecond =
+                Math.round(1e9 * (refusedCallCount - windowStartRefusedCallCount) / (nowNs - windowStartNs));
         List<CountedPartition> busiest = countedPartitions.stream()
-                .filter(counted -> estimateCallsPerSecond(counted, nowNs) >= MIN_HOT_CALLS_PER_WINDOW)
+                .filter(counted ->
+                        estimateCallsPerSecond(counted, nowNs) + attributeRefusals(counted, refusalsPerSecond)
+                                >= MIN_HOT_CALLS_PER_WINDOW)
                 .sorted(Comparator.comparingLong(counted -> -estimateCallsPerSecond(counted, nowNs)))
                 .limit(MAX_HOT_PARTITIONS)
                 .toList();
-        long refusalsPerSecond =
-                Math.round(1e9 * (refusedCallCount - windowStartRefusedCallCount) / (nowNs - windowStartNs));
         hotPartitions = busiest.stream()
                 .map(counted -> summarizePartition(counted, refusalsPerSecond, nowNs))
                 .toList();
@@ -74,6 +97,11 @@ final class HotPartitionTracker {
         busiest.forEach(
                 counted -> countedPartitions.add(new CountedPartition(counted.hash(), new ReplyCounter(), nowNs)));
         partitionsByHash.clear();
+        estimatedCallCount = 0;
+        isOverloaded = refusalsPerSecond > 0;
+        if (isOverloaded) {
+            callsUntilSample = 0;
+        }
         windowStartNs = nowNs;
         windowStartRefusedCallCount = refusedCallCount;
     }
@@ -82,11 +110,22 @@ final class HotPartitionTracker {
         return hotPartitions;
     }
 
+    private boolean hasMajority(Partition partition) {
+        return partition.sampleCount >= MIN_MAJORITY_SAMPLE_COUNT
+                && 2 * partition.estimatedCallCount > estimatedCallCount;
+    }
+
+    /** Returns the part of refusalsPerSecond that equals the partition's share of the executed calls, if that is a majority. */
+    private long attributeRefusals(CountedPartition counted, long refusalsPerSecond) {
+        Partition partition = partitionsByHash.get(counted.hash());
+        return partition != null && hasMajority(partition)
+                ? refusalsPerSecond * partition.estimatedCallCount / estimatedCallCount
+                : 0;
+    }
+
     private long estimateCallsPerSecond(CountedPartition counted, long nowNs) {
         Partition partition = partitionsByHash.get(counted.hash());
-        return partition == null
-                ? 0
-                : Math.round(1e9 * SAMPLE_INTERVAL * partition.sampleCount / (nowNs - windowStartNs));
+        return partition == null ? 0 : Math.round(1e9 * partition.estimatedCallCount / (nowNs - windowStartNs));
     }
 
     private HotPartition summarizePartition(CountedPartition counted, long refusalsPerSecond, long nowNs) {
