@@ -16,12 +16,10 @@ that ends the command at once.
 Assigning ranges by size was rejected. It needs another pass over the backup, and an estimate of row memory from encoded rows.
 The old layout is known to fit.
 
-**What remains.** The restore does not repeat automatic isolations, the isolations in a backup of a1e7bf5d, or shards that the balancer had
-added. Their rows go to the other shards, and fit only if those shards' nodes have the memory. A shard that ends above its limit
-refuses growth until it is relieved. A backup that does not fit is refused while it loads, not before.
+**What remains.** A shard that ends above its limit refuses growth until it is relieved. A backup that does not fit is refused while it
+loads, not before. A [second fix](bug-restore-omits-added-shards.md) covers the shards that no operator had asked for.
 
 **Tests.** `RestoreCapacityTest`, and `BackupCommandTest.restoresIsolationIntoClusterWithSameShards`.
-`UnlistedIsolationRestoreTest` shows what remains, and is expected to fail.
 
 Independent testing of this fix found a regression: with one of three nodes down, the isolation was refused, and so was the restore. It now continues without
 that isolation (`BackupCommandTest.restoresWithoutIsolationWhileANodeIsDown`).

@@ -1,6 +1,5 @@
 package io.hotshard.testkit;
 
-import io.hotshard.protocol.ShardRange;
 import static io.hotshard.testkit.ControlledCluster.TIMEOUT_MS;
 import static io.hotshard.testkit.CounterApplication.COUNTERS;
 import static io.hotshard.testkit.CounterApplication.INCREMENT;
@@ -16,6 +15,7 @@ import io.hotshard.cluster.backup.Progress;
 import io.hotshard.cluster.backup.Restorer;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.ShardRecord;
+import io.hotshard.protocol.ShardRange;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.ScriptedCommand.Interceptor;
 import java.io.IOException;
@@ -75,7 +75,10 @@ final class UnlistedIsolationRestoreTest {
             runCommand(test, new Command.AddNode(SimulatedCluster.createNodeRecord(6, 6, false)));
         }
         source.waitUntilSettled();
-        requireState(source.getState().getShard(4).isGeneral() && !source.getState().getShard(4).ranges().isEmpty(), "the balancer has added no shard");
+        requireState(
+                source.getState().getShard(4).isGeneral()
+                        && !source.getState().getShard(4).ranges().isEmpty(),
+                "the balancer has added no shard");
         requireState(countGeneralShards(target) == 3, "the target has added a shard");
         fillPartition(ISOLATED_PARTITION_ID + 1);
 
@@ -84,7 +87,8 @@ final class UnlistedIsolationRestoreTest {
         target.cluster.runFor(3000);
         assertEquals(4, countGeneralShards(target));
         for (ShardRange range : source.getState().getShard(4).ranges()) {
-            assertTrue(target.getState().getDirectory().getRangeMap().isAssigned(range.withShardId(3)), range::toString);
+            assertTrue(
+                    target.getState().getDirectory().getRangeMap().isAssigned(range.withShardId(3)), range::toString);
         }
         assertEquals(ROWS_PER_PARTITION, countRestoredRows());
     }
