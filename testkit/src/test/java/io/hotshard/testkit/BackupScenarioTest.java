@@ -184,7 +184,7 @@ final class BackupScenarioTest {
 
         assertEquals(1, backup.exportTable(COUNTERS).size());
         long sizeBytes = backup.backup().getManifest().getSizeBytes();
-        assertTrue(sizeBytes > paddingLength && sizeBytes < 2 * paddingLength, "sizeBytes=" + sizeBytes);
+        assertTrue(sizeBytes > paddingLength && sizeBytes < 2L * paddingLength, "sizeBytes=" + sizeBytes);
     }
 
     @Test

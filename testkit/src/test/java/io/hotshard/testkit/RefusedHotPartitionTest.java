@@ -62,7 +62,7 @@ final class RefusedHotPartitionTest {
                 leader.deliverInput(replica -> replica.stallExecutor(STALL_MS));
             }
             for (int index = 0; index < CALLS_PER_MS; index++) {
-                long partitionId = (elapsedMs * CALLS_PER_MS + index) % partitionCount;
+                long partitionId = ((long) elapsedMs * CALLS_PER_MS + index) % partitionCount;
                 var command = new CounterApplication.Command(
                         partitionId, List.of(new CounterId(partitionId, 0)), "x".repeat(200));
                 new DirectCall(

@@ -131,7 +131,7 @@ final class ShardImage implements AutoCloseable {
                 return SystemTables.isSystemTable(tableId) ? systemSink : file.getSink();
             }
 
-            /** The image of a moved range serves only the recovery of this cluster. */
+            // The image of a moved range serves only the recovery of this cluster.
             @Override
             public void addResult(
                     long partitionHash, long requestIdHigh, long requestIdLow, byte[] result, int offset, int length) {
