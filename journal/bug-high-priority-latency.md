@@ -17,9 +17,7 @@ bursts to a busy receiver.
 | `UNBATCHED` | 266, 197, 242, 202 | 179, 175, 186, 196 |
 | `UNBATCHED_SHORT_TIMEOUTS` | 196, 208, 221, 227 | 219, 226, **265**, 175 |
 
-**Still open.** The second crowd gained nothing, and now exceeds the limit with seed 3, which CI does not run. On seed 1 its slowest refunds
-still wait about 30 ms in the client, and the reason was not examined. The largest wait in both crowds, 60 to 110 ms, is from a call's
-start at the leader to its reply at the relay.
+The second crowd gained nothing, and exceeded the limit with seed 3, which CI does not run. [A second fix](#second-fix) followed.
 
 **Cost.** A client with `HIGH` calls sends up to twice as many bursts. With eight clients, the overloaded leader handled 6 to 13% more
 packets and paid about as many orders. Each relay can queue up to 1,024 `HIGH` calls at the leader, however slow they are. Nothing
@@ -29,4 +27,33 @@ was measured on real machines.
 shrink while its queue is empty left 230 for the first.
 
 **Tests.** The test above fails without the fix. `StreamReceiverTest` has `keepsHighPriorityCreditForEachClientOfRelayAfterStall` and
-`allowsOneOverlappingHighPriorityBurstToBusyReceiver`.
+`overlapsHighPriorityBurstsToBusyReceiverAtGrowingIntervals`.
+
+## Second fix
+
+**Cause.** A trace of each refund through nine points showed that the slowest ones met a relay's stall, of 97 ms with seed 3. Three
+avoidable waits then outlasted the stall.
+
+- The client had used its one overlapping burst, and waited for the relay's next answer: 99 ms on average for the slowest 2%.
+- Its `HIGH` window at the relay had shrunk to 1 to 4 calls, which were all unacknowledged.
+- A reply waited for its turn in a round of answers to about 400 clients: 26 ms on average for all refunds.
+
+**Fix.** Further `HIGH` bursts overlap at intervals that grow with their number. Every `HIGH` window has at least 8 calls. While a relay
+limits its answers, every second one goes to a client with a `HIGH` reply. The rate of answers is unchanged.
+
+| `UNBATCHED_SHORT_TIMEOUTS`, seeds 1 to 6 | Before | After |
+|---|---|---|
+| Highest p99 of any step in ms | 219, 226, **265**, 175, 206, 242 | 192, 187, 157, 170, 186, 149 |
+| Median in `SLOWED_OVERLOAD` in ms | 90 to 99 | 70 to 79 |
+| Paid/s in `SLOWED_OVERLOAD` | 8,157 to 9,091 | 8,360 to 8,851 |
+
+**Cost.** A relay's round of answers to its other clients takes up to twice as long. Each connection can queue 8 `HIGH` calls, however slow
+they are. Nothing was measured on real machines.
+
+**Failed attempt.** The bursts and the answers without the minimum window gave 264 ms with seed 3.
+
+**What remains.** The slowest refunds now meet two stalls in a row, for example of a relay and of the owner of their wallet. The model's
+stalls last up to 100 ms each, so some seed may still exceed the limit. `SimulatedCpu` draws their durations from the simulation's shared
+generator, so an unrelated change alters them.
+
+**Tests.** `ForwardedCallsTest`, the two tests of `StreamReceiverTest` above, and `scripts/simulate crowd 3`.

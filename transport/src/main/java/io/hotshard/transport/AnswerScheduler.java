@@ -6,6 +6,7 @@ package io.hotshard.transport;
  *
  * <p>An answer costs a packet, and the sender's next burst another. So answers are limited to ANSWERS_PER_INTERVAL, and
  * any more streams are answered round-robin, which bounds the packets in both directions without delaying a commit.
+ * Every second answer goes to a stream with a HIGH reply, if there is one, so a round takes at most twice as long.
  */
 final class AnswerScheduler {
     static final long MAX_ACK_DELAY_NS = 10_000_000;
@@ -30,6 +31,9 @@ final class AnswerScheduler {
     private final int shardId;
     private final ServiceTimer serviceTimer;
     private final StreamList dueStreams = new StreamList();
+    /** The due streams that have a reply to a HIGH call. */
+    private final StreamList highPriorityStreams = new StreamList();
+
     private final StreamList fullStreams = new StreamList();
     private final StreamList streamsAwaitingCommit = new StreamList();
     // Both are in the order of their deadlines, and no stream is in both.
@@ -38,6 +42,7 @@ final class AnswerScheduler {
 
     private long intervalNs;
     private boolean overloaded;
+    private boolean isHighPriorityTurn;
     private int fullAnswerBytes = FULL_ANSWER_BYTES;
     private int maxRetainedBytes = MAX_TOTAL_RETAINED_BYTES;
     /** Each answer advances it by its share of the interval, and none leaves while it is in the future. */
@@ -68,6 +73,11 @@ final class AnswerScheduler {
         if (stream.getReplies().getLength() >= fullAnswerBytes) {
             fullStreams.addNode(stream.fullNode);
         }
+    }
+
+    void scheduleWithHighPriority(InboundStream<?> stream) {
+        scheduleNow(stream);
+        highPriorityStreams.addNode(stream.highPriorityNode);
     }
 
     void scheduleAtCommit(InboundStream<?> stream, long nowNs) {
@@ -121,7 +131,8 @@ final class AnswerScheduler {
         long spacingNs = computeSpacingNs(nowNs);
         boolean limited = nextAnswerNs + dueStreams.getStreamCount() * spacingNs > nowNs;
         for (; !dueStreams.isEmpty() && nextAnswerNs <= nowNs; nextAnswerNs += spacingNs) {
-            sendAnswer(dueStreams.removeFirstStream(), limited, nowNs);
+            isHighPriorityTurn = limited && !isHighPriorityTurn && !highPriorityStreams.isEmpty();
+            sendAnswer((isHighPriorityTurn ? highPriorityStreams : dueStreams).getFirstStream(), limited, nowNs);
         }
         if (!dueStreams.isEmpty()) {
             nextBurstNs = Math.max(nextAnswerNs, nowNs + intervalNs);
@@ -152,6 +163,7 @@ final class AnswerScheduler {
 
     private void sendAnswer(InboundStream<?> stream, boolean busy, long nowNs) {
         dueStreams.removeNode(stream.dueNode);
+        highPriorityStreams.removeNode(stream.highPriorityNode);
         fullStreams.removeNode(stream.fullNode);
         streamsAwaitingCommit.removeNode(stream.commitNode);
         streamsAwaitingDeadline.removeNode(stream.deadlineNode);

@@ -13,6 +13,9 @@ final class CreditWindow {
     /** Added to every window, so that competing ones converge. Each stream queues this much beyond the target delay. */
     private static final int MIN_WINDOW_CALLS = 1;
 
+    /** Covers the HIGH calls of one client in a crowd during a stall and the next round of answers. */
+    private static final int MIN_HIGH_WINDOW_CALLS = 8;
+
     private static final int MAX_WINDOW_CALLS = 65_536;
     /** Bounds the queue of a sender that uses its reserve. A window varies about twofold between a stream's quanta. */
     private static final int MAX_QUEUED_WINDOWS = 4;
@@ -31,11 +34,11 @@ final class CreditWindow {
     private long sampledWaitNs;
 
     /**
-     * Raises the minimum window to one call for each client of a relay, which is what their own streams would have. The
+     * Sets the minimum of a HIGH window to one call for each client of a relay, and at least MIN_HIGH_WINDOW_CALLS. The
      * sender reports clientCount, so the minimum is limited to the credit of a new stream.
      */
     void setClientCount(int clientCount) {
-        minWindowCallCount = Math.min(StreamSender.INITIAL_CREDIT, clientCount);
+        minWindowCallCount = Math.max(MIN_HIGH_WINDOW_CALLS, Math.min(StreamSender.INITIAL_CREDIT, clientCount));
     }
 
     boolean hasQueuedCalls() {

@@ -44,6 +44,7 @@ final class InboundStream<C extends StreamConnection> {
     long answerDeadlineNs = Long.MAX_VALUE;
     // One for each list of AnswerScheduler.
     final StreamList.Node dueNode = new StreamList.Node(this);
+    final StreamList.Node highPriorityNode = new StreamList.Node(this);
     final StreamList.Node fullNode = new StreamList.Node(this);
     final StreamList.Node commitNode = new StreamList.Node(this);
     final StreamList.Node deadlineNode = new StreamList.Node(this);

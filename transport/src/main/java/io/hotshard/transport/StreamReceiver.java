@@ -144,6 +144,11 @@ public final class StreamReceiver<C extends StreamConnection> {
         answers.scheduleNow(stream);
     }
 
+    /** Reports that connection's next answer has a reply to a HIGH call, so it need not wait for a round of answers. */
+    public void prioritizeAnswer(C connection) {
+        answers.scheduleWithHighPriority(ensureStream(connection, lastSweepNs));
+    }
+
     /** Reports a commit. The senders that await an acknowledgement or credit are answered with those that got replies. */
     public void releaseAnswers() {
         answers.handleCommit();

@@ -8,7 +8,7 @@ import java.util.ArrayDeque;
 /**
  * The sending half of a stream of calls to one shard. It decides when the next burst of frames may leave, and how many
  * calls it may hold. A busy receiver has one unanswered burst at a time, so the slower it answers, the fewer and larger
- * the frames that it gets. A client's HIGH calls can add a second burst. See journal/streams.md.
+ * the frames that it gets. A client's HIGH calls can add bursts. See journal/streams.md.
  */
 public final class StreamSender {
     /** The calls of each priority that may be sent before the first answer. */
@@ -71,13 +71,16 @@ public final class StreamSender {
     }
 
     /**
-     * Returns the same for a burst with HIGH calls. It may overlap one unanswered burst to a busy receiver, so those calls
-     * do not wait for a round of its answers, and the rate of bursts at most doubles.
+     * Returns the same for a burst with HIGH calls. It may overlap unanswered bursts to a busy receiver, so those calls
+     * do not wait for a round of its answers. The first overlap has no delay, and each further one waits an interval longer.
      */
     public long getHighPrioritySendTimeNs() {
         SentFrame oldest = unackedFrames.peek();
-        boolean canOverlap = status.busy() && oldest != null && oldest.burstNumber() == burstNumber;
-        return canOverlap ? burstTimeNs : getSendTimeNs();
+        if (oldest == null || !status.busy()) {
+            return getSendTimeNs();
+        }
+        long delayNs = status.intervalUs() * 1000L * (burstNumber - oldest.burstNumber());
+        return burstTimeNs + Math.min(delayNs, ANSWER_TIMEOUT_NS);
     }
 
     /** Returns when a sender that has calls but no credit must send an empty frame, to have the credit repeated. */

@@ -312,14 +312,14 @@ final class StreamReceiverTest {
         }
         runFor(20, ms -> {});
 
-        assertAtMost(10, senders.get(0).status.highCredit());
+        assertEquals(8, senders.get(0).status.highCredit());
         assertEquals(400, senders.get(1).status.highCredit());
         assertEquals(StreamSender.INITIAL_CREDIT, senders.get(2).status.highCredit());
         senders.forEach(sender -> assertAtMost(10, sender.status.normalCredit()));
     }
 
     @Test
-    void allowsOneOverlappingHighPriorityBurstToBusyReceiver() {
+    void overlapsHighPriorityBurstsToBusyReceiverAtGrowingIntervals() {
         StreamSender sender = new StreamSender();
         Runnable sendBurst = () -> {
             sender.beginBurst(nowNs);
@@ -332,8 +332,12 @@ final class StreamReceiverTest {
         assertEquals(nowNs + StreamSender.ANSWER_TIMEOUT_NS, sender.getSendTimeNs());
         assertEquals(nowNs, sender.getHighPrioritySendTimeNs());
 
-        sendBurst.run();
-        assertEquals(nowNs + StreamSender.ANSWER_TIMEOUT_NS, sender.getHighPrioritySendTimeNs());
+        for (int overlapCount = 1; overlapCount < 300; overlapCount++) {
+            sendBurst.run();
+            assertEquals(
+                    nowNs + Math.min(overlapCount * MS, StreamSender.ANSWER_TIMEOUT_NS),
+                    sender.getHighPrioritySendTimeNs());
+        }
     }
 
     @Test

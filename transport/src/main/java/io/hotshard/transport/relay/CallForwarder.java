@@ -19,6 +19,7 @@ final class CallForwarder implements CallHandler<StreamConnection> {
     private final StreamSender sender;
     private final ForwardedCalls forwardedCalls;
     private final ByteWriter frame = new ByteWriter();
+    private Priority framePriority = Priority.NORMAL;
     private long frameTimeNs;
     /** The sum of the times that the calls in frame have left at frameTimeNs. */
     private long totalTimeoutMs;
@@ -62,7 +63,7 @@ final class CallForwarder implements CallHandler<StreamConnection> {
 
     @Override
     public boolean startCall(StreamConnection client, CallFrame calls, long arrivalNs) {
-        calls.copyCall(frame, forwardedCalls.addCall(client, calls.getCallId()));
+        calls.copyCall(frame, forwardedCalls.addCall(client, calls.getCallId(), framePriority));
         totalTimeoutMs += calls.getTimeoutMs() + Math.floorDiv(arrivalNs - frameTimeNs, 1_000_000);
         return frame.getLength() < TARGET_FRAME_BYTES;
     }
@@ -84,6 +85,7 @@ final class CallForwarder implements CallHandler<StreamConnection> {
 
     private byte[] buildFrame(Priority priority, long nowNs) {
         frame.clear();
+        framePriority = priority;
         frameTimeNs = nowNs;
         totalTimeoutMs = 0;
         CallFrame.writeHeader(frame, shardId, priority, 0);

@@ -2,6 +2,7 @@ package io.hotshard.transport.relay;
 
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
+import io.hotshard.api.Priority;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.ExportFrame;
 import io.hotshard.protocol.ReplyFrame;
@@ -45,7 +46,7 @@ final class ExportForwarder {
 
     void sendRequests(Consumer<byte[]> leader) {
         for (Request request; (request = requests.poll()) != null; ) {
-            int callId = forwardedCalls.addCall(request.client, request.export.callId());
+            int callId = forwardedCalls.addCall(request.client, request.export.callId(), Priority.NORMAL);
             leader.accept(request.export.withCallId(callId).encodeFrame(shardId));
         }
     }

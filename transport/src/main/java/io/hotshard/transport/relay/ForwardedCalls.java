@@ -1,5 +1,6 @@
 package io.hotshard.transport.relay;
 
+import io.hotshard.api.Priority;
 import io.hotshard.transport.StreamConnection;
 import io.hotshard.transport.StreamReceiver;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ final class ForwardedCalls {
     /** The relay's call ID in the high half, and the client's in the low half. */
     private long[] callIdPairs = new long[INITIAL_SLOT_COUNT];
 
+    private boolean[] highPriorityFlags = new boolean[INITIAL_SLOT_COUNT];
     private int callCount;
     private int nextCallId;
 
@@ -44,7 +46,7 @@ final class ForwardedCalls {
     }
 
     /** Returns the ID under which to forward the call. */
-    int addCall(StreamConnection client, int clientCallId) {
+    int addCall(StreamConnection client, int clientCallId, Priority priority) {
         if (2 * callCount >= clients.length) {
             growTable();
         }
@@ -54,6 +56,7 @@ final class ForwardedCalls {
         }
         clients[nextCallId & mask] = client;
         callIdPairs[nextCallId & mask] = (long) nextCallId << Integer.SIZE | Integer.toUnsignedLong(clientCallId);
+        highPriorityFlags[nextCallId & mask] = priority == Priority.HIGH;
         callCount++;
         return nextCallId++;
     }
@@ -66,6 +69,9 @@ final class ForwardedCalls {
             clients[slot] = null;
             callCount--;
             receiver.addReply(client, (int) callIdPairs[slot], reply, offset, length);
+            if (highPriorityFlags[slot]) {
+                receiver.prioritizeAnswer(client);
+            }
         }
     }
 
@@ -86,13 +92,16 @@ final class ForwardedCalls {
     private void growTable() {
         @Nullable StreamConnection[] oldClients = clients;
         long[] oldPairs = callIdPairs;
+        boolean[] oldFlags = highPriorityFlags;
         clients = new StreamConnection[2 * oldClients.length];
         callIdPairs = new long[clients.length];
+        highPriorityFlags = new boolean[clients.length];
         for (int oldSlot = 0; oldSlot < oldClients.length; oldSlot++) {
             if (oldClients[oldSlot] != null) {
                 int slot = getCallId(oldPairs[oldSlot]) & (clients.length - 1);
                 clients[slot] = oldClients[oldSlot];
                 callIdPairs[slot] = oldPairs[oldSlot];
+                highPriorityFlags[slot] = oldFlags[oldSlot];
             }
         }
     }
