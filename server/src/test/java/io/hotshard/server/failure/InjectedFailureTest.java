@@ -82,7 +82,7 @@ final class InjectedFailureTest {
                 "engine.loan.Lender handleReturn",
                 "server.node.FrameRouter routeClientFrame",
                 "server.node.FrameRouter routePeerFrame",
-                "server.node.Connection writeFrame",
+                "server.node.Connection writePeerFrame",
                 "cluster.agent.NodeAgent poll")) {
             int nodeId = injectDueFailure(method, Kind.OUT_OF_MEMORY);
             assertTrue(waitUntil(() -> !isRunning(nodeId), TestCluster.TIMEOUT), "the node outlived " + method);
