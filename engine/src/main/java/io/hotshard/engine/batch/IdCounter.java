@@ -41,7 +41,8 @@ final class IdCounter {
         ByteReader reader = MetadataRows.readRow(rows, MetadataRows.ID_ORIGIN_KEY, new ByteWriter());
         if (reader != null) {
             reader.skipBytes(Long.BYTES);
-            shiftMs = reader.readLong();
+            // The row of system schema 2 ends after the origin.
+            shiftMs = reader.hasRemaining() ? reader.readLong() : 0;
         }
         originMs = Math.min(stored.idOriginMs() + shiftMs, MAX_ORIGIN_MS);
         loggedOriginMs = originMs;
