@@ -10,8 +10,9 @@ the shard waited. `status` said "electing a leader; if this lasts, check that it
 The text of an outage named closed replicas only. It now also names each replica that refuses data, with the reason.
 
 ## Limits
-The shard still waits until the space is freed. `recover` at first said "no shard needs a recovery", and acted only with `--shard`. It now
-also selects a shard that has no leader, no verified majority and a replica that refuses data.
+The shard still waits until the space is freed. `recover` at first said "no shard needs a recovery", and acted only with `--shard`. It
+selects the shard if the follower has discarded its checkpoint, and so is rejoining. It also does for any other replica that refuses data,
+if the shard has no leader and no verified majority. That case was tested only with mock reports.
 
 ## Tests
 `ConsoleSnapshotTest.namesReplicaThatRefusesDataDuringOutage` and `RecoverSelectionTest`.

@@ -11,7 +11,7 @@ A forced recovery, or a restore of all of a shard's replicas, loses committed en
 
 ## Detection
 A **position** is a term, a random nonce of that term, and the shard's ID counter, which every logged batch increases. A
-shard keeps the last position of each of its terms, one small row per election, so it can tell whether its log passed
+shard keeps the first and last position of each of its terms, two small rows per election, so it can tell whether its log passed
 through a position however much was compacted. Every link frame names the sender's committed position, and the receiver's
 position on which the sender depends. A dependency is logged no later than the effects of the messages that created it.
 So a set of restored logs is a consistent cut exactly when each contains all dependencies on it.

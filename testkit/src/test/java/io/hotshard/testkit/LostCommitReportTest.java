@@ -52,6 +52,33 @@ final class LostCommitReportTest {
                 losses::toString);
     }
 
+    /** The restored replicas start a term of their own before the recovery, whose IDs exceed the lost ones. */
+    @ParameterizedTest(name = "leaderChangeCount={0}")
+    @ValueSource(ints = {0, 1, 2})
+    void namesOnlyLostTransactionsAfterRestoreFromCopies(int leaderChangeCount) {
+        long keptId = commitPayment(OWNER);
+        List<Backup> copies = scenario.copyShard(HOME);
+        scenario.restoreReplicas(copies);
+        scenario.cluster.runFor(DETECTION_MS);
+        long lostId = commitPayment(OWNER);
+
+        List<AcceptedLoss> losses = recoverAfterLeaderChanges(copies, leaderChangeCount);
+
+        assertEquals(
+                List.of(OWNER), losses.stream().map(AcceptedLoss::peerShardId).toList());
+        AcceptedLoss loss = losses.getFirst();
+        assertTrue(keptId < loss.firstId() && loss.firstId() <= lostId && lostId <= loss.lastId(), loss::toString);
+    }
+
+    @Test
+    void namesNoShardWhoseTransactionsAreAllKept() {
+        commitPayment(OWNER);
+        List<Backup> copies = scenario.copyShard(HOME);
+        commitPayment(HOME);
+
+        assertEquals(List.of(), recoverAfterLeaderChanges(copies, 1));
+    }
+
     /** The first payer's row is older than the loss, and the second one's changes fill the ring buffer. */
     @ParameterizedTest(name = "earlierChangeCount={0}")
     @ValueSource(ints = {1, PeerRecovery.MAX_ROW_COUNT + 3})
@@ -142,6 +169,18 @@ final class LostCommitReportTest {
         scenario.cluster.getShard(HOME).forceRecovery();
         scenario.cluster.runFor(DETECTION_MS);
         return transactionId;
+    }
+
+    private List<AcceptedLoss> recoverAfterLeaderChanges(List<Backup> copies, int leaderChangeCount) {
+        for (int changeCount = 0; changeCount < leaderChangeCount; changeCount++) {
+            scenario.restartLeader(HOME);
+            scenario.cluster.runFor(DETECTION_MS);
+        }
+        scenario.restoreReplicas(copies);
+        scenario.cluster.runFor(DETECTION_MS);
+        scenario.acceptDataLoss(HOME);
+        scenario.cluster.runFor(DETECTION_MS);
+        return scenario.getHistoryStatus(HOME).acceptedLosses();
     }
 
     /** Returns the transaction ID. Does not wait for the closed replica. */

@@ -36,6 +36,7 @@ public final class ShardMetadata {
     private boolean loggingRequired;
     private boolean followsRecovery;
     private long monotonicMs;
+    private long termStartId;
 
     /** @param maxClockTimeMs see {@link Replica#getMaxClockTimeMs} */
     public ShardMetadata(
@@ -130,6 +131,7 @@ public final class ShardMetadata {
         time.advanceTime(quorumTimeMs, monotonicMs);
         if (isFirstTime) {
             ids.skipIds(quorumTimeMs);
+            termStartId = ids.getLastId();
             expiry.startTerm(storedOriginMs, monotonicMs);
             if (followsRecovery) {
                 expiry.raiseFloor(Long.MAX_VALUE);
@@ -187,6 +189,11 @@ public final class ShardMetadata {
 
     public long getLastId() {
         return ids.getLastId();
+    }
+
+    /** Returns the ID counter when this term became able to allocate IDs. Requires {@link #canAllocateIds}. */
+    public long getTermStartId() {
+        return termStartId;
     }
 
     public void raiseLastId(long minLastId) {

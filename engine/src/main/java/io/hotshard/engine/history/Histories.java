@@ -93,6 +93,7 @@ public final class Histories {
      * A batch of reads stays unlogged.
      */
     public void logDependencies() {
+        localHistory.logTermStart();
         if (!unloggedPeers.isEmpty() && pipeline.isOpenBatchLogged()) {
             dependencyLog.logChanges(unloggedPeers, peersByShardId.values());
             unloggedPeers.forEach(PeerHistory::markLogged);

@@ -7,7 +7,8 @@ import io.hotshard.api.codec.ByteWriter;
  * Identifies a committed prefix of one shard's log.
  *
  * @param nonce drawn by the term's leader, since a shard that is restored from copies can repeat a term
- * @param lastId the shard's ID counter, which every logged batch increases; 0 stands for the term's first batch
+ * @param lastId the shard's ID counter, which every logged batch increases; a lower value than the term's own stands
+ *     for its first batch
  */
 public record HistoryPosition(long term, int nonce, long lastId) {
     /** The empty prefix. */

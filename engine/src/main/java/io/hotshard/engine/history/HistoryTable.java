@@ -25,7 +25,9 @@ final class HistoryTable {
         /** At key 0. */
         CHECKED_TIMELINE,
         /** By shard ID. */
-        ACCEPTED_LOSS
+        ACCEPTED_LOSS,
+        /** By term: the position after which it allocated its IDs. An earlier release wrote none. */
+        TERM_START
     }
 
     /**
@@ -89,6 +91,21 @@ final class HistoryTable {
 
     void deletePosition(RowKind kind, long key) {
         effects.deleteSystemRow(SystemTables.HISTORY, kind.ordinal(), key);
+    }
+
+    /** Returns the ends of the earlier terms, oldest first. */
+    List<HistoryPosition> listTermEnds() {
+        List<HistoryPosition> termEnds = new ArrayList<>();
+        int kindOrdinal = RowKind.TERM_END.ordinal();
+        effects.getRows()
+                .scanPartition(
+                        SystemTables.PARTITION_HASH,
+                        SystemTables.HISTORY,
+                        kindOrdinal,
+                        0,
+                        (_, _, ordinal, _, value, length) -> ordinal == kindOrdinal
+                                && termEnds.add(HistoryPosition.decode(new ByteReader(value, 0, length))));
+        return termEnds;
     }
 
     /** Returns the keys of kind, which for WITNESS_CONFLICT are node IDs. */

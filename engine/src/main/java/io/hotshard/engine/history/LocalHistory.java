@@ -5,7 +5,7 @@ import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.history.HistoryTable.RowKind;
 import io.hotshard.replication.Terms;
 
-/** Tells which positions this shard's log has passed through. It keeps one row per term, which outlives compaction. */
+/** Tells which positions this shard's log has passed through. It keeps two rows per term, which outlive compaction. */
 final class LocalHistory {
     /**
      * What an executor can allocate in a second, and so after its last report to a witness. It includes the {@link
@@ -18,6 +18,7 @@ final class LocalHistory {
     private final ShardMetadata metadata;
     private final HistoryPosition termStart;
     private final HistoryPosition previousStart;
+    private boolean isTermStartLogged;
 
     /** Logs the end of the previous term. metadata must still have the last logged ID. */
     LocalHistory(HistoryPosition termStart, HistoryTable table, CommitPipeline pipeline, ShardMetadata metadata) {
@@ -89,14 +90,33 @@ final class LocalHistory {
         return Terms.getRecoveryEpoch(termStart.term());
     }
 
-    /** Returns at most the first ID that this shard lacks of the history through lostPosition. */
+    /**
+     * Returns at most the first ID that this shard lacks of the history through lostPosition. That exceeds
+     * lostPosition.lastId if that ID is of an earlier term, and this shard has it.
+     */
     long findFirstLostId(HistoryPosition lostPosition) {
-        HistoryPosition termEnd = table.readPosition(RowKind.TERM_END, lostPosition.term());
-        if (!lostPosition.isInSameTerm(termEnd)) {
-            termEnd = table.readPosition(RowKind.TERM_END, previousStart.term());
+        HistoryPosition sameTermEnd = table.readPosition(RowKind.TERM_END, lostPosition.term());
+        if (lostPosition.isInSameTerm(sameTermEnd)) {
+            return sameTermEnd.lastId() + 1;
         }
-        // A term that began after a restore is no ancestor of lostPosition, and has higher IDs.
-        return termEnd.lastId() < lostPosition.lastId() ? termEnd.lastId() + 1 : 1;
+        long keptLastId = 0;
+        for (HistoryPosition termEnd : table.listTermEnds()) {
+            // A term that began after a restore is no ancestor of lostPosition, and has higher IDs.
+            HistoryPosition start = table.readPosition(RowKind.TERM_START, termEnd.term());
+            boolean hasEarlierStart = start.isInSameTerm(termEnd) && start.lastId() < lostPosition.lastId();
+            if (termEnd.term() < lostPosition.term() && (hasEarlierStart || termEnd.lastId() < lostPosition.lastId())) {
+                keptLastId = termEnd.lastId();
+            }
+        }
+        return keptLastId + 1;
+    }
+
+    /** Adds this term's start to the first logged batch that can have allocated an ID. */
+    void logTermStart() {
+        if (!isTermStartLogged && metadata.canAllocateIds() && pipeline.isOpenBatchLogged()) {
+            isTermStartLogged = true;
+            table.writePosition(RowKind.TERM_START, termStart.term(), termStart.withLastId(metadata.getTermStartId()));
+        }
     }
 
     /** Moves the ID counter past the IDs of lostPosition, whatever the clocks say. Returns whether that has committed. */

@@ -108,7 +108,8 @@ public final class PeerHistory implements DependencyLog.Peer {
                 return Verdict.REQUEST_CONFIRMATION;
             }
             recordRecoveryIfNew(Terms.getRecoveryEpoch(position.term()));
-            setDependency(position.withLastId(0));
+            // The ID stays that of the last message, which bounds the transactions that a loss can have split.
+            setDependency(position.withLastId(Math.min(dependency.lastId(), position.lastId())));
         }
         if (hasMessages && position.lastId() > dependency.lastId()) {
             setDependency(position);
@@ -187,13 +188,14 @@ public final class PeerHistory implements DependencyLog.Peer {
     }
 
     private void recordAcceptedLoss(HistoryPosition lostPosition) {
-        // A peer that has received no message depends only on the term.
-        if (lostPosition.lastId() > 0 && (acceptedLoss == null || acceptedLoss.lastId() != lostPosition.lastId())) {
-            acceptedLoss = new AcceptedLoss(
-                    peerShardId,
-                    localHistory.getRecoveryEpoch(),
-                    localHistory.findFirstLostId(lostPosition),
-                    lostPosition.lastId());
+        if (acceptedLoss != null && acceptedLoss.lastId() == lostPosition.lastId()) {
+            return;
+        }
+        long firstLostId = localHistory.findFirstLostId(lostPosition);
+        // A peer that has received no message from the lost history depends only on its term.
+        if (firstLostId <= lostPosition.lastId()) {
+            acceptedLoss =
+                    new AcceptedLoss(peerShardId, localHistory.getRecoveryEpoch(), firstLostId, lostPosition.lastId());
             table.writeAcceptedLoss(acceptedLoss);
             LOGGER.warn(
                     "shardId={} was recovered without transactions that another has acted on: {}",

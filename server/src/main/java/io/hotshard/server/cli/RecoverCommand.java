@@ -3,8 +3,6 @@ package io.hotshard.server.cli;
 import static java.util.stream.Collectors.partitioningBy;
 
 import io.hotshard.cluster.directory.DirectoryShard;
-import io.hotshard.engine.history.AcceptedLoss;
-import io.hotshard.engine.history.PeerRecovery;
 import io.hotshard.engine.move.RangeStatus;
 import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ShardRange;
@@ -36,6 +34,9 @@ final class RecoverCommand extends ClusterCommand {
     private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(5);
 
+    /** A leader probes 100 shards a second. */
+    private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(15);
+
     @Option(
             names = "--shard",
             paramLabel = "ID",
@@ -62,7 +63,8 @@ final class RecoverCommand extends ClusterCommand {
             return FAILURE;
         }
         List<Integer> shardIds = shards.stream().map(ShardSummary::shardId).toList();
-        ClusterSurvey result = waitUntilServing(admin, shardIds);
+        waitUntilServing(admin, shardIds);
+        ClusterSurvey result = waitForLossReports(admin, survey, shardIds);
         for (int id : shardIds) {
             getOutput()
                     .println("Shard " + id
@@ -70,7 +72,7 @@ final class RecoverCommand extends ClusterCommand {
                                     ? " serves again."
                                     : " will serve once shards " + listOtherLeaderlessShardIds(result, shardIds)
                                             + " have leaders; see 'hotshard status'."));
-            printAcceptedLosses(result, id, findRecoveryEpoch(survey, id));
+            new LossReport(result, id, findRecoveryEpoch(survey, id)).printLosses(getOutput());
             findRecoveredRanges(result, id).stream()
                     .flatMap(ranges -> ranges.lostArrivals().stream())
                     .forEach(range -> getOutput().println(describeLostArrival(range)));
@@ -79,7 +81,7 @@ final class RecoverCommand extends ClusterCommand {
     }
 
     /** The clocks can give an epoch below that of a lost recovery. A second election passes the conflicts that this causes. */
-    private static ClusterSurvey waitUntilServing(AdminClient admin, List<Integer> shardIds) throws IOException {
+    private static void waitUntilServing(AdminClient admin, List<Integer> shardIds) throws IOException {
         Predicate<ClusterSurvey> isSettled = survey -> shardIds.stream().allMatch(id -> hasRecoveredRanges(survey, id))
                 || !listOtherLeaderlessShardIds(survey, shardIds).isEmpty();
         ClusterSurvey survey = admin.waitForSurvey(
@@ -89,11 +91,23 @@ final class RecoverCommand extends ClusterCommand {
                 .filter(survey.status()::hasHistoryConflict)
                 .map(id -> getShard(survey.status(), id))
                 .toList();
-        if (conflictingShards.isEmpty()) {
-            return survey;
+        if (!conflictingShards.isEmpty()) {
+            electLeaders(admin, survey, conflictingShards);
+            admin.waitForSurvey(isSettled, ELECTION_TIMEOUT);
         }
-        electLeaders(admin, survey, conflictingShards);
-        return admin.waitForSurvey(isSettled, ELECTION_TIMEOUT);
+    }
+
+    /** A recovered shard serves before it has compared its history with each other shard, which reveals the losses. */
+    private static ClusterSurvey waitForLossReports(AdminClient admin, ClusterSurvey before, List<Integer> shardIds)
+            throws IOException {
+        long deadlineNs = System.nanoTime() + REPORT_TIMEOUT.toNanos();
+        return admin.waitForSurvey(
+                survey -> System.nanoTime() - deadlineNs > 0
+                        || !listOtherLeaderlessShardIds(survey, shardIds).isEmpty()
+                        || shardIds.stream()
+                                .allMatch(id -> hasRecoveredRanges(survey, id)
+                                        && new LossReport(survey, id, findRecoveryEpoch(before, id)).isComplete()),
+                ELECTION_TIMEOUT);
     }
 
     private static long findRecoveryEpoch(ClusterSurvey survey, int shardId) {
@@ -102,39 +116,6 @@ final class RecoverCommand extends ClusterCommand {
                 .mapToLong(replica -> Terms.getRecoveryEpoch(replica.replica().lastTerm()))
                 .max()
                 .orElse(0);
-    }
-
-    /** Omits the losses of the recoveries through previousEpoch. */
-    private void printAcceptedLosses(ClusterSurvey survey, int recoveredShardId, long previousEpoch) {
-        survey.reportsByNodeId().values().stream()
-                .flatMap(report -> report.findShard(recoveredShardId).stream())
-                .flatMap(replica -> replica.history().acceptedLosses().stream())
-                .filter(loss -> loss.recoveryEpoch() > previousEpoch)
-                .forEach(loss -> {
-                    getOutput()
-                            .printf(
-                                    "  Its lost transactions with IDs %016x to %016x can be APPLIED ON SHARD %d ONLY, if they"
-                                            + " shared rows with it. Reconcile them.%n",
-                                    loss.firstId(), loss.lastId(), loss.peerShardId());
-                    printReturnedRows(survey, recoveredShardId, loss);
-                });
-    }
-
-    private void printReturnedRows(ClusterSurvey survey, int recoveredShardId, AcceptedLoss loss) {
-        List<String> rowNames = survey.reportsByNodeId().values().stream()
-                .flatMap(report -> report.findShard(loss.peerShardId()).stream())
-                .flatMap(replica -> replica.history().peerRecoveries().stream())
-                .filter(recovery -> recovery.peerShardId() == recoveredShardId)
-                .flatMap(recovery -> recovery.selectRowNames(loss).stream())
-                .distinct()
-                .toList();
-        if (!rowNames.isEmpty()) {
-            getOutput()
-                    .printf(
-                            "  They can have changed these rows of shard %d. Its leader knows only the last %d changes of its term.%n",
-                            loss.peerShardId(), PeerRecovery.MAX_ROW_COUNT);
-            rowNames.forEach(name -> getOutput().println("    " + name));
-        }
     }
 
     private static String describeLostArrival(ShardRange range) {
