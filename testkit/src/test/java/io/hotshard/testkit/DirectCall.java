@@ -38,6 +38,10 @@ final class DirectCall implements ClientConnection {
 
     /** Sends a new attempt of this call's request to host. */
     DirectCall sendTo(ReplicaHost host) {
+        return sendTo(host, CallFrame.ANY_VERSION);
+    }
+
+    DirectCall sendTo(ReplicaHost host, long maxCatalogVersion) {
         DirectCall attempt = new DirectCall(cluster, function, command, requestId);
         ByteWriter arguments = new ByteWriter();
         function.getArgumentCodec().encode(command, arguments);
@@ -50,7 +54,8 @@ final class DirectCall implements ClientConnection {
                 function.hashHomePartition(command),
                 requestId.highBits(),
                 requestId.lowBits(),
-                arguments.toByteArray());
+                arguments.toByteArray(),
+                maxCatalogVersion);
         host.deliverInput(replica -> replica.receiveClientFrame(attempt, frame.toByteArray()));
         return attempt;
     }

@@ -119,6 +119,13 @@ public final class ClientCall extends FunctionCall {
         return frame;
     }
 
+    /** Makes retry get this call's reply. The request may then execute whenever one of the two attempts could. */
+    public void addRetry(ClientCall retry) {
+        retries.add(retry.getCaller());
+        abandonedNs = Math.max(abandonedNs, retry.abandonedNs);
+        maxCatalogVersion = Math.max(maxCatalogVersion, retry.maxCatalogVersion);
+    }
+
     private byte[] copyArguments() {
         return Arrays.copyOfRange(argumentArray, argumentOffset, argumentOffset + argumentBytes);
     }

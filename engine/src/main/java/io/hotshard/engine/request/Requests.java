@@ -312,8 +312,8 @@ public final class Requests {
     }
 
     private void attachRetry(ClientCall original, ClientCall retry) {
-        if (original.isLookup() && !retry.isLookup()) {
-            // The lookup's reply would say that the function is unknown.
+        if ((original.isLookup() && !retry.isLookup()) || (!original.isValid() && retry.isValid())) {
+            // Without a stored result, the original's reply is a refusal that does not apply to retry.
             failCall(retry, createOverloadError("a lookup of this request ID is in progress"));
             return;
         }
@@ -331,8 +331,7 @@ public final class Requests {
                     original.retries.removeFirst(),
                     new CallError(ErrorCode.OVERLOADED, Outcome.UNKNOWN, message, RETRY_DELAY_MS, Frames.NO_NODE, 0));
         }
-        original.retries.add(retry.getCaller());
-        original.abandonedNs = Math.max(original.abandonedNs, retry.abandonedNs);
+        original.addRetry(retry);
     }
 
     private void startDiskLookup(ClientCall call) {
