@@ -38,6 +38,7 @@ Leader and follower each copy a fragmented frame once more. The replication prot
 ## Limits
 - Frames below a quarter of the window are not paced, and neither are those of loans and moves.
 - A leader whose processor is slow keeps leading while it sends heartbeats. That was not addressed.
+- [Several shards on one link](bug-shards-share-slow-link.md) needed a second fix.
 - Links below 10 Mbit/s were not tested.
 
 ## Tests

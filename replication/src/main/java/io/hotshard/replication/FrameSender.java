@@ -19,6 +19,12 @@ final class FrameSender {
 
     private static final int FAST_GROWTH_FACTOR = 8;
 
+    /** For this long after an excessive delay, the window grows by only a fraction in each round trip. */
+    private static final int ELECTION_TIMEOUTS_PER_CONGESTION = 25;
+
+    private static final int CONGESTED_GROWTH_DIVISOR = 8;
+    private static final int ELECTION_TIMEOUTS_PER_BASE_UPDATE = 5;
+
     private record SentFragment(long sequence, int byteCount, long sendTimeNs) {}
 
     private final ReplicaContext context;
@@ -33,6 +39,11 @@ final class FrameSender {
     private long unacknowledgedBytes;
     private long windowBytes = MIN_WINDOW_BYTES;
     private long baseRoundTripNs = Long.MAX_VALUE;
+    /** The minimum of the consecutive round trips with an excessive delay at the minimum window, or Long.MAX_VALUE. */
+    private long minExcessiveRoundTripNs = Long.MAX_VALUE;
+
+    private long baseUpdateTimeNs;
+    private long congestionEndNs = Long.MIN_VALUE;
     private long probeDeadlineNs;
     private long lastAcknowledgementNs;
 
@@ -70,21 +81,53 @@ final class FrameSender {
         sendQueuedFrames();
     }
 
+    /** Heartbeats show the round trip of an idle link. The first fragments can already wait behind other shards' frames. */
+    void recordRoundTrip(long roundTripNs) {
+        baseRoundTripNs = Math.min(baseRoundTripNs, roundTripNs);
+    }
+
     private void adjustWindow(long acknowledgedBytes, SentFragment lastFragment) {
         long roundTripNs = context.getNowNs() - lastFragment.sendTimeNs();
-        baseRoundTripNs = Math.min(baseRoundTripNs, roundTripNs);
+        recordRoundTrip(roundTripNs);
         long delayNs = roundTripNs - baseRoundTripNs;
         long maxDelayNs = context.electionTimeoutNs / QUEUE_DELAYS_PER_ELECTION_TIMEOUT;
         if (delayNs <= maxDelayNs) {
-            // The interval between acknowledgements shows whether the link could drain a far larger window in time.
-            double drainNs = (double) (context.getNowNs() - lastAcknowledgementNs) * windowBytes / acknowledgedBytes;
-            int factor = FAST_GROWTH_FACTOR * drainNs <= maxDelayNs ? FAST_GROWTH_FACTOR : 1;
-            windowBytes = Math.min(windowBytes + factor * acknowledgedBytes, SendWindow.MAX_BYTES);
-        } else if (windowBytes > MIN_WINDOW_BYTES) {
+            minExcessiveRoundTripNs = Long.MAX_VALUE;
+            long growthBytes = computeGrowthBytes(acknowledgedBytes, delayNs, maxDelayNs);
+            windowBytes = Math.min(windowBytes + growthBytes, SendWindow.MAX_BYTES);
+            return;
+        }
+        congestionEndNs = context.getNowNs() + ELECTION_TIMEOUTS_PER_CONGESTION * context.electionTimeoutNs;
+        if (windowBytes > MIN_WINDOW_BYTES) {
             windowBytes = Math.max(windowBytes - acknowledgedBytes / 2, MIN_WINDOW_BYTES);
         } else {
-            // The window cannot remove this delay, which may come from a longer route or a busy follower.
-            baseRoundTripNs = roundTripNs;
+            recordExcessiveRoundTrip(roundTripNs);
+        }
+    }
+
+    private long computeGrowthBytes(long acknowledgedBytes, long delayNs, long maxDelayNs) {
+        if (context.getNowNs() < congestionEndNs) {
+            return acknowledgedBytes / CONGESTED_GROWTH_DIVISOR;
+        }
+        // The interval between acknowledgements shows whether the link could drain a far larger window in time, unless
+        // they have waited in a queue and so arrive together.
+        double drainNs = (double) (context.getNowNs() - lastAcknowledgementNs) * windowBytes / acknowledgedBytes;
+        boolean isFastLink = FAST_GROWTH_FACTOR * drainNs <= maxDelayNs && delayNs <= maxDelayNs / 4;
+        return isFastLink ? FAST_GROWTH_FACTOR * acknowledgedBytes : acknowledgedBytes;
+    }
+
+    /**
+     * Handles a delay that the minimum window does not remove. One that lasts comes from a longer route or a busy
+     * follower, and a shorter one can come from other shards, whose windows are shrinking too.
+     */
+    private void recordExcessiveRoundTrip(long roundTripNs) {
+        if (minExcessiveRoundTripNs == Long.MAX_VALUE) {
+            baseUpdateTimeNs = context.getNowNs() + ELECTION_TIMEOUTS_PER_BASE_UPDATE * context.electionTimeoutNs;
+        }
+        minExcessiveRoundTripNs = Math.min(minExcessiveRoundTripNs, roundTripNs);
+        if (context.getNowNs() >= baseUpdateTimeNs) {
+            baseRoundTripNs = minExcessiveRoundTripNs;
+            minExcessiveRoundTripNs = Long.MAX_VALUE;
         }
     }
 

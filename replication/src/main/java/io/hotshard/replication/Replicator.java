@@ -83,6 +83,7 @@ final class Replicator {
     private long sentCommitIndex;
     private long lastSendNs;
     private long lastEntrySendNs = Long.MIN_VALUE;
+    private long heartbeatSequence = -1;
     private long lastHeartbeatNs;
     private long lastResponseNs;
 
@@ -300,6 +301,9 @@ final class Replicator {
     void handleResponse(AppendResponse response) {
         // A restarted follower is adopted only by its answer to a whole frame, which can wait behind the fragments.
         frameSender.handleAcknowledgement(response.fragmentSequence());
+        if (response.sequence() == heartbeatSequence) {
+            frameSender.recordRoundTrip(context.getNowNs() - lastHeartbeatNs);
+        }
         Identity sender = response.header().identity();
         if (sender.incarnation() != identity.incarnation()) {
             // A delayed response of a process that has stopped must neither supersede nor promote its successor.
@@ -590,6 +594,7 @@ final class Replicator {
         }
         heartbeatDue = false;
         sentSequence = heartbeat.sequence();
+        heartbeatSequence = sentSequence;
         lastSendNs = context.getNowNs();
         lastHeartbeatNs = lastSendNs;
     }

@@ -45,12 +45,22 @@ final class LargeWriteTest {
         assertEquals(terms, listTerms());
     }
 
+    @ParameterizedTest(name = "megabitsPerSecond={0}")
+    @ValueSource(ints = {30, 100, 300})
+    void keepsLeadersWhileAllShardsSaturateSlowLinks(int megabitsPerSecond) {
+        assertSaturationKeepsTerms(megabitsPerSecond);
+    }
+
     @Test
     @ExpectedToFail(
-            value = "the send windows are per shard, but the link is shared",
+            value = "the minimum windows of two shards take longer than the election timeout to send",
             withExceptions = AssertionFailedError.class)
-    void keepsLeadersWhileAllShardsSaturateSlowLinks() {
-        cluster.getNetwork().setFrameFilter(new SlowNetwork(cluster, 1, 100));
+    void keepsLeadersWhileAllShardsSaturateLinksOfTenMegabits() {
+        assertSaturationKeepsTerms(10);
+    }
+
+    private void assertSaturationKeepsTerms(int megabitsPerSecond) {
+        cluster.getNetwork().setFrameFilter(new SlowNetwork(cluster, 1, megabitsPerSecond));
         List<Long> terms = listTerms();
 
         Requests requests = cluster.getRequests();
