@@ -24,7 +24,7 @@ intermediary from which nothing has come back for 100 ms, and avoids it if the p
 **Cost.** On 200 nodes, the median node has about 5% more packets, and its CPU use rises from about 24 to 26%.
 
 **What remains.** On 200 nodes, seeds 1 to 3 pass and seed 4 fails one check. Two seconds after the loss, their oldest calls were 489, 359,
-80 and 743 ms old, against a limit of 500. The last was not traced.
+80 and 743 ms old, against a limit of 500. The last was not traced. At 48bf7a48, seed 4 failed the same check with 667 ms.
 
 On 500 nodes, before the third fix, all steps ran in 17 minutes and the audit passed. Two checks failed, with calls of 567 ms after the
 overload and 1,691 ms after the loss. That run was not repeated. A run on 1,000 nodes was ended in its first simulated second: it had taken
