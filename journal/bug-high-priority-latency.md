@@ -47,8 +47,8 @@ limits its answers, every second one goes to a client with a `HIGH` reply. The r
 | Median in `SLOWED_OVERLOAD` in ms | 90 to 99 | 70 to 79 |
 | Paid/s in `SLOWED_OVERLOAD` | 8,157 to 9,091 | 8,360 to 8,851 |
 
-**Cost.** A relay's round of answers to its other clients takes up to twice as long. Each connection can queue 8 `HIGH` calls, however slow
-they are. Nothing was measured on real machines.
+**Cost.** A relay's round of answers to its other clients takes up to twice as long. The minimum windows
+[delayed the recovery from an overload](bug-high-priority-overload.md). Nothing was measured on real machines.
 
 **Failed attempt.** The bursts and the answers without the minimum window gave 264 ms with seed 3.
 

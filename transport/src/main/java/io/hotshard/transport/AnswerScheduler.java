@@ -42,6 +42,7 @@ final class AnswerScheduler {
 
     private long intervalNs;
     private boolean overloaded;
+    private long highPriorityOverloadEndNs = Long.MIN_VALUE;
     private boolean isHighPriorityTurn;
     private int fullAnswerBytes = FULL_ANSWER_BYTES;
     private int maxRetainedBytes = MAX_TOTAL_RETAINED_BYTES;
@@ -66,6 +67,10 @@ final class AnswerScheduler {
 
     void setOverloaded(boolean value) {
         overloaded = value;
+    }
+
+    void setHighPriorityOverloadEndNs(long value) {
+        highPriorityOverloadEndNs = value;
     }
 
     void scheduleNow(InboundStream<?> stream) {
@@ -171,7 +176,13 @@ final class AnswerScheduler {
         stream.answerDeadlineNs = Long.MAX_VALUE;
         stream.sendAnswer(
                 shardId,
-                stream.issueStatus(busy, overloaded, intervalNs, serviceTimer.getServiceDurationNs(nowNs), nowNs),
+                stream.issueStatus(
+                        busy,
+                        overloaded,
+                        nowNs < highPriorityOverloadEndNs,
+                        intervalNs,
+                        serviceTimer.getServiceDurationNs(nowNs),
+                        nowNs),
                 maxRetainedBytes);
     }
 }

@@ -13,14 +13,10 @@ final class CreditWindow {
     /** Added to every window, so that competing ones converge. Each stream queues this much beyond the target delay. */
     private static final int MIN_WINDOW_CALLS = 1;
 
-    /** Covers the HIGH calls of one client in a crowd during a stall and the next round of answers. */
-    private static final int MIN_HIGH_WINDOW_CALLS = 8;
-
     private static final int MAX_WINDOW_CALLS = 65_536;
     /** Bounds the queue of a sender that uses its reserve. A window varies about twofold between a stream's quanta. */
     private static final int MAX_QUEUED_WINDOWS = 4;
 
-    private int minWindowCallCount;
     private int windowCallCount = StreamSender.INITIAL_CREDIT;
     /** The calls that any credit so far still permits. A lower credit may not have reached the sender. */
     private long permittedCallCount = StreamSender.INITIAL_CREDIT;
@@ -32,14 +28,6 @@ final class CreditWindow {
     private long lastServiceDurationNs;
     private double sampledCallCount;
     private long sampledWaitNs;
-
-    /**
-     * Sets the minimum of a HIGH window to one call for each client of a relay, and at least MIN_HIGH_WINDOW_CALLS. The
-     * sender reports clientCount, so the minimum is limited to the credit of a new stream.
-     */
-    void setClientCount(int clientCount) {
-        minWindowCallCount = Math.max(MIN_HIGH_WINDOW_CALLS, Math.min(StreamSender.INITIAL_CREDIT, clientCount));
-    }
 
     boolean hasQueuedCalls() {
         return queuedCallCount > 0;
@@ -67,7 +55,7 @@ final class CreditWindow {
     }
 
     /** Ends a measurement, and returns the number of further calls that the sender may send. */
-    int issueCredit(long serviceDurationNs, long nowNs) {
+    int issueCredit(int minWindowCallCount, long serviceDurationNs, long nowNs) {
         accumulateWait(nowNs);
         // A window that has shrunk is reached gradually, since a sender without credit delays all its partitions.
         int minCredit = servedCallCount / 4;
@@ -81,13 +69,12 @@ final class CreditWindow {
             waitedNs = 0;
             double callsPerNs = sampledCallCount / Math.max(1, sampledWaitNs);
             windowCallCount = (int) Math.min(MAX_WINDOW_CALLS, MIN_WINDOW_CALLS + callsPerNs * TARGET_DELAY_NS);
-            windowCallCount = Math.max(windowCallCount, minWindowCallCount);
             if (sampledWaitNs > HISTORY_NS) {
                 sampledWaitNs = HISTORY_NS;
                 sampledCallCount = callsPerNs * HISTORY_NS;
             }
         }
-        int credit = Math.max(minCredit, windowCallCount - queuedCallCount);
+        int credit = Math.max(minCredit, Math.max(windowCallCount, minWindowCallCount) - queuedCallCount);
         permitCalls(credit);
         return credit;
     }

@@ -20,6 +20,9 @@ final class InboundStream<C extends StreamConnection> {
     /** Leaves space in a frame for the replies of one more batch. */
     private static final int FULL_FRAME_BYTES = Frames.MAX_NODE_FRAME_BYTES / 8;
 
+    /** Covers the HIGH calls of one client in a crowd during a stall and the next round of answers. */
+    private static final int MIN_HIGH_WINDOW_CALLS = 8;
+
     private static final long MAX_READ_PAUSE_NS = 1_000_000_000;
 
     private static final int DROPPED_RESULT_RETRY_DELAY_MS = 200;
@@ -167,8 +170,6 @@ final class InboundStream<C extends StreamConnection> {
     void recordArrival(CallFrame calls, int callCount, long nowNs) {
         lastArrivalNs = nowNs;
         clientCount = calls.getClientCount();
-        // Not for normalWindow, which must keep an overload's backlog at the senders, where it can be shed.
-        highWindow.setClientCount(clientCount);
         unackedCallCount += callCount;
         if (calls.getSequence() != 0) {
             lastSequence = calls.getSequence();
@@ -183,16 +184,28 @@ final class InboundStream<C extends StreamConnection> {
         }
     }
 
-    StreamStatus issueStatus(boolean busy, boolean overloaded, long intervalNs, long serviceDurationNs, long nowNs) {
+    /** A relay gets one call for each client. It reports clientCount itself, so the limit is the credit of a new stream. */
+    private int computeMinHighWindow() {
+        return Math.max(MIN_HIGH_WINDOW_CALLS, Math.min(StreamSender.INITIAL_CREDIT, clientCount));
+    }
+
+    /** An overloaded priority has no minimum window, so that its backlog stays at the senders, which can shed it. */
+    StreamStatus issueStatus(
+            boolean busy,
+            boolean overloaded,
+            boolean isHighPriorityOverloaded,
+            long intervalNs,
+            long serviceDurationNs,
+            long nowNs) {
         unackedCallCount = 0;
         lastAnswerNs = nowNs;
         creditWithheld = hasQueuedCalls();
-        int normalCredit = normalWindow.issueCredit(serviceDurationNs, nowNs);
+        int normalCredit = normalWindow.issueCredit(0, serviceDurationNs, nowNs);
         return new StreamStatus(
                 busy || creditWithheld,
                 overloaded,
                 lastSequence,
-                highWindow.issueCredit(serviceDurationNs, nowNs),
+                highWindow.issueCredit(isHighPriorityOverloaded ? 0 : computeMinHighWindow(), serviceDurationNs, nowNs),
                 normalCredit,
                 backlogCallCount > 0 ? normalWindow.issueReserve(normalCredit) : 0,
                 nowNs,

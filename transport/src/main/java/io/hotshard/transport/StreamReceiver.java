@@ -23,6 +23,12 @@ public final class StreamReceiver<C extends StreamConnection> {
     /** A new leader ignores priorities for this long. The retries that it gets have already waited through an outage. */
     private static final long ARRIVAL_ORDER_PERIOD_NS = 500_000_000;
 
+    /** A HIGH queue that has not been empty for this long is overloaded. Stalls and their backlogs are shorter. */
+    private static final long MAX_HIGH_PRIORITY_BACKLOG_NS = 300_000_000;
+
+    /** The queue can be empty between two bursts of an overload, so that state lasts this much longer. */
+    private static final long HIGH_PRIORITY_OVERLOAD_HOLD_NS = 5_000_000_000L;
+
     private static final long SWEEP_INTERVAL_NS = 100_000_000;
 
     private final IntPredicate isHighPriority;
@@ -36,6 +42,7 @@ public final class StreamReceiver<C extends StreamConnection> {
     private int consecutiveHighPriorityQuanta;
     private long senderBacklogCallCount;
     private boolean leaderOverloaded;
+    private long highPriorityBacklogStartNs;
     private long lastSweepNs;
     private long arrivalOrderEndNs = Long.MIN_VALUE;
 
@@ -113,6 +120,9 @@ public final class StreamReceiver<C extends StreamConnection> {
             boolean isPreferred = queued.calls.getPriority() == Priority.HIGH
                     && nowNs >= arrivalOrderEndNs
                     && hasOnlyHighPriorityCalls(frame);
+            if (isPreferred && highPriority.isEmpty()) {
+                highPriorityBacklogStartNs = nowNs;
+            }
             (isPreferred ? highPriority : normalPriority).offerFrame(queued);
         }
     }
@@ -156,6 +166,9 @@ public final class StreamReceiver<C extends StreamConnection> {
 
     /** Sends the answers that are due. Returns when to call it again, or Long.MAX_VALUE. */
     public long poll(long nowNs) {
+        if (!highPriority.isEmpty() && nowNs - highPriorityBacklogStartNs > MAX_HIGH_PRIORITY_BACKLOG_NS) {
+            answers.setHighPriorityOverloadEndNs(nowNs + HIGH_PRIORITY_OVERLOAD_HOLD_NS);
+        }
         long deadlineNs = answers.sendDueAnswers(nowNs);
         if (nowNs - lastSweepNs >= SWEEP_INTERVAL_NS) {
             removeIdleState(nowNs);

@@ -319,6 +319,26 @@ final class StreamReceiverTest {
     }
 
     @Test
+    void keepsBacklogOfHighPriorityOverloadAtSendersAndThenRestoresMinimumCredit() {
+        callsPerMs = 1;
+        List<Connection> senders = createConnections(200);
+        IntConsumer sendCalls = ms -> IntStream.range(2 * ms, 2 * ms + 2)
+                .mapToObj(index -> senders.get(index % senders.size()))
+                .filter(sender -> sender.stream.getCredit(Priority.HIGH) > 0)
+                .forEach(this::sendHighPriorityCall);
+
+        runFor(4_000, sendCalls);
+        assertAtMost(2L * senders.size(), queue.getQueuedCallCount());
+
+        runFor(6_000, ms -> {});
+        sendHighPriorityCall(senders.get(0));
+        nowNs += 100 * MS;
+        queue.serveQuantum(1, nowNs, this::startCall);
+        runFor(100, ms -> {});
+        assertEquals(8, senders.get(0).status.highCredit());
+    }
+
+    @Test
     void overlapsHighPriorityBurstsToBusyReceiverAtGrowingIntervals() {
         StreamSender sender = new StreamSender();
         Runnable sendBurst = () -> {
@@ -376,6 +396,13 @@ final class StreamReceiverTest {
         sender.stream.beginBurst(nowNs + SENDER_CLOCK_OFFSET_NS);
         sender.stream.stampFrame(frame, Priority.NORMAL, callCount, 0, 0);
         return frame;
+    }
+
+    private void sendHighPriorityCall(Connection sender) {
+        byte[] frame = createFrame(Priority.HIGH, 1, 0);
+        sender.stream.beginBurst(nowNs + SENDER_CLOCK_OFFSET_NS);
+        sender.stream.stampFrame(frame, Priority.HIGH, 1, 0, 0);
+        queue.offerFrame(sender, frame, nowNs);
     }
 
     private void offerBurst(List<Connection> connections) {
