@@ -17,13 +17,14 @@ whose point or entries contradict that, and asks its successors before a deletio
 The point's timeline comes from the log's last committed configuration. That is usually compacted, so a replica now also updates its
 hard state when a timeline starts. Without that update, a replica that stayed verified while the others restarted would raise a false alarm.
 
+A header names only the latest timeline, so after a second recovery the first version still reset the log. If the timelines differ, the replica
+now keeps its log until the leader has acted on its response, which a leader with another history refuses.
+
 ## Cost
 One more write of the hard state for such a timeline. After a `recover` that gave up commits which only such a log holds, the
 operator must empty that directory, as for an intact replica.
 
 ## Limits
-- A header names only the latest timeline. If the recovered shard has since started another one, after the lost commit's index, its first
-  frame can still reset the log. The point survives, so the leader still reports the conflict.
 - A replica that was never verified on its directory, and whose log has no configuration, claims nothing.
 
 ## Tests

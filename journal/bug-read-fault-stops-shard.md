@@ -17,6 +17,7 @@ sending heartbeats, on which an unreadable follower deletes its files.
 **Cost.** One change of leader. The former leader keeps its unreadable file until its next checkpoint or restart.
 
 **Limits.** A failed read that the leader needs itself, such as a result for a retry, still restarts it, and so does a wrong checksum. While
-a follower is empty, that is a lost disk plus a restart, which needs `recover`. The fix was not run on real processes.
+a follower is empty, that is a lost disk plus a restart, which needs `recover`.
 
 **Tests.** `DamagedReplicaTest`: `servesAfterLongReadFaultOfAllReplicas` and `rebuildsEmptiedFollowerIfFilesOfLeaderStayUnreadable`.
+On three real processes with a read fault of 75 s, the shard stayed without a leader before the fix, and answered every call with it, in one run each.

@@ -119,7 +119,14 @@ final class Follower implements Role {
         if (newest) {
             context.confirmedTime.confirmTime(append.confirmedTimeMs());
         }
+        LogPosition appliedPosition = context.applier.getAppliedPosition();
+        if (append.previous().index() <= appliedPosition.index()) {
+            resetLogWithGap();
+        }
         if (context.isInstallingCheckpoint()) {
+            responseDue = true;
+        } else if (context.hasLogGap()) {
+            rejectionHint = appliedPosition;
             responseDue = true;
         } else if (matchesLog(append.previous())) {
             if (newest) {
@@ -151,7 +158,9 @@ final class Follower implements Role {
         if (leaderIncarnation == Identity.NO_INCARNATION) {
             leaderIncarnation = header.incarnation();
             context.saveHardState();
-            context.alignLogWithCheckpoint();
+            if (!needsHistoryCheck(header)) {
+                context.alignLogWithCheckpoint();
+            }
         } else if (leaderIncarnation != header.incarnation()) {
             throw new IllegalStateException("nodeId=" + senderNodeId + " is a second leader of term=" + header.term());
         }
@@ -162,6 +171,21 @@ final class Follower implements Role {
         // The followers' last frames can be one heartbeat apart; the first to time out must find the others willing.
         leaderLiveUntilNs = context.getNowNs() + context.electionTimeoutNs * 3 / 4;
         resetElectionTimer();
+    }
+
+    /** Returns whether only the leader, which knows its earlier timelines, can tell that it has this log's commits. */
+    private boolean needsHistoryCheck(Header header) {
+        return context.hasLogGap()
+                && context.getCommitPoint().index() > 0
+                && context.getCommitPoint().timeline().id()
+                        != header.commitPoint().timeline().id();
+    }
+
+    /** Call this for a frame that a leader sends only after it has accepted a response, and so its commit point. */
+    private void resetLogWithGap() {
+        if (context.hasLogGap()) {
+            context.alignLogWithCheckpoint();
+        }
     }
 
     private boolean matchesLog(LogPosition position) {
@@ -202,6 +226,7 @@ final class Follower implements Role {
 
     void handleCheckpointChunk(int senderNodeId, CheckpointChunk chunk) {
         acceptLeader(senderNodeId, chunk.header(), chunk.sequence());
+        resetLogWithGap();
         if (context.isInstallingCheckpoint()) {
             return;
         }
@@ -233,6 +258,9 @@ final class Follower implements Role {
 
     /** Frees the space of a partly received checkpoint, whose transfer the leader has abandoned. */
     void handlePauseNotice(PauseNotice notice) {
+        if (leaderIncarnation != Identity.NO_INCARNATION) {
+            resetLogWithGap();
+        }
         leaderExpiryFloor = notice.expiryFloor();
         closeCheckpointReceiver();
     }

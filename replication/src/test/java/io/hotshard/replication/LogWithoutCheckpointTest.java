@@ -44,6 +44,49 @@ final class LogWithoutCheckpointTest {
         }
     }
 
+    /** The leader's header then names only a timeline that starts after the lost commit. */
+    @ParameterizedTest(name = "damaged={0}")
+    @ValueSource(booleans = {false, true})
+    void keepsOnlyCopyOfCommitAfterSecondRecovery(boolean damaged) {
+        LogPosition lostPosition = recoverWithoutLastCommit();
+        List<TestNode> survivors = List.of(laggingNode, emptiedNode);
+        survivors.forEach(TestNode::losePower);
+        survivors.forEach(TestNode::startProcess);
+        cluster.runForMs(1_000);
+        survivors.forEach(node -> node.runInput(node.replica::forceVerification));
+        cluster.commitBatches(5);
+        cluster.runForMs(1_000);
+
+        restartWithoutCheckpoint(damaged);
+        cluster.runForMs(1_000);
+
+        assertEquals(lostPosition, RaftLog.getLastPosition(returningNode.log));
+        assertEquals(List.of(0), cluster.findLeader().replica.getStatus().conflictingNodeIds());
+    }
+
+    @ParameterizedTest(name = "compactsLeaderLog={0}")
+    @ValueSource(booleans = {false, true})
+    void rejoinsAfterRecoveryThatLostNothing(boolean compactsLeaderLog) {
+        compactLog();
+        if (compactsLeaderLog) {
+            List.of(laggingNode, emptiedNode).forEach(TestNode::writeCheckpoint);
+        }
+        cluster.commitBatches(1);
+        cluster.runForMs(200);
+        cluster.nodes.forEach(TestNode::losePower);
+        List<TestNode> survivors = List.of(laggingNode, emptiedNode);
+        survivors.forEach(TestNode::startProcess);
+        cluster.runForMs(1_000);
+        survivors.forEach(node -> node.runInput(node.replica::forceVerification));
+        cluster.commitBatches(5);
+        cluster.runForMs(1_000);
+
+        restartWithoutCheckpoint(true);
+
+        cluster.waitUntilConverged();
+        assertEquals(compactsLeaderLog ? 1 : 0, returningNode.store.installCount);
+    }
+
     @ParameterizedTest(name = "damaged={0}")
     @ValueSource(booleans = {false, true})
     void permitsDeletionIfSuccessorsHaveItsCommits(boolean damaged) {
