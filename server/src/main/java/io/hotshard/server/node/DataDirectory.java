@@ -33,6 +33,8 @@ public final class DataDirectory implements AutoCloseable {
     /** Excludes the entries of other programs, such as the lost+found of a mount point. */
     private static final String NODE_ENTRY_GLOB = "{lock,owner-*,shard-*,agent,application,warm-up}";
 
+    private static final String UNFINISHED_FORMAT_FILE_NAME = "format.unfinished";
+
     /** A release that changes any stored format raises this, so that earlier releases refuse the whole directory. */
     private static final int LAYOUT_VERSION = 3;
 
@@ -137,21 +139,42 @@ public final class DataDirectory implements AutoCloseable {
             ConfigFiles.syncPath(path);
         }
         boolean owned = storedOwnerFile != null;
-        if (!owned && isFirstStart(firstStartMarker)) {
+        if (!owned) {
             for (ShardRecord shard : config.cluster().createInitialState().getShardsOnNode(config.nodeId())) {
-                FileSystem files = openShardFiles(shard.shardId());
-                if (files.listFiles().isEmpty()) {
-                    ShardReplica.format(files, shard.getVoterNodeIds());
+                deleteUnfinishedFormat(shard.shardId());
+                if (isFirstStart(firstStartMarker)) {
+                    formatIfEmpty(shard);
                 }
             }
-        }
-        if (!owned) {
             Files.createFile(ownerFile);
             ConfigFiles.syncPath(path);
             ConfigFiles.syncPath(path.resolve(".."));
         }
         if (Files.exists(firstStartMarker)) {
             retireMarker(firstStartMarker);
+        }
+    }
+
+    private void formatIfEmpty(ShardRecord shard) throws IOException {
+        FileSystem files = openShardFiles(shard.shardId());
+        if (files.listFiles().isEmpty()) {
+            files.createFile(UNFINISHED_FORMAT_FILE_NAME).close();
+            files.syncDirectory();
+            ShardReplica.format(files, shard.getVoterNodeIds());
+            files.deleteDurablyIfExists(UNFINISHED_FORMAT_FILE_NAME);
+        }
+    }
+
+    /** No replica has run on such files, since the owner file is created later. */
+    private void deleteUnfinishedFormat(int shardId) throws IOException {
+        if (Files.exists(getShardPath(shardId).resolve(UNFINISHED_FORMAT_FILE_NAME))) {
+            FileSystem files = getShardFiles(shardId);
+            for (String name : files.listFiles()) {
+                if (!name.equals(UNFINISHED_FORMAT_FILE_NAME)) {
+                    files.deleteDurablyIfExists(name);
+                }
+            }
+            files.deleteDurablyIfExists(UNFINISHED_FORMAT_FILE_NAME);
         }
     }
 
