@@ -47,6 +47,9 @@ limits its answers, every second one goes to a client with a `HIGH` reply. The r
 | Median in `SLOWED_OVERLOAD` in ms | 90 to 99 | 70 to 79 |
 | Paid/s in `SLOWED_OVERLOAD` | 8,157 to 9,091 | 8,360 to 8,851 |
 
+With [the limit on the minimum windows](bug-high-priority-overload.md), all checks of `CrowdTest` pass for seeds 1 to 8. The highest p99 of any crowd
+is 198, 200, 165, 170, 187, 155, 209 and 220 ms.
+
 **Cost.** A relay's round of answers to its other clients takes up to twice as long. The minimum windows
 [delayed the recovery from an overload](bug-high-priority-overload.md). Nothing was measured on real machines.
 
