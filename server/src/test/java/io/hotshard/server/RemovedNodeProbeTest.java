@@ -2,9 +2,15 @@ package io.hotshard.server;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
 
 import io.hotshard.api.ErrorCode;
+import io.hotshard.api.Outcome;
+import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.client.ClusterFile;
+import io.hotshard.protocol.CallError;
+import io.hotshard.protocol.FrameType;
+import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.Hello;
 import io.hotshard.protocol.NodeIdentity;
 import io.hotshard.server.admin.AdminClient;
@@ -81,6 +87,28 @@ final class RemovedNodeProbeTest {
                 }
             }
         }
+    }
+
+    @Test
+    void survivesRefusalByNextOwnerOfAddress() throws IOException {
+        int port = cluster.getNodeDirectory(0).readConfig().getAddress().port();
+        replaceNode();
+        ByteWriter refusal = new ByteWriter();
+        Frames.writeHeader(refusal, FrameType.CONNECTION_ERROR, Frames.NO_SHARD);
+        new CallError(ErrorCode.PERMISSION_DENIED, Outcome.NOT_APPLIED, "duplicate").encode(refusal);
+
+        try (ServerSocket listener = new ServerSocket(port, 0, InetAddress.getLoopbackAddress())) {
+            listener.setSoTimeout((int) TestCluster.TIMEOUT.toMillis());
+            // The second connection shows that the node has handled the first refusal.
+            for (int connectionCount = 0; connectionCount < 2; connectionCount++) {
+                try (FrameSocket socket = new FrameSocket(listener.accept())) {
+                    socket.receiveFrame();
+                    socket.sendFrame(refusal.toByteArray());
+                }
+            }
+        }
+
+        assertNull(cluster.getServer(1).getFatalError().getNow(null));
     }
 
     @Test

@@ -11,18 +11,18 @@ import java.util.function.Predicate;
 
 /** Waits for the answer to the HELLO on a connection that this node dialed. */
 final class DialHandler extends FrameHandler {
-    private final LocalProcess process;
+    private final Runnable onDuplicate;
     private final Predicate<Hello> isExpectedPeer;
     private final PeerDialer.Callbacks callbacks;
     private boolean finished;
 
     DialHandler(
             Connection connection,
-            LocalProcess process,
+            Runnable onDuplicate,
             Predicate<Hello> isExpectedPeer,
             PeerDialer.Callbacks callbacks) {
         super(connection);
-        this.process = process;
+        this.onDuplicate = onDuplicate;
         this.isExpectedPeer = isExpectedPeer;
         this.callbacks = callbacks;
     }
@@ -67,7 +67,7 @@ final class DialHandler extends FrameHandler {
 
     private void handleRefusal(CallError error) {
         if (error.code() == ErrorCode.PERMISSION_DENIED) {
-            process.failAsDuplicate();
+            onDuplicate.run();
         }
         failHandshake(error.message());
     }

@@ -37,7 +37,12 @@ final class PeerDialer {
         InetAddress[] resolveHost(String host) throws UnknownHostException;
     }
 
-    private record Dial(NodeAddress address, byte[] helloFrame, Predicate<Hello> isExpectedPeer, Callbacks callbacks) {}
+    private record Dial(
+            NodeAddress address,
+            byte[] helloFrame,
+            Predicate<Hello> isExpectedPeer,
+            Runnable onDuplicate,
+            Callbacks callbacks) {}
 
     /** Below the kernel's first SYN retransmission, so that a healed partition is noticed sooner. */
     private static final int CONNECT_TIMEOUT_MS = 900;
@@ -70,7 +75,7 @@ final class PeerDialer {
         startDial(peer.isRemoved() ? prependSecretProof(peer.nodeId(), dial) : dial);
     }
 
-    /** A removed node's address can have another owner, who must not get the node secret. */
+    /** A removed node's address can have another owner, who must neither get the node secret nor stop this process. */
     private Dial prependSecretProof(int nodeId, Dial dial) {
         SecretProof proof = new SecretProof(config);
         Hello request = proof.createRequest(nodeId);
@@ -82,6 +87,7 @@ final class PeerDialer {
                 dial.address(),
                 request.encodeFrame(),
                 hello -> proof.isValidResponse(hello, request),
+                () -> {},
                 new Callbacks(onProven, dial.callbacks().onFailure()));
     }
 
@@ -90,6 +96,7 @@ final class PeerDialer {
                 address,
                 process.createHelloFrame(nodeId, probe),
                 hello -> hello.nodeId() == nodeId && config.credentials().isNodeSecret(hello.token()),
+                process::failAsDuplicate,
                 callbacks);
     }
 
@@ -166,7 +173,7 @@ final class PeerDialer {
             channel.pipeline().addLast(tls.createClientHandler(channel, dial.address()));
         }
         Connection connection = new Connection(channel, loop);
-        DialHandler handler = new DialHandler(connection, process, dial.isExpectedPeer(), dial.callbacks());
+        DialHandler handler = new DialHandler(connection, dial.onDuplicate(), dial.isExpectedPeer(), dial.callbacks());
         Sockets.installFrameCodec(channel);
         channel.pipeline().addLast(handler);
         connection.sendFrame(dial.helloFrame());
