@@ -17,6 +17,10 @@ and nothing ordered a call against the changes of its other inputs.
 
 Neither can change an answer: each committed execution sees the shard's real time and rows, and only its moment is chosen.
 
+Independent testing of the first version showed that a key from both inputs could still starve. The lead only grew, and a wait for a long one
+counted as a slow loan, so the call never got the lock again. The lead now falls to 64 ms after an execution at the planned time, and starts again at
+8 ms after its maximum. Such calls also wait for each other's lock.
+
 **Rejected.** Letting a call keep the time of its first execution would make the time go back on its rows. Lending a key range changes the
 logged loans, fences, moves and backups. The lock was first rejected too, because it lets a cross-shard call block a hot partition. It
 is therefore limited to 250 ms, taken only after a loan of at most 125 ms, and its queue is emptied when it times out.
@@ -25,6 +29,6 @@ is therefore limited to 250 ms, taken only after a loan of at most 125 ms, and i
 In the script that found the bug, all 600 calls now succeed, beside 80,817 local ones.
 
 **Still open.** Scheduled calls ignore the lock, because parking them would let later ones overtake them. A call that only they defeat, or whose
-loans take over 125 ms, can time out. A scheduled one fails after 1,000 executions (`ScheduledCallKeyTest`).
+loans take over 125 ms, or over 64 ms if its key also depends on the time, can time out. A scheduled one fails after 1,000 executions (`ScheduledCallKeyTest`).
 
 **Test.** `ChangingRowKeyTest`. `commitsBesideScheduledCalls` is expected to fail.

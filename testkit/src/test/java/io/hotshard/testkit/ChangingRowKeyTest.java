@@ -46,6 +46,7 @@ final class ChangingRowKeyTest {
     private static final double DELAY_MS = 5;
 
     private static final int REMOTE_CALL_COUNT = 20;
+    private static final int STEP_COUNT = 300;
     private static final int LOAD_DURATION_MS = 3_000;
 
     private static final Table<Counter> COUNTERS = Table.define(1, "counters", PARTITION, Counter.class);
@@ -156,6 +157,22 @@ final class ChangingRowKeyTest {
         runLocalLoad(keySource).forEach(call -> call.get().requireResult());
 
         assertEquals(1, countRemoteEntriesBefore(LOAD_DURATION_MS / 2));
+    }
+
+    /** Each step of the clocks makes the call miss its planned time, which doubles its lead. */
+    @Test
+    void commitsBesideLocalCallsAfterSeveralMisses() {
+        KeySource keySource = KeySource.TIME_AND_HOME_COUNTER;
+        var _ = submitCall(APPEND_LATER, createRemoteOrder(0, keySource));
+        for (int ms = 0; ms < STEP_COUNT; ms++) {
+            long offsetMs = 150L * ms;
+            var _ = submitCall(APPEND, createLocalOrder(keySource));
+            cluster.getNodes().forEach(node -> node.setWallOffsetMs(offsetMs));
+            cluster.runFor(1);
+        }
+        runLocalLoad(keySource).forEach(call -> call.get().requireResult());
+
+        assertEquals(1, countRemoteEntriesBefore(LOAD_DURATION_MS));
     }
 
     @Test

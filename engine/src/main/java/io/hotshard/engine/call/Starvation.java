@@ -8,4 +8,6 @@ public final class Starvation {
     public long plannedTimeMs;
     /** How far plannedTimeMs was ahead. */
     public long leadMs;
+    /** Whether the call has missed a row although it executed at its planned time. */
+    public boolean dependsOnRows;
 }

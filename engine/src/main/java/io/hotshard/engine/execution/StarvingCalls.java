@@ -29,6 +29,9 @@ final class StarvingCalls {
     /** A holder can need two loans. After a slower one, the lock would delay other calls and then time out. */
     private static final long MAX_LOCKING_WAIT_NS = PartitionLock.TIMEOUT_NS / 2;
 
+    /** The wait for a planned time with this lead is below MAX_LOCKING_WAIT_NS. */
+    private static final long MAX_LOCKING_LEAD_MS = 64;
+
     private final Clock clock;
     private final FunctionRunner runner;
     private final Transaction transaction;
@@ -73,6 +76,7 @@ final class StarvingCalls {
     /** Parks call, whose execution has just missed a row. argumentDecoder is that of {@link IdOrderingRunner}. */
     <C extends FunctionCall> void parkCall(C call, Predicate<C> argumentDecoder) {
         RowKeys keys = transaction.getLendableAccesses().getKeys();
+        boolean hasWaitedForLock = call.hasWaitedForLock;
         call.hasWaitedForLock = false;
         if (call.getKeyChangeCount() < MIN_KEY_CHANGE_COUNT) {
             parkedCalls.parkCall(call, keys, null);
@@ -84,15 +88,19 @@ final class StarvingCalls {
         boolean wasOnTime = starvation.plannedTimeMs == metadata.getTimeMs();
         call.starvation = starvation;
         starvation.parkedNs = nowNs;
-        if (!wasOnTime) {
-            starvation.leadMs = Math.clamp(2 * starvation.leadMs, TIME_STEP_MS, MAX_LEAD_MS);
+        starvation.dependsOnRows |= wasOnTime;
+        if (wasOnTime) {
+            starvation.leadMs = Math.min(starvation.leadMs, MAX_LOCKING_LEAD_MS);
+        } else if (!hasWaitedForLock || starvation.leadMs == 0) {
+            starvation.leadMs =
+                    starvation.leadMs == MAX_LEAD_MS ? TIME_STEP_MS : Math.max(2 * starvation.leadMs, TIME_STEP_MS);
         }
 
         RowKeys currentKeys = keys.copyKeys();
         long timeMs = Math.ceilDiv(metadata.getTimeMs() + starvation.leadMs, TIME_STEP_MS) * TIME_STEP_MS;
         RowKeys futureKeys = predictKeys(call, argumentDecoder, timeMs);
         boolean dependsOnTime = futureKeys != null && !futureKeys.hasSameKeys(currentKeys);
-        if (wasLoanPrompt && (!dependsOnTime || wasOnTime)) {
+        if (wasLoanPrompt && (!dependsOnTime || starvation.dependsOnRows)) {
             lock.requestLock(call, currentKeys);
         }
         starvation.plannedTimeMs = dependsOnTime ? timeMs : 0;
@@ -109,7 +117,7 @@ final class StarvingCalls {
         boolean isExempt = !lock.isHeld()
                 || call.hasWaitedForLock
                 || call.function.isReadOnly()
-                || (call.starvation != null && call.starvation.plannedTimeMs != 0)
+                || (call.starvation != null && call.starvation.plannedTimeMs != 0 && !call.starvation.dependsOnRows)
                 || !parkedCalls.hasSpareCapacity();
         return isExempt
                 ? null
