@@ -30,5 +30,7 @@ In the script that found the bug, all 600 calls now succeed, beside 80,817 local
 
 **Still open.** Scheduled calls ignore the lock, because parking them would let later ones overtake them. A call that only they defeat, or whose
 loans take over 125 ms, or over 64 ms if its key also depends on the time, can time out. A scheduled one fails after 1,000 executions (`ScheduledCallKeyTest`).
+A peer's frame can also raise the shard's time past a planned one. With clocks that differed by up to 400 ms, 7 of 46 calls timed out in one
+independent run, and 1 of 147 in a run without skew on overloaded cores. Stopping there would mean delaying the frame.
 
 **Test.** `ChangingRowKeyTest`. `commitsBesideScheduledCalls` is expected to fail.

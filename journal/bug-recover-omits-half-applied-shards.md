@@ -13,6 +13,7 @@ at 1, and in one of five runs the rows of a shard were missing.
 | An owner's dependency returned to ID 0 in each new term of the borrower, which the report took for "no message received" | The dependency keeps the ID of the last message. IDs increase across terms, so it still stands for the term's first batch. |
 | The first lost ID was sought only in the last term, which after a restore is the copies' own | Each term also logs where its IDs start. The first lost ID follows the last term that began before the owner's ID. If that term contains the ID, the owner is not named. |
 | The command printed as soon as the shard served | It waits up to 15 s until the shard has compared its history with all others, and they have listed their rows (`LossReport`) |
+| While the other shards had no leader, it named nothing and exited with 0, as independent testing of this fix showed | It says that the list is incomplete, and names the log line that has the rest (`ForcedElectionTest`) |
 
 ## Cost and limits
 One more small row for each term. Terms of an earlier release have no start, so an owner whose last message is from such a term can be named

@@ -18,7 +18,9 @@ The same real case then began no term (one run). Before heartbeats provided the 
 shards at 30 Mbit/s still held elections.
 
 **Cost.** After a delay above a quarter of the election timeout, large frames regain their rate more slowly, most of all on a long route.
-A route that becomes longer has the minimum window for 1 s. Neither was measured.
+Independent testing, by a model, measured that with writes of 1 MB on links of 100 ms that stalled for 100 ms twice a second: 5 and 12 MB/s,
+against 29 on a1e7bf5d, without elections. Without the stalls, both carried over 30. A route that becomes longer has the minimum window
+for 1 s, which was not measured.
 
 **Rejected by reasoning.** One window for each connection would have to wake replicas on other threads, and the two directions would
 still mistake each other's queues for distance.

@@ -37,6 +37,10 @@ final class RecoverCommand extends ClusterCommand {
     /** A leader probes 100 shards a second. */
     private static final Duration REPORT_TIMEOUT = Duration.ofSeconds(15);
 
+    private static final String INCOMPLETE_REPORT_NOTICE =
+            "  THIS LIST IS INCOMPLETE: not every shard has answered, so further lost transactions can be applied on one"
+                    + " shard only. Once all have leaders, search the nodes' logs for \"was recovered without transactions\".";
+
     @Option(
             names = "--shard",
             paramLabel = "ID",
@@ -72,7 +76,11 @@ final class RecoverCommand extends ClusterCommand {
                                     ? " serves again."
                                     : " will serve once shards " + listOtherLeaderlessShardIds(result, shardIds)
                                             + " have leaders; see 'hotshard status'."));
-            new LossReport(result, id, findRecoveryEpoch(survey, id)).printLosses(getOutput());
+            LossReport losses = new LossReport(result, id, findRecoveryEpoch(survey, id));
+            losses.printLosses(getOutput());
+            if (!hasRecoveredRanges(result, id) || !losses.isComplete()) {
+                getOutput().println(INCOMPLETE_REPORT_NOTICE);
+            }
             findRecoveredRanges(result, id).stream()
                     .flatMap(ranges -> ranges.lostArrivals().stream())
                     .forEach(range -> getOutput().println(describeLostArrival(range)));

@@ -92,6 +92,20 @@ final class ForcedElectionTest {
     }
 
     @Test
+    void saysThatLossesAreUnknownWhileOtherShardsHaveNoLeader() throws IOException {
+        try (TestCluster cluster = new TestCluster(directory, 3, Transport.LOOPBACK, Map.of()).startAllNodes()) {
+            cluster.fundWallets();
+            cluster.close();
+            cluster.deleteData(0);
+            startNodes(cluster, 0, 1);
+
+            String output = runCommand(0, "recover", "--shard", "1", "--accept-data-loss");
+
+            assertTrue(output.contains("THIS LIST IS INCOMPLETE"), output);
+        }
+    }
+
+    @Test
     void cancelsForcedVerificationOfInterruptedRecovery() throws IOException {
         try (TestCluster cluster = new TestCluster(directory, 3, Transport.LOOPBACK, Map.of()).startAllNodes()) {
             cluster.fundWallets();
