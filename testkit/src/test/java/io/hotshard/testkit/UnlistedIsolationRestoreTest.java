@@ -106,6 +106,22 @@ final class UnlistedIsolationRestoreTest {
         assertTrue(getIsolatedOwner().isIsolatedByOperator());
     }
 
+    @Test
+    void skipsShardOfInterruptedRestoreOnceItIsAbandoned() throws IOException {
+        isolatePartition();
+        SimulatedBackup backup = new ScriptedCommand(source.cluster, Interceptor.NONE).takeBackup();
+        String partition = RestorableCluster.getPartition(ISOLATED_PARTITION_ID);
+        target.getNode(RESERVED_NODE_IDS.getFirst()).destroyMachine();
+        runCommand(target, new Command.Isolate(partition));
+        target.waitForState(state -> state.findShard(3) != null, TIMEOUT_MS);
+        requireState(!target.getState().getShard(3).getVoterNodeIds().isEmpty(), "the shard is abandoned already");
+
+        restoreBackup(backup, List.of(partition));
+
+        requireState(target.getState().getShard(3).getVoterNodeIds().isEmpty(), "no shard was abandoned");
+        assertTrue(getIsolatedOwner().isIsolatedByOperator());
+    }
+
     private void isolatePartition() {
         runCommand(source, new Command.Isolate(RestorableCluster.getPartition(ISOLATED_PARTITION_ID)));
         source.waitForState(

@@ -139,15 +139,13 @@ public final class Restorer {
 
     private void askAllShards(LeaderRequest request) throws IOException {
         List<Integer> shardIds = IntStream.range(0, client.getDirectory().getShardCount())
-                .filter(shardId -> !client.getReplicaNodeIds(shardId).isEmpty())
                 .boxed()
                 .toList();
         statusesByShardId.clear();
         environment.runTasks(
                 shardIds,
-                shardId -> statusesByShardId.put(
-                        shardId,
-                        client.askLeader(shardId, request, RestoreReply.class).status()));
+                shardId -> client.askLeaderUnlessAbandoned(shardId, request, RestoreReply.class)
+                        .ifPresent(reply -> statusesByShardId.put(shardId, reply.status())));
     }
 
     private RangeMap collectLoadingRanges() {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.LoggerFactory;
@@ -69,6 +70,16 @@ final class ShardClient {
     /** Retries until the timeout. */
     <R extends BackupMessage> R askLeader(int shardId, LeaderRequest request, Class<R> replyType) throws IOException {
         return retryUntilTimeout("shardId=" + shardId, () -> askReplicasInTurn(shardId, request, replyType));
+    }
+
+    /** Like {@link #askLeader}, but returns nothing once the controller has abandoned the shard's creation. */
+    <R extends BackupMessage> Optional<R> askLeaderUnlessAbandoned(
+            int shardId, LeaderRequest request, Class<R> replyType) throws IOException {
+        return retryUntilTimeout(
+                "shardId=" + shardId,
+                () -> getReplicaNodeIds(shardId).isEmpty()
+                        ? Optional.empty()
+                        : Optional.of(askReplicasInTurn(shardId, request, replyType)));
     }
 
     /** Repeats attempt while it throws IOException. subject names what it waits for. */
