@@ -34,7 +34,8 @@ import java.util.random.RandomGenerator;
  * <p>This class dispatches messages and makes all role transitions:
  *
  * <ul>
- *   <li>{@link Follower} to {@link Candidate}: the leader is unresponsive, disconnects or hands over.
+ *   <li>{@link Follower} to {@link Candidate}: the leader is unresponsive, disconnects or hands over, or its link to
+ *       another voter is cut.
  *   <li>Candidate to {@link Leader}: a quorum has voted.
  *   <li>Candidate to Follower: the term has a leader, or this replica may no longer stand.
  *   <li>Leader to Follower: no quorum responds.
@@ -49,6 +50,7 @@ public final class RaftReplica implements Replica {
     private final PeerValidator peerValidator;
     private final RemovalCheck removalCheck;
     private final CommitRecorder commitRecorder;
+    private final CutLinkMonitor cutLinkMonitor;
 
     private Role role;
     private boolean started;
@@ -80,6 +82,7 @@ public final class RaftReplica implements Replica {
         peerValidator = new PeerValidator(context);
         removalCheck = new RemovalCheck(context, peerValidator);
         commitRecorder = new CommitRecorder(context);
+        cutLinkMonitor = new CutLinkMonitor(context);
         Follower follower = new Follower(context);
         if (context.membership.getOwnRank() == 0) {
             follower.expireElectionTimer();
@@ -141,6 +144,9 @@ public final class RaftReplica implements Replica {
         }
         if (message instanceof VoteRequest request) {
             voter.handleRequest(senderNodeId, request, role);
+            if (role instanceof Follower follower) {
+                cutLinkMonitor.handleVoteRequest(senderNodeId, request, follower);
+            }
         } else if (term == context.getTerm()) {
             dispatchMessage(senderNodeId, message);
         } else if (message instanceof Append || message instanceof Fragment) {
@@ -166,9 +172,10 @@ public final class RaftReplica implements Replica {
             when role instanceof Leader leader -> leader.handleTransferRefusal(senderNodeId, refusal);
             case VoteResponse response
             when role instanceof Candidate candidate -> candidate.handleResponse(senderNodeId, response);
-            case VoteResponse _
+            case VoteResponse response
             when role instanceof Follower follower ->
-                takeOverIf(follower.getTakeover().handleVoteResponse(senderNodeId));
+                takeOverIf(follower.getTakeover().handleVoteResponse(senderNodeId)
+                        || cutLinkMonitor.handleVoteResponse(senderNodeId, response, follower));
             case TimeoutNow _
             when role instanceof Follower follower ->
                 takeOverIf(follower.getTakeover().handleTimeoutNow(senderNodeId));
@@ -364,6 +371,9 @@ public final class RaftReplica implements Replica {
     @Override
     public boolean transferLeadership(int nodeId, long maxLoad) {
         prepareForInput();
+        if (maxLoad != Long.MAX_VALUE && cutLinkMonitor.isBackingOff()) {
+            return false;
+        }
         return role instanceof Leader leader && leader.getTransfer().startTransfer(nodeId, maxLoad);
     }
 

@@ -76,7 +76,10 @@ public interface Replica {
         return transferLeadership(nodeId, Long.MAX_VALUE);
     }
 
-    /** Does the same, but only to a follower whose {@link #setCompetingLoad competing load} is at most maxLoad. */
+    /**
+     * Does the same, but only to a follower whose {@link #setCompetingLoad competing load} is at most maxLoad. A leader
+     * that has recently taken over because of a cut link refuses any maxLoad below Long.MAX_VALUE.
+     */
     boolean transferLeadership(int nodeId, long maxLoad);
 
     /** Returns whether a transfer is in progress. The state machine should start no new batch meanwhile. */

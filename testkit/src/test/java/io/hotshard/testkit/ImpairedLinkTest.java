@@ -16,8 +16,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** All replicas of one shard run with the default settings, and some of their links are slow or cut. */
 final class ImpairedLinkTest {
@@ -54,24 +52,64 @@ final class ImpairedLinkTest {
     }
 
     @Test
-    @ExpectedToFail(value = "replication takes no detour", withExceptions = AssertionFailedError.class)
     void replicatesToFollowerThatReachesOnlyTheOtherFollower() {
         ReplicaHost leader = shard.findLeader();
-        ReplicaHost follower = shard.getHosts().stream()
-                .filter(host -> host != leader)
-                .findFirst()
-                .orElseThrow();
+        ReplicaHost follower = listFollowers().getFirst();
         long rowCount = follower.findStatus().rowCount();
-        cluster.getNetwork()
-                .blockLink(leader.getNode().getEndpoint(), follower.getNode().getEndpoint());
-        cluster.getNetwork()
-                .blockLink(follower.getNode().getEndpoint(), leader.getNode().getEndpoint());
+        cutLink(leader, follower);
 
         runSetup(() -> requests.executeRequest(INCREMENT, createCommand(60, 0)).requireResult());
         cluster.runFor(60_000);
 
         long addedRowCount = follower.findStatus().rowCount() - rowCount;
         assertTrue(addedRowCount >= 60, "the follower has addedRowCount=" + addedRowCount);
+    }
+
+    @Test
+    void backsOffWhileLinkIsCutAndThenRestoresPreferredLeader() {
+        ReplicaHost preferredLeader = shard.findLeader();
+        long term = shard.getTerm();
+        cutLink(preferredLeader, listFollowers().getFirst());
+
+        cluster.runFor(400_000);
+
+        // The takeovers are followed by backoffs of 60, 120 and 240 s, and each backoff by a transfer.
+        assertEquals(5, shard.getTerm() - term, "electionCount");
+        cluster.getNetwork().unblockAllLinks();
+        cluster.runFor(90_000);
+        assertEquals(preferredLeader, shard.findLeader());
+    }
+
+    @Test
+    void toleratesCrashOfFormerLeaderAfterCutUnderLoad() {
+        ReplicaHost leader = shard.findLeader();
+        List<ReplicaHost> followers = listFollowers();
+        cutLink(leader, followers.getFirst());
+        for (int callCount = 0; callCount < 2_000; callCount++) {
+            requests.submitCall(INCREMENT, createCommand(1, 0), requests.createRequestId(INCREMENT));
+            cluster.runFor(5);
+        }
+        assertEquals(followers.getLast(), shard.findLeader());
+        long term = shard.getTerm();
+
+        leader.getNode().crashProcess(false);
+
+        requests.executeRequest(INCREMENT, createCommand(1, 0)).requireResult();
+        assertEquals(0, shard.getTerm() - term, "electionCount");
+    }
+
+    @Test
+    void keepsLeaderIfFollowerSendsButReceivesNothing() {
+        long term = shard.getTerm();
+        int endpoint = listFollowers().getFirst().getNode().getEndpoint();
+        shard.getHosts().stream()
+                .map(host -> host.getNode().getEndpoint())
+                .filter(senderEndpoint -> senderEndpoint != endpoint)
+                .forEach(senderEndpoint -> cluster.getNetwork().blockLink(senderEndpoint, endpoint));
+
+        cluster.runFor(30_000);
+
+        assertEquals(0, shard.getTerm() - term, "electionCount");
     }
 
     @Test
@@ -98,6 +136,18 @@ final class ImpairedLinkTest {
         cluster.getClientEndpoints().forEach(endpoint -> cluster.getNetwork().blockLink(endpoint, leaderEndpoint));
 
         assertEquals(expectedRows, requests.exportTable(COUNTERS));
+    }
+
+    private List<ReplicaHost> listFollowers() {
+        ReplicaHost leader = shard.findLeader();
+        return shard.getHosts().stream().filter(host -> host != leader).toList();
+    }
+
+    private void cutLink(ReplicaHost host, ReplicaHost otherHost) {
+        cluster.getNetwork()
+                .blockLink(host.getNode().getEndpoint(), otherHost.getNode().getEndpoint());
+        cluster.getNetwork()
+                .blockLink(otherHost.getNode().getEndpoint(), host.getNode().getEndpoint());
     }
 
     private static Command createCommand(int rowCount, int paddingLength) {
