@@ -40,7 +40,9 @@ public record RelayFrame(Kind kind, int shardId, long argument, int crowdLoad, b
         /** Follower to a client that probes it: the shard has a leader, to which this node can relay calls. argument is the probe's call ID. */
         OFFER,
         /** Like CALLS, in a session whose clients have all authenticated with the admin token. */
-        ADMIN_CALLS(FrameType.CALLS, FrameType.EXPORT);
+        ADMIN_CALLS(FrameType.CALLS, FrameType.EXPORT),
+        /** Replica to relay: decline the shard's clients, because only this relay pauses repeatedly. */
+        DISMISS;
 
         /** Empty if the payload is no frame. */
         @SuppressWarnings("ImmutableEnumChecker") // List.of returns an immutable list.

@@ -99,6 +99,18 @@ final class ImpairedLinkTest {
     }
 
     @Test
+    void replicatesToFollowerThatRestartsDuringCut() {
+        ReplicaHost follower = listFollowers().getFirst();
+        cutLink(shard.findLeader(), follower);
+        follower.getNode().crashProcess(false);
+        follower.getNode().startProcess();
+
+        cluster.runFor(10_000);
+
+        assertTrue(follower.findStatus().replica().verified(), "the restarted follower is unverified");
+    }
+
+    @Test
     void keepsLeaderIfFollowerSendsButReceivesNothing() {
         long term = shard.getTerm();
         int endpoint = listFollowers().getFirst().getNode().getEndpoint();

@@ -30,8 +30,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.AssertionFailedError;
 
 /** Clients buy seats of one event. After each scenario, every purchase has been applied once. */
 final class RelayScenarioTest {
@@ -254,9 +252,6 @@ final class RelayScenarioTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "only a pause of about 250 ms or more replaces a relay",
-            withExceptions = AssertionFailedError.class)
     void replacesRelayThatPausesRepeatedly() {
         startCluster(8);
         startBuyers(CROWD_SIZE);

@@ -52,7 +52,7 @@ final class CallRelay {
                     context, shardId, key.isAdministrator(), random.nextLong(), (int) calls.argument(), nowNs);
             relaysByKey.put(key, relay);
         }
-        if (relay.isLeaderLocal()) {
+        if (relay.isLeaderLocal() || relay.isDismissed(nowNs)) {
             client.sendFrame(RelayFrame.encodeNotice(Kind.DECLINE, shardId, RelayContext.BUSY_RETRY_DELAY_MS));
         } else if (relay.isLeaderUnreachable(nowNs)) {
             client.sendFrame(RelayFrame.encodeNotice(Kind.DECLINE, shardId, UNREACHABLE_RETRY_DELAY_MS));
@@ -79,6 +79,13 @@ final class CallRelay {
             } catch (MalformedDataException e) {
                 relay.handleDisconnect(senderNodeId, nowNs);
             }
+        }
+    }
+
+    void dismissClients(int shardId, long nowNs) {
+        ShardRelay relay = relaysByKey.get(new RelayKey(shardId, false));
+        if (relay != null) {
+            relay.dismissClients(nowNs);
         }
     }
 

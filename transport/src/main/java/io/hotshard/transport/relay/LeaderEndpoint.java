@@ -50,6 +50,9 @@ final class LeaderEndpoint {
         Shard shard = ensureShard(calls.shardId());
         if (!CallFrame.isProbe(calls.payload())) {
             lastUseNsByRelayNodeId.put(relayNodeId, nowNs);
+            if (calls.kind() == Kind.CALLS && shard.pauses.recordFrame(relayNodeId, calls.crowdLoad() > 0, nowNs)) {
+                context.sendFrame(relayNodeId, RelayFrame.encodeNotice(Kind.DISMISS, calls.shardId(), 0));
+            }
         }
         shard.recordReport(calls.crowdLoad() > 0, calls.payload().length, nowNs);
         shard.ensureSession(new SessionKey(relayNodeId, calls.kind() == Kind.ADMIN_CALLS), calls.argument())
@@ -70,6 +73,7 @@ final class LeaderEndpoint {
         private final CrowdDetector detector = new CrowdDetector(context.framesPerSecond, 1);
         private final Set<StreamConnection> redirectedClients = new HashSet<>();
         private final Map<SessionKey, Session> sessionsByKey = new ConcurrentHashMap<>();
+        private final RelayPauseMonitor pauses = new RelayPauseMonitor();
         private long nextRedirectNs = Long.MIN_VALUE;
         /** The node's load as of the last frame, or 0 if this shard has no crowd. */
         private volatile int crowdLoad;

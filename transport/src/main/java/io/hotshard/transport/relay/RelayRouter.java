@@ -94,6 +94,8 @@ public final class RelayRouter {
                 linkDriver.deliverInput(
                         () -> links.receiveFrames(senderNodeId, decoded.crowdLoad(), frames, clock.getMonotonicNs()));
             }
+            case DISMISS ->
+                callDriver.deliverInput(() -> calls.dismissClients(decoded.shardId(), clock.getMonotonicNs()));
             case PING -> paths.handlePing(senderNodeId);
             case PONG -> {
                 paths.handlePong(senderNodeId, clock.getMonotonicNs());

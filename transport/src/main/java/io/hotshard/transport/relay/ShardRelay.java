@@ -40,6 +40,9 @@ final class ShardRelay {
     /** The receiver answers any more clients round-robin. */
     private static final int MAX_CLIENTS_PER_INTERVAL = 64;
 
+    /** Every client of a crowd sends a frame, and so is declined, within this time. */
+    private static final long DISMISSAL_NS = 1_000_000_000;
+
     private static final long REVIEW_INTERVAL_NS = 50_000_000;
     private static final long MAX_QUEUED_BYTES = 16L << 20;
     private static final long MAX_NODE_QUEUED_BYTES = 4 * MAX_QUEUED_BYTES;
@@ -69,6 +72,7 @@ final class ShardRelay {
     /** The leader's last frame, or the start of the wait for one. */
     private long lastContactNs;
 
+    private long dismissalEndNs = Long.MIN_VALUE;
     private int clientsPerInterval;
     private long nextReviewNs = Long.MIN_VALUE;
     private long nextSweepNs = Long.MIN_VALUE;
@@ -95,6 +99,14 @@ final class ShardRelay {
 
     long getSessionId() {
         return sessionId;
+    }
+
+    void dismissClients(long nowNs) {
+        dismissalEndNs = nowNs + DISMISSAL_NS;
+    }
+
+    boolean isDismissed(long nowNs) {
+        return nowNs < dismissalEndNs;
     }
 
     boolean isLeaderLocal() {
