@@ -52,5 +52,5 @@ The closing of idle connections has no test.
 - [large-clusters.md](large-clusters.md) has the runs on separate machines, which changed these timeouts and budgets.
   Between nodes that are not connected, a loan takes twice the packets.
 - A starting node opens its up to 62 neighbors' connections at once, and each neighbor probes its address.
-- Replication and relayed calls take no detour. A relay's first call to a leader that is not its neighbor waits for a handshake.
+- Replication and relayed calls take no detour; [leadership moves](bug-cut-follower-stays-behind.md) instead. A relay's first call to a leader that is not its neighbor waits for a handshake.
 - An administrator's client takes no detour, since a relayed call has only an application's rights.

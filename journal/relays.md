@@ -191,7 +191,7 @@ isolated from the machine's load.
 - On real machines, the trees were compared only at 30 servers: see [scale-runs.md](scale-runs.md).
 - The start-up warm-up does not run relay code. Only the pings of a ready tree warm it before a sale. On a
   one-core leader, C2 used about 0.85 s in the first seconds of a relayed sale; what it compiled was not examined.
-- A relay that pauses repeatedly for under 0.25 s is not replaced, and each pause delays its clients.
+- A relay that pauses repeatedly for under 0.15 s is not replaced. For longer pauses, see [the fix](bug-pausing-relay-is-kept.md).
 - Relays probably cannot switch on at a node that is already saturated: see [scale-runs.md](scale-runs.md#1000-machines).
 - The root still decodes every sender's frame, about 250,000 a second. Relays save packets, not that work.
 - All of a root's clients and links are relayed, those of its cold shards too.

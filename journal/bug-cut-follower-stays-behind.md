@@ -1,0 +1,31 @@
+# A follower that was cut from its leader stayed behind
+
+**Found by** a model that reviewed the limits in [reachability.md](reachability.md).
+
+**Symptom.** While one link was cut, the shard had no redundancy, although both of its ends reached the third replica.
+
+**Cause.** Replication takes no detour. The leader kept its quorum, and the third replica refused the follower's pre-votes.
+
+**Fix.** Those pre-votes show the cut (`CutLinkMonitor`). After 25 election timeouts of them, and 5 more for each rank, a follower
+requests pre-votes itself. It stands if every voter responds and one grants its request, which proves that its own links work in both
+directions. The messages and the quorum rule are unchanged: a delayed `TimeoutNow` could already start an election at any time.
+
+No message tells the new leader when the cut ends. So it starts no transfer to the preferred leader or to a less busy thread for
+1 minute, which doubles up to 32 while the cut recurs. Drains, full disks and membership changes still transfer.
+
+**Cost.** The takeover is an election and not a transfer, so clients resend the calls in flight. While a cut lasts, each backoff ends
+with a transfer, 5 to 7 s without redundancy, and another takeover. After it, the preferred leader can wait up to 32 minutes.
+
+**Rejected by reasoning.** A transfer whenever a follower is unreachable would also move leadership for every dead node. A field in
+`AppendResponse` would allow a transfer and need no backoff, but changes the replication protocol.
+
+**Limits**, from reading the code:
+- A follower that requests no pre-votes is not noticed: one with an empty disk, or one that still receives the leader's frames.
+- The candidate can lose if it needs the vote of a replica with a longer log, and then waits for its backoff. With three replicas
+  that takes a follower that has restarted during the cut. Nine simulated runs of that case at 1,000 calls/s all succeeded.
+- With five replicas, nothing happens while one is down. Takeovers were tested only with three.
+
+**Tests.** `ImpairedLinkTest`: `replicatesToFollowerThatReachesOnlyTheOtherFollower`, `replicatesToFollowerThatRestartsDuringCut`,
+`toleratesCrashOfFormerLeaderAfterCutUnderLoad` and `backsOffWhileLinkIsCutAndThenRestoresPreferredLeader` fail without the fix.
+In one run of three processes with dropped packets, the third node took over, all replicas caught up, and the slowest of 2,036
+sequential deposits took 76 ms.
