@@ -17,6 +17,9 @@ final class CutLinkMonitor {
     private static final int MIN_BACKOFF_FACTOR = 300;
     private static final int MAX_BACKOFF_FACTOR = 9_600;
 
+    /** A voter whose links have just recovered can receive one probe before the leader's next heartbeat. */
+    private static final int MIN_SUCCESSFUL_PROBE_COUNT = 5;
+
     private final ReplicaContext context;
     private final Set<Integer> respondedNodeIds = new HashSet<>();
 
@@ -25,6 +28,7 @@ final class CutLinkMonitor {
     private long lastRequestNs;
     private long probeEndNs = Long.MIN_VALUE;
     private boolean hasGrantedPreVote;
+    private int successfulProbeCount;
     private long backoffNs;
     private long backoffEndNs = Long.MIN_VALUE;
 
@@ -46,6 +50,7 @@ final class CutLinkMonitor {
             term = context.getTerm();
             firstRequestNs = nowNs;
             probeEndNs = Long.MIN_VALUE;
+            successfulProbeCount = 0;
         }
         lastRequestNs = nowNs;
         long delayFactor = DETECTION_FACTOR + (long) STAGGER_FACTOR * context.membership.getOwnRank();
@@ -56,12 +61,15 @@ final class CutLinkMonitor {
 
     /** Returns whether to stand now. response must be of the current term. */
     boolean handleVoteResponse(int senderNodeId, VoteResponse response, Follower follower) {
-        if (context.getNowNs() >= probeEndNs || term != context.getTerm() || !response.preVote()) {
+        if (context.getNowNs() >= probeEndNs
+                || term != context.getTerm()
+                || !response.preVote()
+                || hasProbeSucceeded()) {
             return false;
         }
         respondedNodeIds.add(senderNodeId);
         hasGrantedPreVote |= response.granted();
-        if (!hasGrantedPreVote || !respondedNodeIds.containsAll(listPeerNodeIds()) || !canTakeOver(follower)) {
+        if (!hasProbeSucceeded() || ++successfulProbeCount < MIN_SUCCESSFUL_PROBE_COUNT || !canTakeOver(follower)) {
             return false;
         }
         extendBackoff();
@@ -78,7 +86,14 @@ final class CutLinkMonitor {
                 && !context.diskLatency.isDiskSlow();
     }
 
+    private boolean hasProbeSucceeded() {
+        return hasGrantedPreVote && respondedNodeIds.containsAll(listPeerNodeIds());
+    }
+
     private void startProbe() {
+        if (!hasProbeSucceeded()) {
+            successfulProbeCount = 0;
+        }
         probeEndNs = context.getNowNs() + context.electionTimeoutNs;
         respondedNodeIds.clear();
         hasGrantedPreVote = false;

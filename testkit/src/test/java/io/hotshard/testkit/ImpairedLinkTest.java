@@ -125,6 +125,24 @@ final class ImpairedLinkTest {
     }
 
     @Test
+    void keepsLeaderIfItsLinkRecoversShortlyAfterTheOther() {
+        long term = shard.getTerm();
+        int leaderNodeId = shard.findLeader().getNode().getNodeId();
+        int followerNodeId = listFollowers().getFirst().getNode().getNodeId();
+        cluster.getNetwork().setFrameFilter((_, receiverNodeId, _) -> receiverNodeId != followerNodeId);
+        cluster.runFor(10_000);
+
+        cluster.getNetwork()
+                .setFrameFilter((senderNodeId, receiverNodeId, _) ->
+                        senderNodeId != leaderNodeId || receiverNodeId != followerNodeId);
+        cluster.runFor(500);
+        cluster.getNetwork().setFrameFilter((_, _, _) -> true);
+        cluster.runFor(5_000);
+
+        assertEquals(0, shard.getTerm() - term, "electionCount");
+    }
+
+    @Test
     void exportsWhileClientReachesOnlyFollowers() {
         requests.executeRequest(INCREMENT, createCommand(1, 0));
         List<Counter> expectedRows = requests.exportTable(COUNTERS);
