@@ -14,7 +14,13 @@ copy that still fails is repeated after 5 s, and then after twice the previous d
 [refused](bug-isolate-exhausts-row-memory.md) is withdrawn.
 
 **What remains.** A copy that is cancelled, refused or ended by a failover of its source leaves the results that it had sent, until they
-expire. Its rows are deleted. Result files are immutable, and deleting single results would mean rewriting them on every replica, which was not attempted.
+expire. Its rows are deleted. In the simulator, with a retention of an hour, an idle destination that owned no range held its 135 KB as long as the source did, and none after 61 minutes.
+
+Two ways to delete them earlier were examined in the code, and neither was built, because a mistake would execute a retry twice:
+
+- Deleting whole files. A file records no range of partitions, and a destination that serves other ranges mixes their results into the same files.
+- Rewriting the files without the range. A destination that has owned the range before needs its earlier results and its image for `recover`, and a repeated move
+  adds live results meanwhile. Only the epoch tells them apart, and that is one byte, which wraps around. Followers would also need a new log effect, and space for the new files.
 
 **Cost.** While a borrower is down, the destination holds the copy, and logs the range's changes.
 

@@ -19,9 +19,7 @@ Neither was timed.
 **Wrong guess.** Compaction steps in the model tests seemed to cover the moves, but a compactor that left `PageCache` stale passed
 them: their stores are so small that few slabs are sparse. Half of their steps now move every block.
 
-**Limits.** Nothing refuses writes that create gaps faster than the steps free them. The C allocator's gaps between values above 8 KiB
-are neither measured nor compacted; a case of `FreedRowMemoryTest` is expected to fail. Two fixes were reasoned about, and not built.
-Returning a block's pages when it is freed adds a system call and page faults to each update. `malloc_trim` locks every arena, and the store cannot
-tell when it is due.
+**Limits.** Nothing refuses writes that create gaps faster than the steps free them. Values above 8 KiB
+[are not compacted](bug-gaps-between-large-rows.md).
 
 **Tests.** `GrowingRowsTest`, `RowCompactorTest`, `RowMemorySizingTest`, and the model tests of `OffHeapRowStoreTest`.

@@ -18,7 +18,11 @@ and its backup sessions end. Memory that has been returned comes back in small p
 its own. Small machines look up more results on disk, and with 8 GiB the filter for old IDs has 16 to 36 MiB instead of 80. None of these was timed.
 
 **Not fixed.** A partition whose few rows have keys still rounds its leaf up to whole cache lines. A leaf's word has seven unused
-capacity codes, too few for steps of 16 bytes through two rows, so a fix needs a new layout on the hot path. None was built. No node ran under a real memory limit.
+capacity codes, too few for steps of 16 bytes through two rows, so a fix needs a new layout on the hot path.
+
+A prototype used six of the codes for steps of 16 bytes up to 128. With 200,000 partitions, one row of 142 bytes then took 233 bytes instead of 265, against a bound
+of 230. One of 15 bytes took 89 instead of 121, against 78, and two of 60 bytes still took 249, against 204. So it missed the bound, while leaves would straddle
+cache lines and be copied more often as they grow. It was not kept, and not timed. No node ran under a real memory limit.
 
 **Tests.** `ReceivedRowMemoryTest`, `FreedRowMemoryTest`, `RowCompactorTest`, `SettingTest` and `SingleRowPartitionMemoryTest`, whose case
 with keys is expected to fail.

@@ -8,6 +8,6 @@
 
 **Cost.** Once a minute, a node reads its stored parts that are below 512 KiB.
 
-**What remains.** A jar whose deploy stopped during the upload is named by no deployment, and stays.
+A jar whose deploy stopped during the upload is named by no deployment, and needed [another fix](bug-interrupted-uploads-never-deleted.md).
 
 **Test.** `DeployRemnantTest.deletesJarThatWasStagedAndNeverRan`.

@@ -6,6 +6,7 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.storage.NativeAllocator;
 import io.hotshard.storage.NativeMemory;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
@@ -37,8 +38,9 @@ final class FreedRowMemoryTest {
     @Test
     void holdsLittleMoreThanUsedBytesAfterLargeRowsReplaceSmallOnes() throws Throwable {
         try (BlockAllocator allocator = new BlockAllocator()) {
-            allocateBlocks(allocator, SMALL_ROW_BYTES).forEach(block -> allocator.free(block, SMALL_ROW_BYTES));
-            allocateBlocks(allocator, LARGE_ROW_BYTES);
+            allocateBlocks(allocator, SMALL_ROW_BYTES, TOTAL_BYTES)
+                    .forEach(block -> allocator.free(block, SMALL_ROW_BYTES));
+            allocateBlocks(allocator, LARGE_ROW_BYTES, TOTAL_BYTES);
 
             long residentBytes = countResidentBytes();
 
@@ -49,20 +51,32 @@ final class FreedRowMemoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the C allocator keeps the gaps between large blocks",
-            withExceptions = AssertionFailedError.class)
     void holdsLittleMoreThanUsedBytesAfterScatteredDeletionsOfLargeRows() throws Throwable {
+        assertGapsAreBounded(LARGE_ROW_BYTES, TOTAL_BYTES);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a gap keeps the pages that it shares with its neighbors",
+            withExceptions = AssertionFailedError.class)
+    void holdsLittleMoreThanUsedBytesAfterScatteredDeletionsOfRowsJustAboveSlabLimit() throws Throwable {
+        assertGapsAreBounded(BlockAllocator.MAX_SMALL_BYTES + 100, 4 * TOTAL_BYTES);
+    }
+
+    /** Allocates totalBytes in blocks of blockBytes, and frees four of every five. */
+    private void assertGapsAreBounded(int blockBytes, long totalBytes) throws Throwable {
         try (BlockAllocator allocator = new BlockAllocator()) {
-            List<Long> blocks = allocateBlocks(allocator, LARGE_ROW_BYTES);
+            List<Long> blocks = allocateBlocks(allocator, blockBytes, totalBytes);
             for (int index = 0; index < blocks.size(); index++) {
                 if (index % 5 != 0) {
-                    allocator.free(blocks.get(index), LARGE_ROW_BYTES);
+                    allocator.free(blocks.get(index), blockBytes);
                 }
             }
             for (int index = 0; index < blocks.size(); index += 5) {
-                touchPages(allocator.compactBlock(blocks.get(index), LARGE_ROW_BYTES), LARGE_ROW_BYTES);
+                touchPages(allocator.compactBlock(blocks.get(index), blockBytes), blockBytes);
             }
+            // A node's JVM does this periodically; see TrimNativeHeapInterval in server.jvm-options.
+            NativeAllocator.trimFreeMemory();
 
             long residentBytes = countResidentBytes();
 
@@ -72,9 +86,9 @@ final class FreedRowMemoryTest {
         }
     }
 
-    private List<Long> allocateBlocks(BlockAllocator allocator, int blockBytes) {
+    private List<Long> allocateBlocks(BlockAllocator allocator, int blockBytes, long totalBytes) {
         List<Long> blocks = new ArrayList<>();
-        while (blocks.size() < TOTAL_BYTES / blockBytes) {
+        while (blocks.size() < totalBytes / blockBytes) {
             long block = allocator.allocate(blockBytes);
             blocks.add(block);
             touchPages(block, blockBytes);
