@@ -4,6 +4,7 @@ import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.server.config.ConfigFiles;
 import io.hotshard.server.config.PrivateFiles;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
@@ -22,6 +23,7 @@ record ApplicationFiles(Path directory) {
     static final Duration UPLOAD_RETENTION = Duration.ofHours(1);
 
     private static final int DIGEST_LENGTH = 64;
+    private static final byte[] DOCUMENT_PREFIX = {'{', '"'};
     private static final Pattern DEPLOYMENT_PREFIX = Pattern.compile("\\{\"formatVersion\":[12],\"revision\":");
 
     static ApplicationFiles openDirectory(Path directory) throws IOException {
@@ -56,12 +58,39 @@ record ApplicationFiles(Path directory) {
     /** Deletes a part, unless a deploy in progress can have uploaded it. */
     synchronized void deleteUnusedPart(String digest) throws IOException {
         Path file = directory.resolve(digest);
-        if (isDigest(digest)
-                && containsPart(digest)
-                && Files.getLastModifiedTime(file)
-                        .toInstant()
-                        .isBefore(Instant.now().minus(UPLOAD_RETENTION))) {
+        if (isDigest(digest) && containsPart(digest) && isUploadExpired(file, Instant.now())) {
             Files.delete(file);
+        }
+    }
+
+    /**
+     * Returns the digests of the jar parts that were stored over UPLOAD_RETENTION before the stored deployment. A later
+     * part can belong to a deployment that this node has yet to receive, however long ago it was uploaded.
+     */
+    List<String> listJarPartsPrecedingDeployment() throws IOException {
+        if (!Files.exists(getDeploymentFile())) {
+            return List.of();
+        }
+        Instant deploymentTime = Files.getLastModifiedTime(getDeploymentFile()).toInstant();
+        List<String> digests = new ArrayList<>();
+        try (DirectoryStream<Path> paths = Files.newDirectoryStream(directory)) {
+            for (Path path : paths) {
+                String name = path.getFileName().toString();
+                if (isDigest(name) && isUploadExpired(path, deploymentTime) && !isDocument(path)) {
+                    digests.add(name);
+                }
+            }
+        }
+        return digests;
+    }
+
+    private static boolean isUploadExpired(Path file, Instant time) throws IOException {
+        return Files.getLastModifiedTime(file).toInstant().isBefore(time.minus(UPLOAD_RETENTION));
+    }
+
+    private static boolean isDocument(Path file) throws IOException {
+        try (InputStream input = Files.newInputStream(file)) {
+            return Arrays.equals(input.readNBytes(DOCUMENT_PREFIX.length), DOCUMENT_PREFIX);
         }
     }
 

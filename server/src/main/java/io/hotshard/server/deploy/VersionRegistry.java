@@ -231,13 +231,13 @@ final class VersionRegistry implements AutoCloseable {
         }
     }
 
-    /** Deletes the jars that no request ID can need any more, and those that a later deploy has replaced before they ran. */
+    /** Deletes the jars that no request ID can need any more, and those of interrupted deploys that a later deployment has superseded. */
     synchronized void deleteExpiredJars() throws IOException {
         Usage current = usage;
         if (current == null || current.deployment().retainedVersions() == null) {
             return;
         }
-        Set<String> digests = new HashSet<>();
+        Set<String> digests = new HashSet<>(files.listJarPartsPrecedingDeployment());
         Stream.concat(
                         history.listVersions().stream().map(Version::jar),
                         files.listDeployments().stream()

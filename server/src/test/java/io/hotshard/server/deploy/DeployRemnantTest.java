@@ -1,5 +1,6 @@
 package io.hotshard.server.deploy;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -15,8 +16,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -106,6 +109,84 @@ final class DeployRemnantTest {
         assertTrue(files.containsPart(stagedDigest), "the jar that is still staged was deleted");
         restartNode();
         assertTrue(postCall(0, "second").contains("\"OK\""));
+    }
+
+    @Test
+    void deletesInterruptedUploadAfterNextDeploy() throws IOException, InterruptedException {
+        startCluster(1);
+        String retainedDigest = Blob.computeDigest(deployFunction("first"));
+        byte[] jarPrefix = new byte[Blob.PART_BYTES + 1000];
+        new SplittableRandom(1).nextBytes(jarPrefix);
+        List<String> uploadedDigests = Blob.writeContent(jarPrefix, new ApplicationPeers(cluster.file)::uploadPart)
+                .partDigests();
+        Path partDirectory = cluster.getNodeDirectory(0).path().resolve("data/application");
+        ApplicationFiles files = new ApplicationFiles(partDirectory);
+        expireUploads(partDirectory);
+
+        deployFunction("second");
+        restartNode();
+        long deadlineNs = System.nanoTime() + TestCluster.TIMEOUT.toNanos() / 2;
+        while (uploadedDigests.stream().anyMatch(files::containsPart) && System.nanoTime() - deadlineNs < 0) {
+            Thread.sleep(100);
+        }
+
+        assertEquals(
+                List.of(), uploadedDigests.stream().filter(files::containsPart).toList(), "the stored parts");
+        assertTrue(files.containsPart(retainedDigest), "the retained jar was deleted");
+        restartNode();
+        assertTrue(postCall(0, "second").contains("\"OK\""));
+    }
+
+    /** After a restart, only the directory may know that a deployment names the upload. */
+    @Test
+    void keepsOldUploadThatFollowsStoredDeployment() throws IOException, InterruptedException {
+        startCluster(1);
+        deployFunction("first");
+        Path partDirectory = cluster.getNodeDirectory(0).path().resolve("data/application");
+        ApplicationFiles files = new ApplicationFiles(partDirectory);
+        waitUntilEarlierVersionsAreClosed(files);
+        byte[] jar =
+                Files.readAllBytes(CounterJar.BASE.addFunction("second", "").buildJar(directory));
+        new ApplicationPeers(cluster.file).uploadPart(jar);
+        Files.setLastModifiedTime(
+                partDirectory.resolve("deployment"),
+                FileTime.from(Instant.now().minus(ApplicationFiles.UPLOAD_RETENTION)));
+        expireUploads(partDirectory);
+
+        restartNode();
+
+        assertTrue(files.containsPart(Blob.computeDigest(jar)), "the uploaded jar was deleted");
+    }
+
+    @Test
+    void listsNoDocumentAsJarPart() throws IOException {
+        ApplicationFiles files = new ApplicationFiles(directory);
+        Blob jar = Blob.writeContent(new byte[] {'P', 'K'}, files::storeUpload);
+        Blob retained = RetainedVersions.EMPTY.writeBlob(files::storeUpload);
+        files.writeDeployment(Deployment.INITIAL);
+        expireUploads(directory);
+        files.writeDeployment(Deployment.INITIAL.replaceRetainedVersions(retained));
+        // The file system's clock can lag behind that of expireUploads.
+        Files.setLastModifiedTime(directory.resolve("deployment"), FileTime.from(Instant.now()));
+
+        assertEquals(jar.partDigests(), files.listJarPartsPrecedingDeployment());
+    }
+
+    /** The deployment then stays unchanged until a version expires. */
+    private static void waitUntilEarlierVersionsAreClosed(ApplicationFiles files)
+            throws IOException, InterruptedException {
+        long deadlineNs = System.nanoTime() + TestCluster.TIMEOUT.toNanos();
+        while (RetainedVersions.readVersions(files.readDeployment(), VersionHistory.EMPTY, files::findPart)
+                        .entries()
+                        .stream()
+                        .filter(entry -> !entry.closed())
+                        .count()
+                > 1) {
+            if (System.nanoTime() - deadlineNs > 0) {
+                throw new IllegalStateException("an earlier version is still open");
+            }
+            Thread.sleep(100);
+        }
     }
 
     /** Interrupts a deploy before it switches the shards. Returns the digest of its jar. */
