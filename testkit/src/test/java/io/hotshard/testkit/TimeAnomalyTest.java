@@ -68,6 +68,32 @@ final class TimeAnomalyTest {
     }
 
     @Test
+    void runsCallNoEarlierThanItsStoredTimeAfterCorrection() {
+        int clockErrorMs = 70_000;
+        CounterId counter = scenario.getCounterId(HOME, 0);
+        setWallOffsetMs(0, 2, clockErrorMs);
+        scenario.sendCall(INCREMENT_LATER, HOME, counter).awaitResult();
+        scenario.setWallOffsetMs(0);
+
+        scenario.cluster.runFor(clockErrorMs + DELAY_MS - 100);
+        assertEquals(0, executeCall(READ, HOME, counter), "executionCount before the stored time");
+        scenario.cluster.runFor(200);
+        assertEquals(1, executeCall(READ, HOME, counter), "executionCount after the stored time");
+    }
+
+    @Test
+    void showsCorrectTimeOnRowThatWasLentToShardWithWrongClocks() {
+        CounterId counter = scenario.getCounterId(OWNER, 0);
+        setWallOffsetMs(3, 5, HOUR_MS);
+        executeCall(INCREMENT_WITH_TIME, THIRD, counter);
+        long sendTimeMs = scenario.cluster.getEvents().getWallTimeMs();
+
+        long errorMs = executeCall(INCREMENT_WITH_TIME, HOME, counter) - sendTimeMs;
+
+        assertTrue(Math.abs(errorMs) < 100, "errorMs=" + errorMs);
+    }
+
+    @Test
     void expiresResultOnTimeAfterOutage() {
         DirectCall call = scenario.sendCall(INCREMENT, HOME, scenario.getCounterId(HOME, 0));
         runSetup(call::awaitResult);

@@ -4,7 +4,7 @@ import io.hotshard.api.codec.Codecs;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.engine.batch.ShardCounters;
-import io.hotshard.engine.batch.TimestampSet;
+import io.hotshard.engine.batch.TimeBounds;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.files.DamagedFileException;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param owners the shard whose files hold each range; its effects on other ranges are void
  * @param attachments files that the backup only stores
- * @param expiredTimestamps those of the request IDs that must never execute; null in format 1
+ * @param timeBounds those of all shards, merged; null in format 1
  */
 public record BackupManifest(
         long backupId,
@@ -29,7 +29,7 @@ public record BackupManifest(
         List<ShardRange> owners,
         List<ShardFiles> shards,
         List<FileEntry> attachments,
-        @Nullable TimestampSet expiredTimestamps) {
+        @Nullable TimeBounds timeBounds) {
     private static final String FILE_NAME = "manifest";
     private static final String TEMPORARY_FILE_NAME = "manifest.tmp";
     private static final int MAX_BYTES = 64 << 20;

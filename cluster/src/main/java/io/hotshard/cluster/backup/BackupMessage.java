@@ -3,7 +3,7 @@ package io.hotshard.cluster.backup;
 import io.hotshard.cluster.tree.UnionCodec;
 import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.engine.batch.ShardCounters;
-import io.hotshard.engine.batch.TimestampSet;
+import io.hotshard.engine.batch.TimeBounds;
 import io.hotshard.engine.move.Claim;
 import io.hotshard.engine.move.RestoreStatus;
 import io.hotshard.protocol.ShardRange;
@@ -62,7 +62,7 @@ public sealed interface BackupMessage {
     record LoadChunk(long backupId, int sourceShardId, long sequence, byte[] batch) implements LeaderRequest {}
 
     record FinishRestore(
-            long backupId, ShardCounters counters, @Nullable TimestampSet expiredTimestamps) implements LeaderRequest {}
+            long backupId, ShardCounters counters, @Nullable TimeBounds timeBounds) implements LeaderRequest {}
 
     /** A leader's answer to a {@link LoadChunk}. */
     sealed interface ChunkReply extends BackupMessage {}

@@ -98,12 +98,7 @@ public final class BackupWriter implements AutoCloseable {
             attachments.add(new FileEntry(attachment.getKey(), appender.getDigest()));
         }
         BackupManifest manifest = new BackupManifest(
-                backupId,
-                cut.mergeCounters(),
-                cut.findOwners(),
-                shards,
-                attachments,
-                cut.mergeTimeBounds().expiredTimestamps());
+                backupId, cut.mergeCounters(), cut.findOwners(), shards, attachments, cut.mergeTimeBounds());
         new Backup(files, manifest).verifyFiles(environment, progress);
         manifest.publishFile(files);
         return manifest;

@@ -86,7 +86,7 @@ final class LeaderRequests {
             case CancelRestore cancel -> restore.cancelRestore(cancel.backupId());
             case MoveRange move -> restore.moveRange(move.backupId(), move.range(), leader.nowNs());
             case FinishRestore finish ->
-                restore.finishRestore(finish.backupId(), finish.counters(), finish.expiredTimestamps());
+                restore.finishRestore(finish.backupId(), finish.counters(), finish.timeBounds());
         }
         return null;
     }

@@ -75,7 +75,7 @@ public final class Restorer {
                 loadShards(owners, progress);
             }
             BackupManifest manifest = backup.getManifest();
-            askAllShards(new FinishRestore(backupId, manifest.counters(), manifest.expiredTimestamps()));
+            askAllShards(new FinishRestore(backupId, manifest.counters(), manifest.timeBounds()));
         } catch (IOException e) {
             throw new IOException(e.getMessage() + "\nThe cluster stays unavailable until you repeat the restore.", e);
         }

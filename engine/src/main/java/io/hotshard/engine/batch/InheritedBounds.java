@@ -76,10 +76,12 @@ final class InheritedBounds {
             if (bounds.expiredTimestamps().containsTimestamp(timestampMs)) {
                 return true;
             }
-            if (timestampMs < bounds.expiryFloorMs()) {
-                TimestampSet expired =
-                        RequestExpiry.addTimestamp(bounds.expiredTimestamps(), timestampMs, bounds.expiryFloorMs());
-                replaceBounds(index, new TimeBounds(bounds.timeMs(), bounds.expiryFloorMs(), expired));
+            long floorMs = Math.max(bounds.expiryFloorMs(), expiry.computeConfirmedFloorMs(bounds.legacyFloorMs()));
+            if (timestampMs < floorMs) {
+                TimestampSet expired = RequestExpiry.addTimestamp(bounds.expiredTimestamps(), timestampMs, floorMs);
+                replaceBounds(
+                        index,
+                        new TimeBounds(bounds.timeMs(), bounds.expiryFloorMs(), expired, bounds.legacyFloorMs()));
                 return true;
             }
         }
@@ -93,12 +95,14 @@ final class InheritedBounds {
             long timeMs = time.isWrongTime(bounds.timeMs()) ? 0 : bounds.timeMs();
             long floorMs = time.isWrongFloor(bounds.expiryFloorMs()) ? RequestExpiry.NO_FLOOR : bounds.expiryFloorMs();
             TimestampSet expired = bounds.expiredTimestamps();
-            if (timeMs <= time.getTimeMs() && Math.max(floorMs, expired.getEndMs()) <= expiry.getFloorMs()) {
+            if (timeMs <= time.getTimeMs()
+                    && Math.max(floorMs, expired.getEndMs()) <= expiry.getFloorMs()
+                    && bounds.legacyFloorMs() <= Math.max(expiry.getFloorMs(), expiry.getLegacyFloorMs())) {
                 expiry.addExpiredTimestamps(expired);
                 entries.remove(index);
                 hasChanges = true;
             } else if (timeMs != bounds.timeMs() || floorMs != bounds.expiryFloorMs()) {
-                replaceBounds(index, new TimeBounds(timeMs, floorMs, expired));
+                replaceBounds(index, new TimeBounds(timeMs, floorMs, expired, bounds.legacyFloorMs()));
             }
         }
     }

@@ -85,6 +85,11 @@ final class RequestExpiry {
         return stored == null ? TimestampSet.EMPTY.withInterval(0, floorMs) : stored.listExpiredTimestamps(floorMs);
     }
 
+    static long readLegacyFloorMs(RowStore rows) {
+        Stored stored = MetadataRows.readRecord(rows, MetadataRows.EXPIRY_KEY, Stored.class);
+        return stored == null ? NO_FLOOR : stored.legacyFloorMs();
+    }
+
     /** Returns timestamps with the interval around timestampMs added, as far as that is below endMs. */
     static TimestampSet addTimestamp(TimestampSet timestamps, long timestampMs, long endMs) {
         long startMs = timestampMs - timestampMs % RESOLUTION_MS;
@@ -93,6 +98,15 @@ final class RequestExpiry {
 
     long getFloorMs() {
         return floorMs;
+    }
+
+    long getLegacyFloorMs() {
+        return legacyFloorMs;
+    }
+
+    /** Returns otherFloorMs, as far as the quorum's time confirms it. */
+    long computeConfirmedFloorMs(long otherFloorMs) {
+        return Math.min(otherFloorMs, time.getQuorumTimeMs() - retentionMs);
     }
 
     /** Returns a time above the timestamp of every ID that has had a result. */
@@ -186,7 +200,7 @@ final class RequestExpiry {
 
     /** Raises the floor to minFloorMs, as far as the quorum's time confirms that. */
     void raiseFloor(long minFloorMs) {
-        floorMs = Math.max(floorMs, Math.min(minFloorMs, time.getQuorumTimeMs() - retentionMs));
+        floorMs = Math.max(floorMs, computeConfirmedFloorMs(minFloorMs));
     }
 
     /**

@@ -89,9 +89,11 @@ public final class ShardMetadata {
     public static TimeBounds readTimeBounds(RowStore rows) {
         ShardCounters counters = readCounters(rows, 0);
         TimestampSet expired = RequestExpiry.readExpiredTimestamps(rows, counters.expiryFloorMs());
+        TimeBounds ownBounds = new TimeBounds(counters.timeMs(), counters.expiryFloorMs(), expired)
+                .withLegacyFloor(RequestExpiry.readLegacyFloorMs(rows));
         return InheritedBounds.readEntries(rows).stream()
                 .map(InheritedBounds.Entry::bounds)
-                .reduce(new TimeBounds(counters.timeMs(), counters.expiryFloorMs(), expired), TimeBounds::mergeWith);
+                .reduce(ownBounds, TimeBounds::mergeWith);
     }
 
     public static long readLastId(RowStore rows) {
@@ -223,7 +225,8 @@ public final class ShardMetadata {
 
     /** Returns what the next owner of range must inherit. Requires {@link #canAllocateIds}. */
     public TimeBounds getTimeBounds(ShardRange range) {
-        TimeBounds ownBounds = new TimeBounds(time.getTimeMs(), expiry.getFloorMs(), expiry.listExpiredTimestamps());
+        TimeBounds ownBounds = new TimeBounds(time.getTimeMs(), expiry.getFloorMs(), expiry.listExpiredTimestamps())
+                .withLegacyFloor(expiry.getLegacyFloorMs());
         return inheritedBounds.mergeBounds(range, ownBounds);
     }
 
@@ -236,18 +239,22 @@ public final class ShardMetadata {
     /**
      * Continues from a backup, whose results must have been loaded.
      *
-     * @param expiredTimestamps null for a backup of format 1, which has no record of them
+     * @param bounds null for a backup of format 1, which has no record of expired timestamps
      */
-    public void inheritBackup(ShardRange range, ShardCounters counters, @Nullable TimestampSet expiredTimestamps) {
+    public void inheritBackup(ShardRange range, ShardCounters counters, @Nullable TimeBounds bounds) {
         long floorMs = counters.expiryFloorMs();
-        TimestampSet expired = expiredTimestamps;
-        if (expired == null) {
+        long legacyFloorMs = floorMs;
+        TimestampSet expired;
+        if (bounds == null) {
             expired = expiry.estimateUsedTimestamps(floorMs, counters.idOriginMs())
                     .selectBefore(floorMs);
             expiry.recordLegacyFloor(floorMs);
+        } else {
+            expired = bounds.expiredTimestamps();
+            legacyFloorMs = bounds.legacyFloorMs();
         }
         ids.continueAfterRestore(counters, time.getQuorumTimeMs());
-        inheritBounds(range, new TimeBounds(counters.timeMs(), floorMs, expired));
+        inheritBounds(range, new TimeBounds(counters.timeMs(), floorMs, expired).withLegacyFloor(legacyFloorMs));
     }
 
     /** Must be told of every result that the shard stores. */

@@ -7,13 +7,23 @@ package io.hotshard.engine.batch;
  * @param timeMs no function has seen a later time
  * @param expiryFloorMs all request IDs below it were refused
  * @param expiredTimestamps those of the IDs whose results can have been deleted, or that got REQUEST_EXPIRED
+ * @param legacyFloorMs see {@link RequestExpiry#recordLegacyFloor}
  */
-public record TimeBounds(long timeMs, long expiryFloorMs, TimestampSet expiredTimestamps) {
+public record TimeBounds(long timeMs, long expiryFloorMs, TimestampSet expiredTimestamps, long legacyFloorMs) {
+    TimeBounds(long timeMs, long expiryFloorMs, TimestampSet expiredTimestamps) {
+        this(timeMs, expiryFloorMs, expiredTimestamps, RequestExpiry.NO_FLOOR);
+    }
+
+    TimeBounds withLegacyFloor(long newLegacyFloorMs) {
+        return new TimeBounds(timeMs, expiryFloorMs, expiredTimestamps, newLegacyFloorMs);
+    }
+
     /** Returns bounds that imply both these and other. */
     public TimeBounds mergeWith(TimeBounds other) {
         return new TimeBounds(
                 Math.max(timeMs, other.timeMs),
                 Math.max(expiryFloorMs, other.expiryFloorMs),
-                expiredTimestamps.mergeWith(other.expiredTimestamps));
+                expiredTimestamps.mergeWith(other.expiredTimestamps),
+                Math.max(legacyFloorMs, other.legacyFloorMs));
     }
 }

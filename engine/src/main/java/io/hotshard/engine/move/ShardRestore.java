@@ -3,7 +3,7 @@ package io.hotshard.engine.move;
 import io.hotshard.engine.batch.BatchFormat;
 import io.hotshard.engine.batch.ShardCounters;
 import io.hotshard.engine.batch.SystemTables;
-import io.hotshard.engine.batch.TimestampSet;
+import io.hotshard.engine.batch.TimeBounds;
 import io.hotshard.engine.move.MoveTable.LoadedChunks;
 import io.hotshard.engine.move.MoveTable.Restore;
 import io.hotshard.engine.move.RestoreStatus.Phase;
@@ -95,9 +95,9 @@ public final class ShardRestore {
     }
 
     /** Starts serving. Every shard of the cluster must have committed all its chunks. */
-    public void finishRestore(long backupId, ShardCounters counters, @Nullable TimestampSet expiredTimestamps) {
+    public void finishRestore(long backupId, ShardCounters counters, @Nullable TimeBounds timeBounds) {
         if (isLoading(backupId)) {
-            context.metadata().inheritBackup(Ownership.ALL_HASHES, counters, expiredTimestamps);
+            context.metadata().inheritBackup(Ownership.ALL_HASHES, counters, timeBounds);
             writeRestore(new Restore(backupId, true, true));
         }
     }

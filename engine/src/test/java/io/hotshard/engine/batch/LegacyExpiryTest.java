@@ -25,11 +25,12 @@ final class LegacyExpiryTest {
     private static final long LEGACY_FLOOR_MS = UPGRADE_TIME_MS - RETENTION_MS;
     private static final long EXECUTED_TIMESTAMP_MS = LEGACY_FLOOR_MS - 10_000;
     private static final long PARTITION_HASH = 1;
+    private static final ShardRange ALL_HASHES = new ShardRange(Long.MIN_VALUE, Long.MAX_VALUE, 1);
 
     @AutoClose
-    private final OffHeapRowStore rows = new OffHeapRowStore();
+    private OffHeapRowStore rows = new OffHeapRowStore();
 
-    private final EffectWriter effects = new EffectWriter(rows, null, _ -> {});
+    private EffectWriter effects = new EffectWriter(rows, null, _ -> {});
     private ShardMetadata metadata;
     private long elapsedMs;
     private long clockOffsetMs = -HOUR_MS;
@@ -52,6 +53,27 @@ final class LegacyExpiryTest {
         assertFalse(metadata.observeExpiry(PARTITION_HASH, getClockTimeMs()));
     }
 
+    @ParameterizedTest(name = "isBackup={0}, transferCount={1}")
+    @CsvSource({"false, 1", "false, 2", "true, 1", "true, 2"})
+    void keepsIdExpiredIfRangeIsTransferredBeforeCorrection(boolean isBackup, int transferCount) {
+        openLegacyData(false);
+        for (int count = 0; count < transferCount; count++) {
+            transferToNewShard(isBackup);
+            advanceTime(70_000);
+            assertFalse(metadata.observeExpiry(PARTITION_HASH, getClockTimeMs()));
+            metadata.recordResult(getClockTimeMs());
+        }
+        long storedTimestampMs = getClockTimeMs();
+        metadata.writeRow(effects);
+        startTerm();
+        clockOffsetMs = 0;
+        advanceTime(1);
+
+        assertTrue(metadata.observeExpiry(PARTITION_HASH, EXECUTED_TIMESTAMP_MS));
+        assertFalse(metadata.observeExpiry(PARTITION_HASH, getClockTimeMs()));
+        assertFalse(metadata.observeExpiry(PARTITION_HASH + 1, storedTimestampMs), "outside the transferred range");
+    }
+
     @Test
     @ExpectedToFail(
             value = "clocks that stay behind look like correct clocks below a wrong floor",
@@ -67,9 +89,7 @@ final class LegacyExpiryTest {
         if (isRestore) {
             startTerm();
             metadata.inheritBackup(
-                    new ShardRange(Long.MIN_VALUE, Long.MAX_VALUE, 1),
-                    new ShardCounters(UPGRADE_TIME_MS, LEGACY_FLOOR_MS, 1, CREATION_TIME_MS),
-                    null);
+                    ALL_HASHES, new ShardCounters(UPGRADE_TIME_MS, LEGACY_FLOOR_MS, 1, CREATION_TIME_MS), null);
         } else {
             ByteWriter counters = new ByteWriter();
             for (long value : new long[] {LEGACY_FLOOR_MS, UPGRADE_TIME_MS, 1, 0}) {
@@ -79,6 +99,23 @@ final class LegacyExpiryTest {
             startTerm();
         }
         advanceTime(1);
+    }
+
+    /** Replaces the shard with a new one that has inherited only PARTITION_HASH. */
+    private void transferToNewShard(boolean isBackup) {
+        ShardRange range = new ShardRange(PARTITION_HASH, PARTITION_HASH, 1);
+        metadata.writeRow(effects);
+        ShardCounters counters = ShardMetadata.readCounters(rows, CREATION_TIME_MS);
+        TimeBounds bounds = isBackup ? ShardMetadata.readTimeBounds(rows) : metadata.getTimeBounds(range);
+        rows.close();
+        rows = new OffHeapRowStore();
+        effects = new EffectWriter(rows, null, _ -> {});
+        startTerm();
+        if (isBackup) {
+            metadata.inheritBackup(range, counters, bounds);
+        } else {
+            metadata.inheritRange(range, bounds, counters.lastId(), counters.idOriginMs());
+        }
     }
 
     private void startTerm() {
