@@ -12,12 +12,33 @@ The return to a former floor had already fixed those steps, but not if the shard
 **Fix** (`RequestExpiry`). The shard logs the old floor, also that of a backup of format 1. Below it, the floor follows the clocks
 without a speed limit.
 
-**Cost.** If the old floor was wrong and is still in the future, a majority of clocks that steps ahead expires results at once, as
-far as that floor.
+**The same mistake elsewhere,** found by a review of this entry, by a model. A range that moved or was backed up before the correction
+lost the old floor. `TimeBounds` now carries it, and the next owner applies it to that range only (`InheritedBounds`).
 
-**What remains.** Clocks that stay behind reach those timestamps at the real rate. The shard then has the same state and input as
-one with correct clocks and a wrong floor, which must execute them. Keeping the old floor would refuse all writes there for as long
-as the error. A range that moves before the correction has only its destination's old floor. So the clocks must be right at the
-first start after the upgrade.
+**Cost.** If the old floor was wrong and is still in the future, a majority of clocks that steps ahead expires IDs at once, as
+far as that floor. The unreleased move messages, inherited bounds and backup manifest have grown by 8, 8 and 24 bytes.
 
-**Tests.** `LegacyExpiryTest.keepsIdExpiredAfterCorrection`. `keepsIdExpiredWhileClocksStayBehind` is expected to fail.
+## What cannot be fixed
+
+Clocks that stay behind reach the missed timestamps at the real rate. That needs all of these: every clock of the shard is over 60 s
+below the old floor, which is `resultRetentionMs` (24 h) below the old time; none is below the cluster's first floor; and the shard
+has no stored result. Compare two histories of a1e7bf5d, in which a shard is idle and then gets one request:
+
+| | A | B |
+|---|---|---|
+| Clocks of the nodes and the client, until the nodes stop | Correct | The same readings, but 30 days ahead |
+| The request executes and expires, and a checkpoint replaces its log entry | With ID `x` | With ID `y` of a later day |
+| Clocks from the upgrade on | 30 days behind | The same readings, and correct |
+| ID `x` arrives when the clocks read its timestamp | A retry | A new request |
+| Promise | It never executes again | It executes, since every fault has ended |
+
+a1e7bf5d keeps nothing of a deleted result, so the stored state, all clock readings and the request are equal. Any release gives both
+the same answer, and breaks one promise. Nothing else separates them: the other shards and the files' times come from the same clocks,
+and an HTTP client chooses its own IDs, so no mark in new IDs can be required.
+
+The choice is between this bug and the [old one](bug-wrong-shard-time.md). Keeping the floor would refuse every write in B for the
+length of the error, which can be decades, also after a restore, although all clocks are right. A needs clocks that are still over
+a day wrong, and a retry of an ID that is over a day old. So the floor is lowered.
+
+**Tests.** `LegacyExpiryTest.keepsIdExpiredAfterCorrection` and `keepsIdExpiredIfRangeIsTransferredBeforeCorrection`.
+`keepsIdExpiredWhileClocksStayBehind` is history A, and is expected to fail. `ReleasedWrongTimeTest` requires the answer of B.

@@ -57,11 +57,35 @@ one more case: the replay after a restart applied the old, higher floor to a che
 **Cost.** System schema 3, backup format 2 and layout 3. Each link frame has 8 more bytes, and a shard that stores results
 logs one more row per second, of at most about 1 KiB. The effect on throughput was not measured.
 
-**What cannot be fixed.** A call that was scheduled while the clocks were ahead keeps its time, so such a hold expires late. `schedule`
-takes an absolute time, so a delay that a function added to the wrong time looks like a date that it was given, and that date must not
-run early. The time can go back on a row that two shards use if their times differ by over 1 s: the later call must see either an earlier
-time, or one that its own clocks have not reached, or wait for as long as the error. While a
-majority stays ahead for longer than the retention, the floor passes the correct time and refuses new IDs.
+## What cannot be fixed
+
+**A call that was scheduled while the clocks were ahead runs late.**
+
+1. Its function must see the wrong time. Two of three clocks that step an hour ahead give the same readings as two that are
+   corrected after all three were an hour behind. There only one clock is wrong, so the shard must follow the two.
+2. The function passes an absolute time `d` to `schedule`, and can store or return it, as `holdSeats` does with `expiresAt`. The call
+   must not run before `d`.
+3. After the correction, the real time is an hour below `d`. If the call runs then, it runs before its time. If it is shown `d`
+   instead, it also sees a wrong time on correct clocks.
+
+So each earlier run breaks a promise. It does not help to find out whether `d` was computed from the time, for example by a second
+execution at another time: the client was still told that its hold lasts until `d`.
+`TimeAnomalyTest.runsCallNoEarlierThanItsStoredTimeAfterCorrection` checks the promise that the expected failure contradicts.
+
+**The time can go back on a lent row.** Let a majority of shard A's clocks be ahead by `e`, and shard B's be correct. A call on A writes a
+row, and then a call on B uses it. The first call must be served and see the wrong time, by step 1. The second has four outcomes:
+
+| The second call | Breaks |
+|---|---|
+| Sees the first call's time | With correct clocks, a call sees a time before its reply. Sales would open `e` early, which is this entry's bug. |
+| Waits for `e` | Calls are served while a majority is ahead. `e` has no bound, and one wallet shard would stop its fans' purchases on every shard, also after its correction. |
+| Is refused for `e` | The same |
+| Sees B's time | Only the order of two shards' times, which a1e7bf5d did not promise |
+
+A bounded wait only moves the limit of 1 s. `TimeAnomalyTest.showsCorrectTimeOnRowThatWasLentToShardWithWrongClocks` excludes the
+first three outcomes.
+
+**New IDs expire.** While a majority stays ahead for longer than the retention, the floor passes the correct time and refuses new IDs.
 
 **Tests.** `WrongClockScenarioTest` has each case, and `WrongClockSimulationTest` random ones; the simulator had allowed only one
 wrong clock. `ReleasedWrongTimeTest` opens clusters and backups that a1e7bf5d left with a wrong time and floor.
