@@ -7,26 +7,26 @@
 **Cause.** Replication takes no detour. The leader kept its quorum, and the third replica refused the follower's pre-votes.
 
 **Fix.** Those pre-votes show the cut (`CutLinkMonitor`). After 25 election timeouts of them, and 5 more for each rank, a follower
-requests pre-votes itself. It stands if five times in a row every voter responds and one grants its request, which proves that its own
-links work in both directions. The messages and the quorum rule are unchanged: a delayed `TimeoutNow` could already start an election at any time.
+requests pre-votes itself. It sends the leader a `TakeoverRequest` if five times in a row every voter responds and one grants its request, which proves that its own
+links work in both directions. The leader starts an ordinary transfer, so the quorum rule is unchanged.
 
 No message tells the new leader when the cut ends. So it starts no transfer to the preferred leader or to a less busy thread for
 1 minute, which doubles up to 32 while the cut recurs. Drains, full disks and membership changes still transfer.
 
-**Cost.** The takeover is an election and not a transfer, so clients resend the calls in flight. While a cut lasts, each backoff ends
+**Cost.** The replication protocol has one more message. While a cut lasts, each backoff ends
 with a transfer, 6 to 8 s without redundancy, and another takeover. After it, the preferred leader can wait up to 32 minutes.
 
 **First attempt.** One successful probe sufficed. In `CheckpointSpaceTest`, it reached a reconnected follower before the leader's heartbeat,
 and caused needless elections. `keepsLeaderIfItsLinkRecoversShortlyAfterTheOther` covers that. The loaded runs below used that version.
+The second [stood without a transfer](bug-takeover-loses-under-load.md).
 
 **Rejected by reasoning.** A transfer whenever a follower is unreachable would also move leadership for every dead node. A field in
-`AppendResponse` would allow a transfer and need no backoff, but changes the replication protocol.
+`AppendResponse` would need no backoff, but would enlarge every response.
 
 **Limits**, from reading the code:
 - A follower that requests no pre-votes is not noticed: one with an empty disk, or one that still receives the leader's frames.
-- The candidate can lose if it needs the vote of a replica with a longer log, and then waits for its backoff. With three replicas
-  that takes a follower that has restarted during the cut. Nine simulated runs of that case at 1,000 calls/s all succeeded.
-- With five replicas, nothing happens while one is down. Takeovers were tested only with three.
+- A replica requests no takeover during its backoff, even for another cut.
+- With five replicas, nothing happens while one is down.
 
 **Tests.** `ImpairedLinkTest`: `replicatesToFollowerThatReachesOnlyTheOtherFollower`, `replicatesToFollowerThatRestartsDuringCut`,
 `toleratesCrashOfFormerLeaderAfterCutUnderLoad` and `backsOffWhileLinkIsCutAndThenRestoresPreferredLeader` fail without the fix.

@@ -1,5 +1,6 @@
 package io.hotshard.replication;
 
+import io.hotshard.replication.Message.TakeoverRequest;
 import io.hotshard.replication.Message.VoteRequest;
 import io.hotshard.replication.Message.VoteResponse;
 import java.util.HashSet;
@@ -8,7 +9,8 @@ import java.util.Set;
 
 /**
  * Decides when a follower replaces a live leader whose link to another voter is cut. That voter keeps requesting
- * pre-votes. The follower then requests pre-votes itself, and stands if every voter responds and one has no leader.
+ * pre-votes. The follower then requests pre-votes itself, and a transfer if every voter responds and one has no leader.
+ * Without a transfer, the leader would keep appending, and voters with longer logs would refuse this follower.
  */
 final class CutLinkMonitor {
     // In election timeouts.
@@ -29,6 +31,7 @@ final class CutLinkMonitor {
     private long probeEndNs = Long.MIN_VALUE;
     private boolean hasGrantedPreVote;
     private int successfulProbeCount;
+    private long takeoverRequestTerm = -1;
     private long backoffNs;
     private long backoffEndNs = Long.MIN_VALUE;
 
@@ -59,21 +62,27 @@ final class CutLinkMonitor {
         }
     }
 
-    /** Returns whether to stand now. response must be of the current term. */
-    boolean handleVoteResponse(int senderNodeId, VoteResponse response, Follower follower) {
+    /** response must be of the current term. */
+    void handleVoteResponse(int senderNodeId, VoteResponse response, Follower follower) {
         if (context.getNowNs() >= probeEndNs
                 || term != context.getTerm()
                 || !response.preVote()
                 || hasProbeSucceeded()) {
-            return false;
+            return;
         }
         respondedNodeIds.add(senderNodeId);
         hasGrantedPreVote |= response.granted();
-        if (!hasProbeSucceeded() || ++successfulProbeCount < MIN_SUCCESSFUL_PROBE_COUNT || !canTakeOver(follower)) {
-            return false;
+        if (hasProbeSucceeded() && ++successfulProbeCount >= MIN_SUCCESSFUL_PROBE_COUNT && canTakeOver(follower)) {
+            takeoverRequestTerm = term;
+            context.sendMessage(follower.getLeaderNodeId(), new TakeoverRequest(context.createHeader()));
         }
-        extendBackoff();
-        return true;
+    }
+
+    /** Call it before the election of a transfer. It starts the backoff if this replica requested that transfer. */
+    void recordTakeover() {
+        if (takeoverRequestTerm == context.getTerm()) {
+            extendBackoff();
+        }
     }
 
     private boolean canTakeOver(Follower follower) {

@@ -122,6 +122,9 @@ sealed interface Message {
     /** Tells a follower to stand for election without a pre-vote. */
     record TimeoutNow(Header header) implements Message {}
 
+    /** Asks the leader to transfer its leadership to the sender, which reaches a voter that the leader does not. */
+    record TakeoverRequest(Header header) implements Message {}
+
     /** Asks a leader for a {@link RemovalNotice}, and so lets it compare the histories. */
     record RemovalQuery(Header header) implements Message {}
 

@@ -16,6 +16,7 @@ import io.hotshard.replication.Message.PauseNotice;
 import io.hotshard.replication.Message.Refusal;
 import io.hotshard.replication.Message.RemovalNotice;
 import io.hotshard.replication.Message.RemovalQuery;
+import io.hotshard.replication.Message.TakeoverRequest;
 import io.hotshard.replication.Message.TermNotice;
 import io.hotshard.replication.Message.TimeoutNow;
 import io.hotshard.replication.Message.TransferProgress;
@@ -53,7 +54,8 @@ final class MessageCodec {
         PAUSE_NOTICE,
         TRANSFER_REFUSAL,
         FRAGMENT,
-        DISCARD_PERMIT
+        DISCARD_PERMIT,
+        TAKEOVER_REQUEST
     }
 
     private MessageCodec() {}
@@ -75,6 +77,7 @@ final class MessageCodec {
             case CheckpointChunk chunk -> writeChunk(writer, chunk, parts);
             case AppendResponse response -> writeAppendResponse(writer, response);
             case TimeoutNow _ -> writer.writeByte(Kind.TIMEOUT_NOW.ordinal());
+            case TakeoverRequest _ -> writer.writeByte(Kind.TAKEOVER_REQUEST.ordinal());
             case TermNotice _ -> writer.writeByte(Kind.TERM_NOTICE.ordinal());
             case RemovalQuery _ -> writer.writeByte(Kind.REMOVAL_QUERY.ordinal());
             case RemovalNotice notice -> writeRemovalNotice(writer, notice);
@@ -100,6 +103,7 @@ final class MessageCodec {
             case CHECKPOINT_CHUNK -> readChunk(reader, header);
             case APPEND_RESPONSE -> readAppendResponse(reader, header);
             case TIMEOUT_NOW -> new TimeoutNow(header);
+            case TAKEOVER_REQUEST -> new TakeoverRequest(header);
             case TERM_NOTICE -> new TermNotice(header);
             case PAUSE_NOTICE -> new PauseNotice(header, new ExpiryFloor(readCounter(reader), readCounter(reader)));
             case TRANSFER_REFUSAL -> new TransferRefusal(header, readCounter(reader));

@@ -13,6 +13,7 @@ import io.hotshard.replication.Message.Fragment;
 import io.hotshard.replication.Message.PauseNotice;
 import io.hotshard.replication.Message.RemovalNotice;
 import io.hotshard.replication.Message.RemovalQuery;
+import io.hotshard.replication.Message.TakeoverRequest;
 import io.hotshard.replication.Message.TermNotice;
 import io.hotshard.replication.Message.TimeoutNow;
 import io.hotshard.replication.Message.TransferRefusal;
@@ -34,8 +35,7 @@ import java.util.random.RandomGenerator;
  * <p>This class dispatches messages and makes all role transitions:
  *
  * <ul>
- *   <li>{@link Follower} to {@link Candidate}: the leader is unresponsive, disconnects or hands over, or its link to
- *       another voter is cut.
+ *   <li>{@link Follower} to {@link Candidate}: the leader is unresponsive, disconnects or hands over.
  *   <li>Candidate to {@link Leader}: a quorum has voted.
  *   <li>Candidate to Follower: the term has a leader, or this replica may no longer stand.
  *   <li>Leader to Follower: no quorum responds.
@@ -173,9 +173,12 @@ public final class RaftReplica implements Replica {
             case VoteResponse response
             when role instanceof Candidate candidate -> candidate.handleResponse(senderNodeId, response);
             case VoteResponse response
-            when role instanceof Follower follower ->
-                takeOverIf(follower.getTakeover().handleVoteResponse(senderNodeId)
-                        || cutLinkMonitor.handleVoteResponse(senderNodeId, response, follower));
+            when role instanceof Follower follower -> {
+                cutLinkMonitor.handleVoteResponse(senderNodeId, response, follower);
+                takeOverIf(follower.getTakeover().handleVoteResponse(senderNodeId));
+            }
+            case TakeoverRequest _
+            when role instanceof Leader leader -> leader.getTransfer().startTransfer(senderNodeId);
             case TimeoutNow _
             when role instanceof Follower follower ->
                 takeOverIf(follower.getTakeover().handleTimeoutNow(senderNodeId));
@@ -185,6 +188,7 @@ public final class RaftReplica implements Replica {
 
     private void takeOverIf(boolean hasReachedMajority) {
         if (hasReachedMajority && context.canStandForElection()) {
+            cutLinkMonitor.recordTakeover();
             transitionTo(new Candidate(context)).startElection();
         }
     }

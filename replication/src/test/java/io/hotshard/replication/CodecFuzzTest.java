@@ -12,6 +12,7 @@ import io.hotshard.replication.Message.Fragment;
 import io.hotshard.replication.Message.Header;
 import io.hotshard.replication.Message.Refusal;
 import io.hotshard.replication.Message.RemovalNotice;
+import io.hotshard.replication.Message.TakeoverRequest;
 import io.hotshard.replication.Message.TermNotice;
 import io.hotshard.replication.Message.TimeoutNow;
 import io.hotshard.replication.Message.TransferProgress;
@@ -48,6 +49,7 @@ final class CodecFuzzTest {
                 new CheckpointChunk(header, 1, 2, position, 100, true, 3, new byte[3]),
                 new TransferRefusal(header, 2),
                 new DiscardPermit(header, 2, 4),
+                new TakeoverRequest(header),
                 new Fragment(header, 3, 2, 100, 10, new byte[3]),
                 new AppendResponse(
                         header,

@@ -180,7 +180,7 @@ final class ImpairedLinkTest {
                 .blockLink(otherHost.getNode().getEndpoint(), host.getNode().getEndpoint());
     }
 
-    private static Command createCommand(int rowCount, int paddingLength) {
+    static Command createCommand(int rowCount, int paddingLength) {
         return new Command(
                 0,
                 LongStream.range(0, rowCount)
