@@ -159,6 +159,26 @@ final class ChangingRowKeyTest {
         assertEquals(1, countRemoteEntriesBefore(LOAD_DURATION_MS / 2));
     }
 
+    /** The calls hold the lock in turn, so all end within their timeout only if each holds it for about one loan. */
+    @Test
+    void commitsManyConcurrentCallsIfKeyDependsOnTimeAndRow() {
+        KeySource keySource = KeySource.TIME_AND_HOME_COUNTER;
+        List<Supplier<CallOutcome<Entry>>> calls = new ArrayList<>();
+        for (int index = 0; index < 250; index++) {
+            calls.add(submitCall(APPEND, createRemoteOrder(index % REMOTE_CALL_COUNT, keySource)));
+        }
+        int callCount = calls.size();
+        for (int ms = 0; ms < 10_000; ms++) {
+            long offsetMs = 150L * Math.min(ms, STEP_COUNT);
+            calls.add(submitCall(APPEND, createLocalOrder(keySource)));
+            cluster.getNodes().forEach(node -> node.setWallOffsetMs(offsetMs));
+            cluster.runFor(1);
+        }
+        calls.forEach(call -> call.get().requireResult());
+
+        assertEquals(callCount, countRemoteEntriesBefore(10_000));
+    }
+
     /** Each step of the clocks makes the call miss its planned time, which doubles its lead. */
     @Test
     void commitsBesideLocalCallsAfterSeveralMisses() {

@@ -11,6 +11,7 @@ import io.hotshard.engine.transaction.Transaction;
 import io.hotshard.protocol.Clock;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,9 @@ final class StarvingCalls {
     private final ParkedCalls parkedCalls;
     private final PartitionLock lock;
     private final NavigableMap<Long, CallGate> gatesByTimeMs = new TreeMap<>();
+
+    /** The lead of the lock's holders, during which other calls wait. It falls until a loan takes longer. */
+    private long holderLeadMs = MAX_LOCKING_LEAD_MS;
 
     StarvingCalls(
             Clock clock,
@@ -86,10 +90,15 @@ final class StarvingCalls {
         Starvation starvation = call.starvation != null ? call.starvation : new Starvation();
         boolean wasLoanPrompt = call.starvation != null && nowNs - starvation.parkedNs <= MAX_LOCKING_WAIT_NS;
         boolean wasOnTime = starvation.plannedTimeMs == metadata.getTimeMs();
+        long waitMs = TimeUnit.NANOSECONDS.toMillis(nowNs - starvation.parkedNs);
         call.starvation = starvation;
         starvation.parkedNs = nowNs;
         starvation.dependsOnRows |= wasOnTime;
-        if (wasOnTime) {
+        if (starvation.dependsOnRows && lock.isHolder(call)) {
+            long leadMs = wasOnTime || hasWaitedForLock ? holderLeadMs * 7 / 8 : waitMs * 3 / 2;
+            holderLeadMs = Math.clamp(leadMs, TIME_STEP_MS, MAX_LOCKING_LEAD_MS);
+            starvation.leadMs = holderLeadMs;
+        } else if (wasOnTime) {
             starvation.leadMs = Math.min(starvation.leadMs, MAX_LOCKING_LEAD_MS);
         } else if (!hasWaitedForLock || starvation.leadMs == 0) {
             starvation.leadMs =
@@ -103,8 +112,14 @@ final class StarvingCalls {
         if (wasLoanPrompt && (!dependsOnTime || starvation.dependsOnRows)) {
             lock.requestLock(call, currentKeys);
         }
-        starvation.plannedTimeMs = dependsOnTime ? timeMs : 0;
-        if (futureKeys != null && dependsOnTime) {
+        CallGate turnGate = dependsOnTime ? lock.findTurnGate(call) : null;
+        starvation.plannedTimeMs = dependsOnTime && turnGate == null ? timeMs : 0;
+        if (turnGate != null) {
+            // The holder's commit changes this call's keys, and a time that was planned before it would only prolong
+            // the lock.
+            call.hasWaitedForLock = true;
+            parkedCalls.parkCall(call, currentKeys, turnGate);
+        } else if (futureKeys != null && dependsOnTime) {
             parkedCalls.parkCall(call, futureKeys, gatesByTimeMs.computeIfAbsent(timeMs, _ -> new CallGate()));
         } else {
             parkedCalls.parkCall(call, currentKeys, null);
