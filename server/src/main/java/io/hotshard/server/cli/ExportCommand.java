@@ -53,6 +53,8 @@ final class ExportCommand extends BaseCommand {
 
     @Override
     public Integer call() throws IOException {
+        // The application's initializers and constructors run in this process, and must not print between the rows.
+        System.setOut(System.err);
         // Unlike System.out, this stream reports a full disk or a closed pipe.
         OutputStream output = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), BUFFER_BYTES);
         if (backupDirectory != null) {

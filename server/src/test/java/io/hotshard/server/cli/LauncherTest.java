@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.server.TestCluster;
+import io.hotshard.server.application.CounterJar;
 import io.hotshard.server.config.Transport;
 import java.io.File;
 import java.io.IOException;
@@ -67,6 +68,26 @@ final class LauncherTest {
                     bin/hotshard export sections --cluster größe.json
                     """);
             assertTrue(output.contains("Zürich 東京"), output);
+        }
+    }
+
+    @Test
+    void exportsOnlyRowsIfApplicationPrints() throws Exception {
+        createRelease();
+        Path jarFile = CounterJar.BASE
+                .replaceCode(
+                        "static Counter readCounter",
+                        "static { System.out.println(\"initialized\"); } static Counter readCounter")
+                .buildJar(directory);
+        Files.copy(jarFile, directory.resolve("counters.jar"));
+        try (TestCluster _ = new TestCluster(directory.resolve("cluster"), 1, Transport.LOOPBACK, Map.of(), jarFile)
+                .startAllNodes()) {
+            String output = runScript("""
+                    export HOTSHARD_CLUSTER=cluster/cluster.json
+                    bin/hotshard export counters --application counters.jar >counters.jsonl
+                    """);
+            assertEquals("", Files.readString(directory.resolve("counters.jsonl")));
+            assertTrue(output.contains("initialized"), output);
         }
     }
 
