@@ -16,8 +16,8 @@ final class MemoryFile {
 
     private record Truncation(int size) implements Change {}
 
-    private final Content cached = new Content();
-    private final Content durable = new Content();
+    private final Content cached = new Content(List.of());
+    private final Content durable = new Content(cached.pages);
     private final List<Change> unsyncedChanges = new ArrayList<>();
 
     MemoryFile(byte[] durableBytes) {
@@ -30,11 +30,13 @@ final class MemoryFile {
     }
 
     byte[] copyBytes() {
-        return Arrays.copyOf(cached.bytes, cached.size);
+        byte[] bytes = new byte[cached.size];
+        cached.read(0, ByteBuffer.wrap(bytes));
+        return bytes;
     }
 
     void read(int position, ByteBuffer destination) {
-        destination.put(cached.bytes, position, destination.remaining());
+        cached.read(position, destination);
     }
 
     void write(int position, ByteBuffer source) {
@@ -67,8 +69,9 @@ final class MemoryFile {
     }
 
     void dropCache() {
-        cached.truncate(0);
-        cached.write(0, durable.bytes, 0, durable.size);
+        cached.pages.clear();
+        cached.pages.addAll(durable.pages);
+        cached.size = durable.size;
     }
 
     void flipBit(long bitIndex) {
@@ -94,10 +97,22 @@ final class MemoryFile {
         }
     }
 
-    /** A growable byte array. The bytes beyond size are zero. */
+    /**
+     * A growable byte array. The bytes beyond size are zero. Pages are immutable and shared, so that zero-filled ranges
+     * take no memory and synced data is stored once: a simulation can have thousands of logs.
+     */
     private static final class Content {
-        private byte[] bytes = new byte[0];
+        private static final int PAGE_BYTES = 4096;
+        private static final byte[] ZERO_PAGE = new byte[PAGE_BYTES];
+
+        private final List<byte[]> pages = new ArrayList<>();
+        private final List<byte[]> sharablePages;
         private int size;
+
+        /** A written page is replaced by the element of sharablePages with the same index, if they are equal. */
+        Content(List<byte[]> sharablePages) {
+            this.sharablePages = sharablePages;
+        }
 
         void apply(Change change) {
             switch (change) {
@@ -106,26 +121,54 @@ final class MemoryFile {
             }
         }
 
+        void read(int position, ByteBuffer destination) {
+            for (int start = position; destination.hasRemaining(); ) {
+                int byteCount = Math.min(destination.remaining(), PAGE_BYTES - start % PAGE_BYTES);
+                destination.put(getPage(pages, start / PAGE_BYTES), start % PAGE_BYTES, byteCount);
+                start += byteCount;
+            }
+        }
+
         void write(int position, byte[] source, int offset, int length) {
             int end = position + length;
-            if (end > bytes.length) {
-                bytes = Arrays.copyOf(bytes, Math.max(end, 2 * bytes.length));
+            for (int start = position; start < end; ) {
+                int byteCount = Math.min(end - start, PAGE_BYTES - start % PAGE_BYTES);
+                byte[] page = getPage(pages, start / PAGE_BYTES).clone();
+                System.arraycopy(source, offset + start - position, page, start % PAGE_BYTES, byteCount);
+                setPage(start / PAGE_BYTES, page);
+                start += byteCount;
             }
-            System.arraycopy(source, offset, bytes, position, length);
             size = Math.max(size, end);
         }
 
         void truncate(int newSize) {
             if (newSize < size) {
-                Arrays.fill(bytes, newSize, size, (byte) 0);
+                write(newSize, ZERO_PAGE, 0, PAGE_BYTES - newSize % PAGE_BYTES);
+                pages.subList(newSize / PAGE_BYTES + 1, pages.size()).clear();
                 size = newSize;
             }
         }
 
         void flipBit(long bitIndex) {
             if (bitIndex / Byte.SIZE < size) {
-                bytes[(int) (bitIndex / Byte.SIZE)] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+                int position = (int) (bitIndex / Byte.SIZE);
+                byte[] value = new byte[1];
+                read(position, ByteBuffer.wrap(value));
+                value[0] ^= (byte) (1 << (bitIndex % Byte.SIZE));
+                write(position, value, 0, 1);
             }
+        }
+
+        private void setPage(int pageIndex, byte[] page) {
+            while (pages.size() <= pageIndex) {
+                pages.add(ZERO_PAGE);
+            }
+            byte[] sharablePage = Arrays.equals(page, ZERO_PAGE) ? ZERO_PAGE : getPage(sharablePages, pageIndex);
+            pages.set(pageIndex, Arrays.equals(page, sharablePage) ? sharablePage : page);
+        }
+
+        private static byte[] getPage(List<byte[]> pages, int pageIndex) {
+            return pageIndex < pages.size() ? pages.get(pageIndex) : ZERO_PAGE;
         }
     }
 }
