@@ -16,7 +16,11 @@ final class LinkTimeouts {
     /** On small machines, the 99th percentile of the response time is 4 to 6 times its mean. */
     private static final int TIMEOUT_TO_MEAN_RATIO = 6;
 
-    private static final int AVERAGED_SAMPLE_COUNT = 32;
+    private static final int MAX_AVERAGED_SAMPLE_COUNT = 32;
+    private static final int MIN_AVERAGED_SAMPLE_COUNT = 4;
+
+    /** With fewer samples in this period, each weighs more, so that the timeouts of an overload do not outlast it. */
+    private static final long AVERAGING_PERIOD_NS = 1_000_000_000;
 
     /** Outlasts the stalls of a hot borrower, which would otherwise be probed by all its owners at once. */
     private static final long MIN_BACKGROUND_TIMEOUT_NS = 250_000_000;
@@ -28,14 +32,19 @@ final class LinkTimeouts {
 
     private final IntSupplier shardCount;
     private long meanResponseTimeNs;
+    private long lastSampleNs = Long.MAX_VALUE;
 
     LinkTimeouts(IntSupplier shardCount) {
         this.shardCount = shardCount;
     }
 
-    void recordResponseTime(long durationNs) {
+    void recordResponseTime(long durationNs, long nowNs) {
         long sampleNs = Math.min(durationNs, getTimeoutNs(LinkWait.URGENT));
-        meanResponseTimeNs += (sampleNs - meanResponseTimeNs) / AVERAGED_SAMPLE_COUNT;
+        long intervalNs = nowNs > lastSampleNs ? nowNs - lastSampleNs : 1;
+        int sampleCount =
+                Math.clamp(AVERAGING_PERIOD_NS / intervalNs, MIN_AVERAGED_SAMPLE_COUNT, MAX_AVERAGED_SAMPLE_COUNT);
+        meanResponseTimeNs += (sampleNs - meanResponseTimeNs) / sampleCount;
+        lastSampleNs = nowNs;
     }
 
     /** Returns the time without a response after which a link probes. */

@@ -24,7 +24,7 @@ final class RetransmissionTimer {
     /** Stops the timer. The response time counts from the last probe, so that an outage does not count as slowness. */
     void recordResponse(long nowNs) {
         if (wait == LinkWait.URGENT) {
-            timeouts.recordResponseTime(nowNs - lastExpiryNs);
+            timeouts.recordResponseTime(nowNs - lastExpiryNs, nowNs);
         }
         stopTimer();
     }

@@ -35,6 +35,8 @@ final class Intermediaries {
     private final DirectPaths paths;
     private final NodeTable<Selection> selectionsByTarget = new NodeTable<>(nodeId -> new Selection());
     private final Map<Integer, Long> busyUntilNsByNodeId = new HashMap<>();
+    private final Map<Integer, Long> lastAnswerNsByNodeId = new HashMap<>();
+    private long lastFailureExpiryNs = Long.MIN_VALUE;
 
     Intermediaries(RelayContext context, DirectPaths paths) {
         this.context = context;
@@ -97,12 +99,23 @@ final class Intermediaries {
     void replaceIntermediary(int targetNodeId, long nowNs) {
         Selection selection = selectionsByTarget.getValue(targetNodeId);
         if (selection.nodeId != Frames.NO_NODE) {
-            paths.suspectPath(selection.nodeId, nowNs);
+            recordFailure(selection.nodeId, nowNs);
             selection.failedNodeIds = new HashSet<>(selection.failedNodeIds);
             selection.failedNodeIds.add(selection.nodeId);
             selection.nodeId = Frames.NO_NODE;
             selection.failureExpiryNs = nowNs + FAILURE_TIMEOUT_NS;
         }
+    }
+
+    /** Reports that nodeId has forwarded frames or answered a ping. */
+    void recordAnswer(int nodeId, long nowNs) {
+        lastAnswerNsByNodeId.put(nodeId, nowNs);
+    }
+
+    /** Reports that frames through nodeId may have been lost. */
+    void recordFailure(int nodeId, long nowNs) {
+        paths.suspectPath(nodeId, nowNs);
+        lastFailureExpiryNs = nowNs + FAILURE_TIMEOUT_NS;
     }
 
     /** Makes nodeId a last resort until endNs. */
@@ -131,7 +144,7 @@ final class Intermediaries {
         Stream<Integer> neighborIds = NodeGrid.streamIntermediaries(context.nodeId, targetNodeId, nodeCount)
                 .filter(this::canForward)
                 .boxed()
-                .sorted(Comparator.comparing(nodeId -> isBusy(nodeId, nowNs)));
+                .sorted(createCandidateComparator(targetNodeId, nowNs));
         // IDs are never reused, so after many replacements a node can have few neighbors or none.
         Stream<Integer> otherIds = IntStream.range(0, nodeCount)
                 .filter(nodeId -> nodeId != context.nodeId && nodeId != targetNodeId)
@@ -145,6 +158,16 @@ final class Intermediaries {
                 .filter(nodeId -> !selection.failedNodeIds.contains(nodeId))
                 .findFirst()
                 .orElse(Frames.NO_NODE);
+    }
+
+    /** Adjacent nodes often fail together, so after a failure the latest answer decides between paths of equal cost. */
+    private Comparator<Integer> createCandidateComparator(int targetNodeId, long nowNs) {
+        Comparator<Integer> byCost = Comparator.<Integer, Boolean>comparing(nodeId -> isBusy(nodeId, nowNs))
+                .thenComparing(nodeId -> !NodeGrid.areNeighbors(nodeId, targetNodeId));
+        return nowNs < lastFailureExpiryNs
+                ? byCost.thenComparing(
+                        nodeId -> lastAnswerNsByNodeId.getOrDefault(nodeId, Long.MIN_VALUE), Comparator.reverseOrder())
+                : byCost;
     }
 
     private boolean canForward(int nodeId) {

@@ -117,7 +117,7 @@ final class LinkRelay {
     }
 
     void receiveFrames(int senderNodeId, int senderLoad, List<RoutedLinkFrame> frames, long nowNs) {
-        recordAnswer(senderNodeId);
+        recordAnswer(senderNodeId, nowNs);
         boolean isRelayOfSender = false;
         boolean isDetourOfSender = false;
         for (RoutedLinkFrame routed : frames) {
@@ -147,7 +147,8 @@ final class LinkRelay {
     }
 
     /** Reports that nodeId has forwarded frames or answered a ping. */
-    void recordAnswer(int nodeId) {
+    void recordAnswer(int nodeId, long nowNs) {
+        intermediaries.recordAnswer(nodeId, nowNs);
         relays.recordAnswer(nodeId);
         intermediaryAnswers.recordAnswer(nodeId);
     }
@@ -192,7 +193,7 @@ final class LinkRelay {
             return nodeId;
         }
         intermediaryAnswers.recordAnswer(nodeId);
-        paths.suspectPath(nodeId, nowNs);
+        intermediaries.recordFailure(nodeId, nowNs);
         return selector.getAsInt();
     }
 

@@ -99,7 +99,7 @@ public final class RelayRouter {
             case PING -> paths.handlePing(senderNodeId);
             case PONG -> {
                 paths.handlePong(senderNodeId, clock.getMonotonicNs());
-                links.recordAnswer(senderNodeId);
+                links.recordAnswer(senderNodeId, clock.getMonotonicNs());
             }
             case DECLINE -> links.handleDecline(senderNodeId, clock.getMonotonicNs());
             default ->

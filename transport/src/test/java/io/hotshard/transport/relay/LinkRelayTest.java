@@ -113,6 +113,23 @@ final class LinkRelayTest {
     }
 
     @Test
+    void prefersNeighborWithLatestAnswerOnlyAfterFailure() {
+        RelayRouter router = createRouter(ORDINARY_NODE_ID);
+        for (int nodeId : List.of(4, 99)) {
+            router.receivePeerFrame(nodeId, RelayFrame.encodeNotice(Kind.DECLINE, Frames.NO_SHARD, 0));
+        }
+        for (int nodeId : List.of(10, 20)) {
+            router.receivePeerFrame(nodeId, RelayFrame.encodeNotice(Kind.PONG, Frames.NO_SHARD, 0));
+            host.advanceMs(1);
+        }
+        assertEquals(5, sendLinkFrame(router).nodeId());
+
+        router.reportUnresponsivePeer(TARGET_NODE_ID);
+
+        assertEquals(20, sendLinkFrame(router).nodeId());
+    }
+
+    @Test
     void forwardsToNeighborOfTargetAlthoughBothAreBusy() {
         RelayRouter router = createRouter(ORDINARY_NODE_ID);
         for (int nodeId : List.of(4, 99)) {
