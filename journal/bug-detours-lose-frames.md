@@ -28,7 +28,7 @@ intermediary from which nothing has come back for 100 ms, and avoids it if the p
 
 On 500 nodes, before the third fix, all steps ran in 17 minutes and the audit passed. Two checks failed, with calls of 567 ms after the
 overload and 1,691 ms after the loss. That run was not repeated. A run on 1,000 nodes was ended in its first simulated second: it had taken
-11 GB, with 14 GB available to it, and grows with the logs. It has still never reached its audit.
+11 GB, with 14 GB available to it, and grows with the logs. Seed 4 was traced, and the audit reached, [later](bug-slow-calls-after-adjacent-nodes-are-lost.md).
 
 **Tests.** `LinkRelayTest`: `forwardsToNeighborOfTargetAlthoughBothAreBusy`, `returnsNoFrameToItsSender`,
 `triesOtherCommonNeighborAfterFirstHasFailed`, `stopsForwardingThroughNeighborThatIgnoresPing`.

@@ -27,4 +27,19 @@ of seed 2 are refusals of an overloaded shard, three quarters of them for one ev
 
 **What remains.** A frame through a lost node still costs a timeout. In seed 2, one call in the first second after the loss took 617 ms.
 
+**1,000 nodes.** Memory and time had kept that run from its audit; a failed check does not skip it. Simulated files now share their
+zero-filled and synced pages. With that, the fix above and a heap of 7 GiB, seed 1 took 28 minutes and 13 GB, and **its audit passed**.
+
+| Step | Paid/s | Its p99, ms | Background/s | Its p99 | Errors | Oldest call, ms |
+|---|---|---|---|---|---|---|
+| Steady | 56,768 | 88 | 200,384 | 48 | 0 | 104 |
+| All nodes are overloaded | 52,497 | 753 | 403,205 | 1,471 | 187 | 2,043 |
+| Recovery | 61,373 | 599 | 383,782 | 1,811 | 25,067 | 151 |
+| Recovered | 57,684 | 109 | 200,520 | 52 | 0 | 80 |
+| Five adjacent nodes are lost | 57,090 | 73 | 200,235 | 53 | 0 | 966 |
+| The next second | 54,466 | 84 | 199,929 | 52 | 0 | **1,966** |
+
+**The last step still fails its limit of 500 ms.** A call that began 34 ms after the loss was unanswered, and the median node's packets
+rose from 2,530 to 3,100 a second. That was not traced, and no run without the fix has reached this step.
+
 **Tests.** `LinkTimeoutsTest`, and `LinkRelayTest.prefersNeighborWithLatestAnswerOnlyAfterFailure`.
