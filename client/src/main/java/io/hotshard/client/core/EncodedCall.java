@@ -1,11 +1,13 @@
 package io.hotshard.client.core;
 
+import io.hotshard.api.Limits;
 import io.hotshard.api.Priority;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Fingerprinter;
+import io.hotshard.protocol.json.RecordAccess;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,11 @@ public final class EncodedCall {
         ByteWriter writer = ARGUMENT_WRITERS.get();
         writer.clear();
         function.getArgumentCodec().encode(arguments, writer);
+        if (writer.getLength() > Limits.MAX_ARGUMENT_BYTES) {
+            // A deploy can have appended these since the first attempt, which was within the limit. Each is one zero
+            // byte.
+            writer.truncate(writer.getLength() - RecordAccess.countTrailingNulls(arguments));
+        }
         if (writer.getLength() > MAX_RETAINED_WRITER_BYTES) {
             ARGUMENT_WRITERS.remove();
         }

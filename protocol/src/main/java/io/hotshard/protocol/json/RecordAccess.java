@@ -10,7 +10,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Cached reflective access to a record's canonical constructor and fields. An accessor can return another value. */
-final class RecordAccess {
+public final class RecordAccess {
     private static final ClassValue<RecordAccess> INSTANCES = new ClassValue<>() {
         @Override
         protected RecordAccess computeValue(Class<?> recordType) {
@@ -38,6 +38,16 @@ final class RecordAccess {
 
     static RecordAccess getAccess(Class<?> recordType) {
         return INSTANCES.get(recordType);
+    }
+
+    /** Returns how many of record's last components are null. */
+    public static int countTrailingNulls(Record record) {
+        RecordAccess access = getAccess(record.getClass());
+        int nullCount = 0;
+        for (RecordSchema.Component component : access.getComponents()) {
+            nullCount = access.getValue(record, component) == null ? nullCount + 1 : 0;
+        }
+        return nullCount;
     }
 
     List<RecordSchema.Component> getComponents() {

@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
+import io.hotshard.api.Limits;
 import io.hotshard.api.PartitionKind;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
@@ -42,6 +43,8 @@ final class RetryAcrossVersionsTest {
     record Payment(long senderId, long recipientId, long amount) {}
 
     record Total(long count) {}
+
+    record NotedPayment(long senderId, long recipientId, long amount, String note) {}
 
     /** No sample has this amount, which alone moves the home partition. */
     private static final long RARE_AMOUNT = 987_654_321;
@@ -158,6 +161,25 @@ final class RetryAcrossVersionsTest {
         String response = postPayment(requestId, new Payment(1, RECIPIENT_ID, 500));
 
         assertTrue(response.contains(ErrorCode.REQUEST_ID_CONFLICT.name()), response);
+    }
+
+    @Test
+    void returnsResultOfLargestRequestAfterArgumentsAreAppended() throws IOException {
+        CounterJar withNote = AT_SENDER.replaceCode("long amount)", "long amount, String note)");
+        startCluster(1, withNote.buildJar(directory));
+        // Three numbers take one byte each, and the note's length takes three.
+        String note = "x".repeat(Limits.MAX_ARGUMENT_BYTES - 6);
+        NotedPayment payment = new NotedPayment(1, RECIPIENT_ID, 1, note);
+        RequestId requestId = RequestId.generate();
+        assertEquals("{\"status\":\"OK\",\"count\":1}", postPayment(requestId, payment));
+
+        deployJar(withNote.replaceCode("String note)", "String note, @Nullable String currency, @Nullable Long fee)")
+                .buildJar(directory));
+
+        assertEquals("{\"status\":\"OK\",\"count\":1}", postPayment(requestId, payment));
+        assertEquals("{\"status\":\"OK\",\"count\":2}", postPayment(RequestId.generate(), payment));
+        String response = postPayment(RequestId.generate(), new NotedPayment(1, RECIPIENT_ID, 1, note + "\0"));
+        assertTrue(response.contains(ErrorCode.TOO_LARGE.name()), response);
     }
 
     private boolean hasClosedVersion() throws IOException {
@@ -367,7 +389,7 @@ final class RetryAcrossVersionsTest {
         return postPayment(requestId, PAYMENT);
     }
 
-    private String postPayment(RequestId requestId, Payment payment) throws IOException {
+    private String postPayment(RequestId requestId, Record payment) throws IOException {
         return new NodeHttpClient(cluster.file, cluster.file.token(), TestCluster.TIMEOUT)
                 .sendPost(
                         cluster.file.getNode(0),
