@@ -33,6 +33,11 @@ final class StarvingCalls {
     /** The wait for a planned time with this lead is below MAX_LOCKING_WAIT_NS. */
     private static final long MAX_LOCKING_LEAD_MS = 64;
 
+    /** After this many key changes of a holder, the lock does not help it, as with a random key. */
+    private static final int MAX_HOLDER_KEY_CHANGE_COUNT = 8;
+
+    private static final int MAX_LOCK_BACKOFF_EXPONENT = 4;
+
     private final Clock clock;
     private final FunctionRunner runner;
     private final Transaction transaction;
@@ -104,12 +109,13 @@ final class StarvingCalls {
             starvation.leadMs =
                     starvation.leadMs == MAX_LEAD_MS ? TIME_STEP_MS : Math.max(2 * starvation.leadMs, TIME_STEP_MS);
         }
+        releaseUselessLock(call, starvation, nowNs);
 
         RowKeys currentKeys = keys.copyKeys();
         long timeMs = Math.ceilDiv(metadata.getTimeMs() + starvation.leadMs, TIME_STEP_MS) * TIME_STEP_MS;
         RowKeys futureKeys = predictKeys(call, argumentDecoder, timeMs);
         boolean dependsOnTime = futureKeys != null && !futureKeys.hasSameKeys(currentKeys);
-        if (wasLoanPrompt && (!dependsOnTime || starvation.dependsOnRows)) {
+        if (wasLoanPrompt && nowNs >= starvation.lockBackoffEndNs && (!dependsOnTime || starvation.dependsOnRows)) {
             lock.requestLock(call, currentKeys);
         }
         CallGate turnGate = dependsOnTime ? lock.findTurnGate(call) : null;
@@ -123,6 +129,19 @@ final class StarvingCalls {
             parkedCalls.parkCall(call, futureKeys, gatesByTimeMs.computeIfAbsent(timeMs, _ -> new CallGate()));
         } else {
             parkedCalls.parkCall(call, currentKeys, null);
+        }
+    }
+
+    private void releaseUselessLock(FunctionCall call, Starvation starvation, long nowNs) {
+        boolean hasKeyChanged = call.getKeyChangeCount() != starvation.keyChangeCount;
+        starvation.keyChangeCount = call.getKeyChangeCount();
+        if (hasKeyChanged
+                && lock.isHolder(call)
+                && ++starvation.holderKeyChangeCount % MAX_HOLDER_KEY_CHANGE_COUNT == 0) {
+            int exponent =
+                    Math.min(starvation.holderKeyChangeCount / MAX_HOLDER_KEY_CHANGE_COUNT, MAX_LOCK_BACKOFF_EXPONENT);
+            starvation.lockBackoffEndNs = nowNs + (PartitionLock.TIMEOUT_NS << (2 * exponent));
+            lock.releaseLock(call);
         }
     }
 

@@ -84,7 +84,12 @@ public final class Scheduler implements ScheduledCallEncoder {
 
     @Override
     public <A extends Record> ScheduledCall encodeCall(
-            long timeMs, long partitionHash, TransactionFunction<A, ?> function, A arguments, ByteWriter output) {
+            long timeMs,
+            long id,
+            long partitionHash,
+            TransactionFunction<A, ?> function,
+            A arguments,
+            ByteWriter output) {
         output.writeLong(partitionHash);
         output.writeInt(function.getId());
         int argumentOffset = output.getLength();
@@ -97,7 +102,7 @@ public final class Scheduler implements ScheduledCallEncoder {
                             + " bytes");
         }
         long dueMs = Math.max(timeMs, metadata.getTimeMs());
-        ScheduledCall key = new ScheduledCall(dueMs, allocateCallId());
+        ScheduledCall key = new ScheduledCall(dueMs, getCallIdPrefix() ^ id);
         cursor.includeKey(key);
         if (!isExecutingDueCall) {
             pacer.addPermit();
@@ -110,10 +115,6 @@ public final class Scheduler implements ScheduledCallEncoder {
      * The shard ID fills a call ID from the top, so that it stays unique when the call moves to another shard, and leaves
      * the most bits for the counter. The sign bit separates it from the IDs of the first release.
      */
-    private long allocateCallId() {
-        return getCallIdPrefix() ^ metadata.allocateId();
-    }
-
     private long getCallIdPrefix() {
         return Long.reverse(2L * shardId + 1);
     }

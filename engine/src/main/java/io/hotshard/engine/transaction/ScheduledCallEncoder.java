@@ -6,7 +6,12 @@ import io.hotshard.api.codec.ByteWriter;
 
 /** What a transaction needs of the scheduler. */
 public interface ScheduledCallEncoder {
-    /** Appends the value of a call's row to output, and returns its key. */
+    /** Appends the value of a call's row to output, and returns its key. id must be from the shard's counter. */
     <A extends Record> ScheduledCall encodeCall(
-            long timeMs, long partitionHash, TransactionFunction<A, ?> function, A arguments, ByteWriter output);
+            long timeMs,
+            long id,
+            long partitionHash,
+            TransactionFunction<A, ?> function,
+            A arguments,
+            ByteWriter output);
 }

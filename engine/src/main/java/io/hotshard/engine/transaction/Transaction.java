@@ -44,6 +44,7 @@ public final class Transaction extends AbstractTransactionContext {
     private boolean readOnly;
     private boolean bulk;
     private int scannedRowCount;
+    private int scheduledCallCount;
     private long predictedTimeMs = Long.MIN_VALUE;
     /** Whether the write set has come near its limits, and so holds all writes. */
     private boolean bypassesCache;
@@ -76,6 +77,7 @@ public final class Transaction extends AbstractTransactionContext {
         coldAccesses.clear();
         lendableAccesses.reset();
         scannedRowCount = 0;
+        scheduledCallCount = 0;
         bypassesCache = false;
         decodingFailure = null;
     }
@@ -316,7 +318,10 @@ public final class Transaction extends AbstractTransactionContext {
             throw new IllegalArgumentException("scheduled function " + function + " has another home partition");
         }
         int offset = values.getLength();
-        ScheduledCall scheduled = scheduler.encodeCall(timeMs, caller.partitionHash, function, arguments, values);
+        long id = caller.starvation == null
+                ? metadata.allocateId()
+                : caller.starvation.scheduledCallIds.getId(scheduledCallCount++, metadata::allocateId);
+        ScheduledCall scheduled = scheduler.encodeCall(timeMs, id, caller.partitionHash, function, arguments, values);
         offset = prepareWrite(offset);
         accessSet.setEffect(accessScheduledCall(scheduled), RowAccess.PUT, offset);
         return scheduled;

@@ -1,0 +1,116 @@
+package io.hotshard.testkit;
+
+import static io.hotshard.testkit.CounterApplication.PARTITION;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.Key;
+import io.hotshard.api.PartitionId;
+import io.hotshard.api.Result;
+import io.hotshard.api.Table;
+import io.hotshard.api.TransactionFunction;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** The key of a borrowed row depends on neither the time nor a row, and would differ in each execution. */
+final class UnstableRowKeyTest {
+    record Entry(@PartitionId long userId, @Key long key) {}
+
+    record Order(long shopId, long userId) {}
+
+    private static final Table<Entry> ENTRIES = Table.defineLendable(1, "entries", PARTITION, Entry.class);
+    private static final int REMINDER_COUNT = 3;
+
+    private static final TransactionFunction<Order, Order> APPEND_AT_HOME = TransactionFunction.define(
+                    "appendAtHome", Order.class, Order.class)
+            .homeIn(PARTITION, Order::shopId)
+            .writes((context, order) -> {
+                context.put(ENTRIES, new Entry(order.shopId(), context.getTransactionId()));
+                return Result.ok(order);
+            });
+    private static final TransactionFunction<Order, Order> SCHEDULE_REMINDERS = TransactionFunction.define(
+                    "scheduleReminders", Order.class, Order.class)
+            .homeIn(PARTITION, Order::shopId)
+            .writes((context, order) -> {
+                for (int index = 0; index < REMINDER_COUNT; index++) {
+                    long callId = context.schedule(context.getTimeMs(), APPEND_AT_HOME, order)
+                            .callId();
+                    context.put(ENTRIES, new Entry(order.userId(), callId));
+                }
+                return Result.ok(order);
+            });
+
+    private final AtomicLong executionCount = new AtomicLong();
+    private final TransactionFunction<Order, Order> appendWithNewKey = TransactionFunction.define(
+                    "appendWithNewKey", Order.class, Order.class)
+            .homeIn(PARTITION, Order::shopId)
+            .writes((context, order) -> {
+                context.put(ENTRIES, new Entry(order.userId(), executionCount.incrementAndGet()));
+                return Result.ok(order);
+            });
+
+    @AutoClose
+    private final SimulatedCluster cluster = new SimulatedCluster(
+            1,
+            new CatalogUpdateTest.Version(
+                    List.of(ENTRIES), List.of(APPEND_AT_HOME, SCHEDULE_REMINDERS, appendWithNewKey)),
+            new ClusterOptions(
+                    3, 2, 3, 1, 1, 1, ClusterOptions.createUnreplicated(1).shardOptions()));
+
+    private final Requests requests = cluster.getRequests();
+    private final Order order = new Order(findPartitionId(Scenario.HOME), findPartitionId(Scenario.OWNER));
+
+    @BeforeEach
+    void waitForCluster() {
+        cluster.waitUntilHealthy(Scenario.TIMEOUT_MS);
+    }
+
+    @Test
+    void commitsIfKeysAreIdsOfScheduledCalls() {
+        int callCount = 10;
+        List<Supplier<CallOutcome<Order>>> calls = new ArrayList<>();
+        for (int index = 0; index < callCount; index++) {
+            calls.add(requests.submitCall(SCHEDULE_REMINDERS, order, requests.createRequestId(SCHEDULE_REMINDERS)));
+        }
+        calls.forEach(call -> call.get().requireResult());
+        cluster.runFor(1_000);
+
+        // Each scheduled call has a row with its unique ID, and writes another when it runs.
+        assertEquals(
+                2 * REMINDER_COUNT * callCount, requests.exportTable(ENTRIES).size());
+    }
+
+    @Test
+    void servesHomePartitionBesideCallThatCannotCommit() {
+        int undisturbedCallCount = countSequentialCalls();
+        var _ = requests.submitCall(appendWithNewKey, order, requests.createRequestId(appendWithNewKey));
+
+        int callCount = countSequentialCalls();
+
+        assertTrue(executionCount.get() > 100, "executionCount=" + executionCount);
+        assertTrue(callCount > undisturbedCallCount * 3 / 4, "callCount=" + callCount + " of " + undisturbedCallCount);
+    }
+
+    /** Returns how many local calls commit in 5 s of simulated time. */
+    private int countSequentialCalls() {
+        long endMs = cluster.getEvents().getWallTimeMs() + 5_000;
+        int callCount = 0;
+        for (; cluster.getEvents().getWallTimeMs() < endMs; callCount++) {
+            requests.executeRequest(APPEND_AT_HOME, order).requireResult();
+        }
+        return callCount;
+    }
+
+    private long findPartitionId(int shardId) {
+        return LongStream.iterate(0, id -> id + 1)
+                .filter(id -> cluster.getDirectory().findShardId(PARTITION.hashPartition(id)) == shardId)
+                .findFirst()
+                .orElseThrow();
+    }
+}
