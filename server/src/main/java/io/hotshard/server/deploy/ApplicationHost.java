@@ -14,6 +14,7 @@ import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.config.NodeConfig;
 import io.hotshard.server.config.Setting;
+import io.hotshard.server.deploy.ApplicationPeers.PeerState;
 import io.hotshard.server.deploy.Deployment.Release;
 import io.hotshard.server.http.FrontEndCatalogs;
 import io.hotshard.server.http.HttpRouter;
@@ -88,6 +89,9 @@ public final class ApplicationHost implements AutoCloseable {
 
     private volatile boolean hasPeerHistory;
 
+    /** The newest deployment that came with a peer's history. The registry keeps that history if the activation fails. */
+    private volatile Deployment peerDeployment = Deployment.INITIAL;
+
     /** The shards' version in the last deployment that this node has tried to load. */
     private volatile long requiredVersion;
 
@@ -156,7 +160,9 @@ public final class ApplicationHost implements AutoCloseable {
     }
 
     public void addRoutes(HttpRouter router) {
-        new ApplicationRoutes(files, () -> state.deployment(), versions).addTo(router);
+        // During the first activation, the registry reports its history before state is assigned.
+        new ApplicationRoutes(files, () -> activated ? state.deployment() : versions.getDeployment(), versions)
+                .addTo(router);
     }
 
     /**
@@ -302,34 +308,40 @@ public final class ApplicationHost implements AutoCloseable {
         }
     }
 
-    private VersionHistory fetchPeerHistory() {
+    private PeerState fetchPeerState() {
         try {
-            return peers.fetchVersionHistory();
+            return peers.fetchPeerState();
         } catch (IOException e) {
             LOGGER.debug("No peer is up to report the application's versions", e);
-            return VersionHistory.EMPTY;
+            return PeerState.EMPTY;
         }
     }
 
     private Deployment findNewestDeployment() throws IOException {
         Deployment stored = files.readDeployment();
         try {
-            Deployment fetched = peers.fetchDeployment();
-            return fetched.revision() > stored.revision() ? fetched : stored;
+            return Deployment.selectNewest(List.of(stored, peers.fetchDeployment()));
         } catch (IOException e) {
             LOGGER.debug("No peer is up to confirm the deployment", e);
             return stored;
         }
     }
 
-    private void loadDeployment(Deployment deployment) throws IOException, IncompatibleApplicationException {
-        long revisionGap = deployment.revision() - state.deployment().revision();
+    /**
+     * Loads requested, or a newer deployment of the peers that report the history. By an older one, the configured
+     * application could appear to run, and be checked against the versions that have replaced it.
+     */
+    private void loadDeployment(Deployment requested) throws IOException, IncompatibleApplicationException {
+        long revisionGap = requested.revision() - state.deployment().revision();
         boolean isStarting = !activated || !hasPeerHistory;
         if (revisionGap < 0) {
             return;
         }
         // A node that has skipped revisions may have skipped a whole version.
-        VersionHistory peerHistory = isStarting || revisionGap > 1 ? fetchPeerHistory() : VersionHistory.EMPTY;
+        PeerState peerState = isStarting || revisionGap > 1 ? fetchPeerState() : PeerState.EMPTY;
+        VersionHistory peerHistory = peerState.history();
+        peerDeployment = Deployment.selectNewest(List.of(peerState.deployment(), peerDeployment));
+        Deployment deployment = Deployment.selectNewest(List.of(requested, peerDeployment));
         if (!activated || !peerHistory.entries().isEmpty()) {
             versions.admitConfiguredApplication(deployment, peerHistory);
         } else if (revisionGap == 0) {

@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -32,6 +31,11 @@ final class ApplicationPeers {
         T sendTo(ClusterFile.Node node) throws IOException;
     }
 
+    /** A history, and a deployment that is at least as new as the one under which the history was reported. */
+    record PeerState(VersionHistory history, Deployment deployment) {
+        static final PeerState EMPTY = new PeerState(VersionHistory.EMPTY, Deployment.INITIAL);
+    }
+
     ApplicationPeers(ClusterFile cluster, PeerNodes nodes, Duration timeout) {
         this.nodes = nodes;
         this.http =
@@ -45,9 +49,7 @@ final class ApplicationPeers {
 
     /** Returns the newest deployment that a sample of the nodes has applied. */
     Deployment fetchDeployment() throws IOException {
-        return Collections.max(
-                askSample(node -> Deployment.decodeJson(fetchBody(node, ApplicationRoutes.DEPLOYMENT_PATH))),
-                Comparator.comparingLong(Deployment::revision));
+        return Deployment.selectNewest(askSample(this::fetchNodeDeployment));
     }
 
     /** Returns the distinct schemas that have run up to deployment, in the order that its schemaIndex assumes. */
@@ -62,7 +64,23 @@ final class ApplicationPeers {
      * the most recently used one.
      */
     VersionHistory fetchVersionHistory() throws IOException {
-        List<VersionHistory> histories = askSample(this::fetchStartedHistory);
+        return mergeHistories(askSample(this::fetchStartedHistory));
+    }
+
+    /** Returns the merged state of a sample of the nodes. Only a node that reports a history and a deployment counts. */
+    PeerState fetchPeerState() throws IOException {
+        List<PeerState> states = askSample(node -> {
+            // In this order, a concurrent deploy cannot make the history newer than the deployment.
+            VersionHistory history = fetchStartedHistory(node);
+            return new PeerState(history, fetchNodeDeployment(node));
+        });
+        return new PeerState(
+                mergeHistories(states.stream().map(PeerState::history).toList()),
+                Deployment.selectNewest(
+                        states.stream().map(PeerState::deployment).toList()));
+    }
+
+    private static VersionHistory mergeHistories(List<VersionHistory> histories) {
         VersionHistory merged = VersionHistory.EMPTY;
         for (VersionHistory history : histories) {
             merged = merged.mergeEntries(history.entries());
@@ -96,6 +114,10 @@ final class ApplicationPeers {
 
     void uploadPart(byte[] part) throws IOException {
         postToSample(SAMPLE_SIZE, ApplicationRoutes.UPLOAD_PATH, part);
+    }
+
+    private Deployment fetchNodeDeployment(ClusterFile.Node node) throws IOException {
+        return Deployment.decodeJson(fetchBody(node, ApplicationRoutes.DEPLOYMENT_PATH));
     }
 
     private VersionHistory fetchHistory(ClusterFile.Node node) throws IOException {

@@ -9,6 +9,8 @@ import io.hotshard.cluster.directory.SettingRecord;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.deploy.VersionHistory.Version;
 import java.io.IOException;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +65,11 @@ record Deployment(
         UnsupportedFormatException.checkVersion(
                 type.getSimpleName(), tree.path("formatVersion").asInt(), FIRST_FORMAT_VERSION, newestVersion);
         return MAPPER.treeToValue(tree, type);
+    }
+
+    /** Returns the first of deployments that has the greatest revision. */
+    static Deployment selectNewest(List<Deployment> deployments) {
+        return Collections.max(deployments, Comparator.comparingLong(Deployment::revision));
     }
 
     byte[] encodeJson() throws IOException {

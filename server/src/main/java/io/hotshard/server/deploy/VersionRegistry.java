@@ -123,6 +123,12 @@ final class VersionRegistry implements AutoCloseable {
                 : recordUse(history, listRunningVersions(current.deployment()));
     }
 
+    /** Returns the deployment of {@link #getHistory}, which is INITIAL until {@link #activateDeployment}. */
+    Deployment getDeployment() {
+        Usage current = usage;
+        return current == null ? Deployment.INITIAL : current.deployment();
+    }
+
     boolean lacksHistory() {
         return !mayStartHistory && history.entries().isEmpty();
     }
