@@ -21,5 +21,5 @@ interrupted one follower's round trip, the leader and the other follower formed 
 the past. Now the executor also waits if the reports disagree by more than a heartbeat interval and a reachable follower
 has none.
 
-**Left alone.** A leader's clock that is ahead by less than a round trip cannot be told from a correct one. If the
-monotonic clocks of all nodes stop while their wall clocks continue, the time is stale until the next heartbeat.
+**Left alone.** A leader's clock that is ahead by less than a round trip cannot be told from a correct one.
+Stopped monotonic clocks got [a later fix](bug-stale-time-after-suspend.md).

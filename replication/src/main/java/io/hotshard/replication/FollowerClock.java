@@ -17,9 +17,13 @@ final class FollowerClock {
     private long pendingSequence = NO_SEQUENCE;
 
     private long pendingRequestNs;
+    private long pendingLeaderTimeMs;
     private long reportedTimeMs = Quorum.NO_VALUE;
     private long reportedLagMs;
     private long requestNs;
+    /** The leader's wall time at requestNs. */
+    private long requestLeaderTimeMs;
+
     private long responseNs = Long.MIN_VALUE;
     private long lastRoundTripNs;
     /** The shorter of the last two round trips, since a pause of the leader lengthens only one. */
@@ -30,10 +34,11 @@ final class FollowerClock {
     }
 
     /** Times the next request, unless a timed one is unanswered. sentSequence is that of the follower's last one. */
-    void prepareRequest(long sentSequence, long lastAllocatedSequence, long monotonicNs) {
+    void prepareRequest(long sentSequence, long lastAllocatedSequence, long monotonicNs, long leaderTimeMs) {
         if (sentSequence <= pendingSequence) {
             pendingSequence = lastAllocatedSequence;
             pendingRequestNs = monotonicNs;
+            pendingLeaderTimeMs = leaderTimeMs;
         }
     }
 
@@ -43,6 +48,7 @@ final class FollowerClock {
             reportedTimeMs = wallTimeMs;
             reportedLagMs = clockLagMs;
             requestNs = pendingRequestNs;
+            requestLeaderTimeMs = pendingLeaderTimeMs;
             responseNs = monotonicNs;
             roundTripNs = Math.min(lastRoundTripNs, responseNs - requestNs);
             lastRoundTripNs = responseNs - requestNs;
@@ -70,6 +76,11 @@ final class FollowerClock {
         return reportedTimeMs == Quorum.NO_VALUE
                 ? Long.MAX_VALUE
                 : reportedTimeMs + Math.ceilDiv(monotonicNs - requestNs, NANOS_PER_MILLI);
+    }
+
+    /** Returns how much further the leader's wall clock has advanced than its monotonic clock since the report's request. */
+    long computeLeaderStepMs(long leaderTimeMs, long monotonicNs) {
+        return leaderTimeMs - requestLeaderTimeMs - Math.ceilDiv(monotonicNs - requestNs, NANOS_PER_MILLI);
     }
 
     /** Returns when the last report arrived, or Long.MIN_VALUE. */

@@ -34,9 +34,13 @@ final class QuorumClock {
 
     /** Call this before sending entries and heartbeats. */
     void prepareRequests() {
+        // In this order, a pause between the two readings cannot later appear as a step of the wall clock.
         long monotonicNs = context.clock.readMonotonicNs();
+        long ownTimeMs = context.clock.getWallTimeMs();
         for (Replicator replicator : replicators.getAll()) {
-            replicator.getClock().prepareRequest(replicator.getSentSequence(), context.getLastSequence(), monotonicNs);
+            replicator
+                    .getClock()
+                    .prepareRequest(replicator.getSentSequence(), context.getLastSequence(), monotonicNs, ownTimeMs);
         }
     }
 
@@ -83,14 +87,18 @@ final class QuorumClock {
 
     /**
      * Returns whether the reported clocks disagree, and a reachable follower has yet to report. The wait lasts at most an
-     * election timeout, so that one slow follower does not stop the shard.
+     * election timeout, so that one slow follower does not stop the shard. A report from before a forward step of the own
+     * wall clock decides nothing, since the machine can have been suspended, which stops its monotonic clock.
      */
     private boolean awaitsDecisiveReport(long ownTimeMs, long minTimeMs, long nowNs) {
+        long toleranceMs = TimeUnit.NANOSECONDS.toMillis(context.heartbeatIntervalNs);
         long possibleTimeMs = computeQuorumTimeMs(ownTimeMs, follower -> {
             long reportedTimeMs = follower.getClock().getMinTimeMs(nowNs);
-            return reportedTimeMs == Quorum.NO_VALUE && follower.isReachable() ? Long.MAX_VALUE : reportedTimeMs;
+            boolean lacksReport = reportedTimeMs == Quorum.NO_VALUE
+                    || follower.getClock().computeLeaderStepMs(ownTimeMs, nowNs) > toleranceMs;
+            return lacksReport && follower.isReachable() ? Long.MAX_VALUE : reportedTimeMs;
         });
-        boolean isUndecided = possibleTimeMs > minTimeMs + TimeUnit.NANOSECONDS.toMillis(context.heartbeatIntervalNs);
+        boolean isUndecided = possibleTimeMs > minTimeMs + toleranceMs;
         waitDeadlineNs = isUndecided ? Math.min(waitDeadlineNs, nowNs + context.electionTimeoutNs) : NO_DEADLINE;
         return isUndecided && nowNs < waitDeadlineNs;
     }

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The time that a function sees, against the true time of its call. */
@@ -32,13 +33,27 @@ final class ShardTimeScenarioTest {
     @ParameterizedTest(name = "leaderOffsetMs={0}")
     @ValueSource(longs = {0, HOUR_MS, 2000, -HOUR_MS})
     void showsTimeOfArrivalAfterAllNodesWerePaused(long leaderOffsetMs) {
+        assertTimeOfArrivalAfterPauses(leaderOffsetMs, PAUSE_MS, false);
+    }
+
+    /** Linux stops the monotonic clock while a machine is suspended. */
+    @ParameterizedTest(name = "leaderOffsetMs={0}, pauseMs={1}")
+    @CsvSource({"0, 4000", "0, 100", "2000, 4000", "3600000, 4000", "-3600000, 4000"})
+    void showsTimeOfArrivalAfterAllMachinesWereSuspended(long leaderOffsetMs, int pauseMs) {
+        assertTimeOfArrivalAfterPauses(leaderOffsetMs, pauseMs, true);
+    }
+
+    private void assertTimeOfArrivalAfterPauses(long leaderOffsetMs, int pauseMs, boolean stopsMonotonicClocks) {
         ReplicaHost leader = scenario.getLeader(HOME);
         leader.getNode().setWallOffsetMs(leaderOffsetMs);
         // The pauses start at every phase of a heartbeat, so some interrupt its round trip.
         for (int idleMs = 100; idleMs < 125; idleMs++) {
             scenario.cluster.runFor(idleMs);
             scenario.cluster.getNodes().forEach(SimulatedNode::pauseProcess);
-            scenario.cluster.runFor(PAUSE_MS);
+            scenario.cluster.runFor(pauseMs);
+            if (stopsMonotonicClocks) {
+                scenario.cluster.getNodes().forEach(node -> node.skipMonotonicTime(-pauseMs * EventQueue.MS));
+            }
             long sendTimeMs = getTrueTimeMs();
             DirectCall call = scenario.createCall(GET_TIME, HOME).sendTo(leader);
             scenario.cluster.runFor(1);
