@@ -14,17 +14,38 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** A node's durable copies of blob parts, the deployment and the version history. Other nodes can replace any of them. */
-record ApplicationFiles(Path directory) {
+final class ApplicationFiles {
     static final Duration UPLOAD_RETENTION = Duration.ofHours(1);
 
     private static final int DIGEST_LENGTH = 64;
     private static final byte[] DOCUMENT_PREFIX = {'{', '"'};
     private static final Pattern DEPLOYMENT_PREFIX = Pattern.compile("\\{\"formatVersion\":[12],\"revision\":");
+
+    private final Path directory;
+    private final LongSupplier monotonicClockNs;
+    /** The monotonic times of this process's recent uploads. A step of the wall clock changes the age of their files. */
+    private final Map<String, Long> uploadTimesNsByDigest = new HashMap<>();
+
+    ApplicationFiles(Path directory) {
+        this(directory, System::nanoTime);
+    }
+
+    ApplicationFiles(Path directory, LongSupplier monotonicClockNs) {
+        this.directory = directory;
+        this.monotonicClockNs = monotonicClockNs;
+    }
+
+    Path directory() {
+        return directory;
+    }
 
     static ApplicationFiles openDirectory(Path directory) throws IOException {
         PrivateFiles.createDirectories(directory);
@@ -52,15 +73,27 @@ record ApplicationFiles(Path directory) {
     /** Stores part for a deployment that has yet to name it, and so defers its deletion. */
     synchronized void storeUpload(byte[] part) throws IOException {
         writePart(part);
-        Files.setLastModifiedTime(directory.resolve(Blob.computeDigest(part)), FileTime.from(Instant.now()));
+        String digest = Blob.computeDigest(part);
+        Files.setLastModifiedTime(directory.resolve(digest), FileTime.from(Instant.now()));
+        removeExpiredUploadTimes();
+        uploadTimesNsByDigest.put(digest, monotonicClockNs.getAsLong());
     }
 
     /** Deletes a part, unless a deploy in progress can have uploaded it. */
     synchronized void deleteUnusedPart(String digest) throws IOException {
         Path file = directory.resolve(digest);
-        if (isDigest(digest) && containsPart(digest) && isUploadExpired(file, Instant.now())) {
+        removeExpiredUploadTimes();
+        if (isDigest(digest)
+                && containsPart(digest)
+                && !uploadTimesNsByDigest.containsKey(digest)
+                && isUploadExpired(file, Instant.now())) {
             Files.delete(file);
         }
+    }
+
+    private void removeExpiredUploadTimes() {
+        long nowNs = monotonicClockNs.getAsLong();
+        uploadTimesNsByDigest.values().removeIf(uploadTimeNs -> nowNs - uploadTimeNs >= UPLOAD_RETENTION.toNanos());
     }
 
     /**
