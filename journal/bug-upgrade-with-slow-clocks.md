@@ -9,14 +9,14 @@ their correction, a retry executed again.
 missed those between the slow clocks and the old floor. The floor was lowered, and returned at only twice the real rate.
 The return to a former floor had already fixed those steps, but not if the shard stored a result before the correction.
 
-**Fix** (`RequestExpiry`). The shard logs the old floor, also that of a backup of format 1. Below it, the floor follows the clocks
+**Fix** (`RequestExpiry`). The shard logs the old floor, also that of a backup of format 1. Below it, IDs expire
 without a speed limit.
 
 **The same mistake elsewhere,** found by a review of this entry, by a model. A range that moved or was backed up before the correction
 lost the old floor. `TimeBounds` now carries it, and the next owner applies it to that range only (`InheritedBounds`).
 
-**Cost.** If the old floor was wrong and is still in the future, a majority of clocks that steps ahead expires IDs at once, as
-far as that floor. The unreleased move messages, inherited bounds and backup manifest have grown by 8, 8 and 24 bytes.
+**Cost.** If the old floor was wrong and is still in the future, a majority of clocks that steps ahead expires IDs without a result at once, as
+far as that floor. It [also deleted results](bug-clock-step-below-old-floor.md). The unreleased move messages, inherited bounds and backup manifest have grown by 8, 8 and 24 bytes.
 
 ## What cannot be fixed
 

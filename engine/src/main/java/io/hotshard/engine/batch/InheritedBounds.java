@@ -1,5 +1,6 @@
 package io.hotshard.engine.batch;
 
+import io.hotshard.protocol.Frames;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
@@ -8,15 +9,21 @@ import java.util.List;
 /**
  * The {@link TimeBounds} of ranges that have arrived from another shard or a backup, until the shard's own time and
  * floor imply them. Each applies only to its range, so wrong clocks elsewhere do not affect the other partitions.
+ * While the shard's own legacy floor is above its floor, an entry for all hashes applies that too.
  */
 final class InheritedBounds {
     private static final int MAX_ENTRY_COUNT = 64;
+    private static final ShardRange ALL_HASHES = new ShardRange(Long.MIN_VALUE, Long.MAX_VALUE, Frames.NO_SHARD);
 
     record Entry(ShardRange range, TimeBounds bounds) {
         Entry mergeWith(Entry other) {
             long firstHash = Math.min(range.firstHash(), other.range.firstHash());
             long lastHash = Math.max(range.lastHash(), other.range.lastHash());
             return new Entry(new ShardRange(firstHash, lastHash, range.shardId()), bounds.mergeWith(other.bounds));
+        }
+
+        boolean containsAllHashes() {
+            return range.firstHash() == Long.MIN_VALUE && range.lastHash() == Long.MAX_VALUE;
         }
     }
 
@@ -88,16 +95,40 @@ final class InheritedBounds {
         return false;
     }
 
-    /** Drops the times and floors that are wrong by this shard's clocks, and the entries that its own values imply. */
+    boolean isBelowLegacyFloor(long partitionHash, long timestampMs) {
+        for (int index = 0; index < entries.size(); index++) {
+            Entry entry = entries.get(index);
+            if (entry.range().containsHash(partitionHash)
+                    && timestampMs < entry.bounds().legacyFloorMs()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Drops the times and floors that are wrong by this shard's clocks, and the entries that its own values imply. Raises
+     * each floor toward its legacy floor.
+     */
     void updateEntries() {
+        if (expiry.getLegacyFloorMs() > expiry.getFloorMs() && !hasOwnLegacyFloor()) {
+            entries.addFirst(new Entry(
+                    ALL_HASHES,
+                    new TimeBounds(0, RequestExpiry.NO_FLOOR, TimestampSet.EMPTY, expiry.getLegacyFloorMs())));
+            hasChanges = true;
+        }
         for (int index = entries.size() - 1; index >= 0; index--) {
             TimeBounds bounds = entries.get(index).bounds();
             long timeMs = time.isWrongTime(bounds.timeMs()) ? 0 : bounds.timeMs();
             long floorMs = time.isWrongFloor(bounds.expiryFloorMs()) ? RequestExpiry.NO_FLOOR : bounds.expiryFloorMs();
+            floorMs = Math.max(floorMs, computeLoggedFloorMs(bounds.legacyFloorMs()));
+            long impliedLegacyFloorMs = entries.get(index).containsAllHashes()
+                    ? expiry.getFloorMs()
+                    : Math.max(expiry.getFloorMs(), expiry.getLegacyFloorMs());
             TimestampSet expired = bounds.expiredTimestamps();
             if (timeMs <= time.getTimeMs()
                     && Math.max(floorMs, expired.getEndMs()) <= expiry.getFloorMs()
-                    && bounds.legacyFloorMs() <= Math.max(expiry.getFloorMs(), expiry.getLegacyFloorMs())) {
+                    && bounds.legacyFloorMs() <= impliedLegacyFloorMs) {
                 expiry.addExpiredTimestamps(expired);
                 entries.remove(index);
                 hasChanges = true;
@@ -118,6 +149,28 @@ final class InheritedBounds {
             MetadataRows.writeRecord(effects, MetadataRows.INHERITED_BOUNDS_KEY, Stored.class, new Stored(entries));
         }
         hasChanges = false;
+    }
+
+    private boolean hasOwnLegacyFloor() {
+        for (int index = 0; index < entries.size(); index++) {
+            Entry entry = entries.get(index);
+            if (entry.containsAllHashes() && entry.bounds().legacyFloorMs() >= expiry.getLegacyFloorMs()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /**
+     * Returns the confirmed part of legacyFloorMs, or NO_FLOOR if the shard's floor implies it. It is logged so that it
+     * outlasts a step back of the clocks, and rounded down so that it changes at most once per RESOLUTION_MS.
+     */
+    private long computeLoggedFloorMs(long legacyFloorMs) {
+        long floorMs = expiry.computeConfirmedFloorMs(legacyFloorMs);
+        if (floorMs < legacyFloorMs) {
+            floorMs -= floorMs % RequestExpiry.RESOLUTION_MS;
+        }
+        return floorMs > expiry.getFloorMs() ? floorMs : RequestExpiry.NO_FLOOR;
     }
 
     private void replaceBounds(int index, TimeBounds bounds) {

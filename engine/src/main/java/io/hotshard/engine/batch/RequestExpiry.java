@@ -16,7 +16,7 @@ final class RequestExpiry {
     private static final int MAX_FLOOR_SPEED = 2;
 
     /** Timestamps are recorded in intervals of this length, so a busy shard logs them about once per interval. */
-    private static final long RESOLUTION_MS = 1_000;
+    static final long RESOLUTION_MS = 1_000;
 
     /**
      * The logged state besides the floor.
@@ -154,8 +154,8 @@ final class RequestExpiry {
     }
 
     /**
-     * Below oldFloorMs, the floor follows the clocks without a speed limit. If they were behind when the timestamps were
-     * estimated, their correction thus expires those that the estimate has missed.
+     * Below oldFloorMs, {@link InheritedBounds} expires IDs without a speed limit, and deletes no result. If the clocks were
+     * behind when the timestamps were estimated, their correction thus expires those that the estimate has missed.
      */
     void recordLegacyFloor(long oldFloorMs) {
         legacyFloorMs = Math.max(legacyFloorMs, oldFloorMs);
@@ -175,7 +175,6 @@ final class RequestExpiry {
         long floorLimitMs = floorMs + MAX_FLOOR_SPEED * (monotonicMs - floorUpdatedMs);
         floorMs = Math.clamp(targetMs, floorMs, floorLimitMs);
         floorUpdatedMs = monotonicMs;
-        raiseFloor(legacyFloorMs);
         minOffsetMs = Math.min(minOffsetMs, time.getQuorumTimeMs() - monotonicMs);
         if (monotonicMs - termStartMs >= retentionMs) {
             // The lag is an outage's. Were it a clock error, MAX_FLOOR_SPEED would have deleted all results by now too.

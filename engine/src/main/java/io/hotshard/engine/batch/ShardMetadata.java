@@ -179,6 +179,11 @@ public final class ShardMetadata {
         return true;
     }
 
+    /** Returns whether a stored result takes precedence over {@link #observeExpiry}, since a legacy floor deletes none. */
+    public boolean isResultRetainedBelowLegacyFloor(long partitionHash, long timestampMs) {
+        return inheritedBounds.isBelowLegacyFloor(partitionHash, timestampMs) && !expiry.isExpired(timestampMs);
+    }
+
     /** Returns whether a request ID with timestampMs is too far ahead to execute in the partition. */
     public boolean isInFuture(long partitionHash, long timestampMs) {
         return timestampMs > inheritedBounds.getTimeMs(partitionHash) + MAX_ID_LEAD_MS;
@@ -249,6 +254,7 @@ public final class ShardMetadata {
             expired = expiry.estimateUsedTimestamps(floorMs, counters.idOriginMs())
                     .selectBefore(floorMs);
             expiry.recordLegacyFloor(floorMs);
+            expiry.raiseFloor(floorMs);
         } else {
             expired = bounds.expiredTimestamps();
             legacyFloorMs = bounds.legacyFloorMs();
@@ -289,8 +295,11 @@ public final class ShardMetadata {
     }
 
     private void inheritBounds(ShardRange range, TimeBounds bounds) {
-        // A new shard's floor can lag by the cluster's age.
-        expiry.raiseFloor(bounds.expiryFloorMs());
+        // A new shard's floor can lag by the cluster's age. Up to the legacy floor, bounds can have followed a clock
+        // step.
+        if (bounds.expiryFloorMs() > bounds.legacyFloorMs()) {
+            expiry.raiseFloor(bounds.expiryFloorMs());
+        }
         inheritedBounds.addBounds(range, bounds);
     }
 }

@@ -80,7 +80,9 @@ public final class Requests {
 
     /** Returns true if call is its request's first attempt. Otherwise it has been answered, or will be. */
     public boolean admitCall(ClientCall call) {
-        if (!checkExpiry(call)) {
+        boolean isExpiryDeferred = metadata.isResultRetainedBelowLegacyFloor(
+                call.partitionHash, RequestId.getTimestampMs(call.requestIdHigh));
+        if (!isExpiryDeferred && !checkExpiry(call)) {
             return false;
         }
         ClientCall original = waitingCalls.findAttempt(call);
@@ -93,7 +95,7 @@ public final class Requests {
                 call.requestHash, call.partitionHash, call.requestIdHigh, call.requestIdLow, storedResult)) {
             case ABSENT -> {
                 // An ID that executed before the time was corrected is in the future, and still has its result.
-                return checkLead(call);
+                return isExpiryDeferred ? checkTimestamp(call) : checkLead(call);
             }
             case FOUND -> replyWithStored(call, storedResult.getArray(), storedResult.getLength());
             case MAYBE_ON_DISK -> startDiskLookup(call);

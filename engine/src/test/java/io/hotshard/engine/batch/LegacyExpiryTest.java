@@ -1,5 +1,6 @@
 package io.hotshard.engine.batch;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -8,6 +9,7 @@ import io.hotshard.protocol.ShardRange;
 import io.hotshard.storage.results.ResultStore;
 import io.hotshard.storage.rows.OffHeapRowStore;
 import java.lang.reflect.Proxy;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -83,6 +85,80 @@ final class LegacyExpiryTest {
         advanceTime(EXECUTED_TIMESTAMP_MS - getClockTimeMs());
 
         assertTrue(metadata.observeExpiry(PARTITION_HASH, EXECUTED_TIMESTAMP_MS));
+    }
+
+    @ParameterizedTest(name = "isRestore={0}, isMoved={1}")
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void keepsIdExpiredIfClocksStepBackAfterCorrection(boolean isRestore, boolean isMoved) {
+        openLegacyData(isRestore);
+        if (isMoved) {
+            transferToNewShard(false);
+        }
+        advanceTime(70_000);
+        metadata.recordResult(getClockTimeMs());
+        clockOffsetMs = 0;
+        advanceTime(1);
+        metadata.writeRow(effects);
+        // The quorum's time is behind, and one clock stays correct.
+        metadata = new ShardMetadata(rows, createEmptyResults(), CREATION_TIME_MS, RETENTION_MS, () -> UPGRADE_TIME_MS);
+        clockOffsetMs = -HOUR_MS;
+        advanceTime(1);
+
+        assertTrue(metadata.observeExpiry(PARTITION_HASH, EXECUTED_TIMESTAMP_MS));
+    }
+
+    /** In this test and the next, the clocks at the upgrade are correct, and LEGACY_FLOOR_MS is wrong. */
+    @ParameterizedTest(name = "isRestore={0}")
+    @CsvSource({"false", "true"})
+    void keepsResultIfClocksStepAheadBelowWrongFloor(boolean isRestore) {
+        openLegacyData(isRestore);
+        advanceTime(70_000);
+        long storedTimestampMs = getClockTimeMs();
+        metadata.recordResult(storedTimestampMs);
+        clockOffsetMs += HOUR_MS / 2;
+        advanceTime(1);
+        assertTrue(metadata.observeExpiry(PARTITION_HASH, storedTimestampMs + 1));
+        advanceTime(1);
+
+        assertTrue(metadata.getExpiryFloorMs() <= storedTimestampMs, "the floor has passed the stored result");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "clocks that step ahead below a wrong floor look like the correction of clocks that were behind",
+            withExceptions = AssertionFailedError.class)
+    void admitsNewIdIfClocksStepAheadBelowWrongFloor() {
+        assertFalse(isExpiredTwoMinutesAfterClockStep());
+    }
+
+    @Test
+    void keepsIdExpiredTwoMinutesAfterCorrection() {
+        assertTrue(isExpiredTwoMinutesAfterClockStep());
+    }
+
+    /** A backup's barrier and a move both wait for the term's first quorum time, and for the batch that is open then. */
+    @Test
+    void logsLegacyFloorWithFirstQuorumTime() {
+        openLegacyData(false);
+        assertTrue(metadata.needsLogging());
+        metadata.writeRow(effects);
+
+        for (TimeBounds bounds : List.of(ShardMetadata.readTimeBounds(rows), metadata.getTimeBounds(ALL_HASHES))) {
+            assertEquals(LEGACY_FLOOR_MS, bounds.legacyFloorMs());
+            assertFalse(bounds.expiredTimestamps().containsTimestamp(EXECUTED_TIMESTAMP_MS));
+        }
+    }
+
+    /** The ID has the timestamp that the clocks would read without the step. The retention is ten minutes. */
+    private boolean isExpiredTwoMinutesAfterClockStep() {
+        openLegacyData(false);
+        metadata.writeRow(effects);
+        metadata = new ShardMetadata(rows, createEmptyResults(), CREATION_TIME_MS, HOUR_MS / 6, this::getClockTimeMs);
+        advanceTime(70_000);
+        metadata.recordResult(getClockTimeMs());
+        clockOffsetMs = 0;
+        advanceTime(120_000);
+        return metadata.observeExpiry(PARTITION_HASH, getClockTimeMs() - HOUR_MS);
     }
 
     private void openLegacyData(boolean isRestore) {
