@@ -28,6 +28,14 @@ public final class LogText {
         return escaped.toString();
     }
 
+    /** Returns the longest prefix of text that has at most maxChars characters and splits no surrogate pair. */
+    public static String truncateText(String text, int maxChars) {
+        if (text.length() <= maxChars) {
+            return text;
+        }
+        return text.substring(0, Character.isHighSurrogate(text.charAt(maxChars - 1)) ? maxChars - 1 : maxChars);
+    }
+
     /** Returns one line for each frame and each cause. */
     public static String formatStackTrace(Throwable thrown) {
         StringWriter text = new StringWriter();

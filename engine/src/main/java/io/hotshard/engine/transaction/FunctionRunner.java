@@ -163,8 +163,7 @@ public final class FunctionRunner {
     /** The methods of an application's exception are application code too, so they can throw. */
     private static String formatSafely(Throwable thrown, Supplier<String> formatter, int maxChars) {
         try {
-            String text = formatter.get();
-            return text.substring(0, Math.min(text.length(), maxChars));
+            return LogText.truncateText(formatter.get(), maxChars);
         } catch (Throwable _) {
             return thrown.getClass().getName();
         }

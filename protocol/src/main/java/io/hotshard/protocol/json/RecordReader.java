@@ -8,6 +8,7 @@ import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.codec.RecordSchema;
 import io.hotshard.api.codec.Utf8;
 import io.hotshard.api.codec.ValueType;
+import io.hotshard.protocol.LogText;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,7 +40,7 @@ final class RecordReader {
     }
 
     static String abbreviateText(String text) {
-        return text.length() <= MAX_QUOTED_LENGTH ? text : text.substring(0, MAX_QUOTED_LENGTH) + "...";
+        return text.length() <= MAX_QUOTED_LENGTH ? text : LogText.truncateText(text, MAX_QUOTED_LENGTH) + "...";
     }
 
     Object readRecord(Class<?> recordType) throws IOException {

@@ -184,6 +184,12 @@ class RecordJsonTest {
     }
 
     @Test
+    void abbreviatesQuotedTextBetweenCodePoints() {
+        String prefix = "x".repeat(79);
+        assertErrorContains("{\"" + prefix + "\uD83C\uDFAB\":1}", prefix + "...");
+    }
+
+    @Test
     void rejectsDeepNesting() {
         assertErrorContains("{\"ints\":" + "[".repeat(100_000), "nesting depth");
     }
