@@ -22,7 +22,7 @@ public final class ArgumentRunner {
 
     /**
      * Returns the value of code, or null if the version refuses the arguments. Throws OVERLOADED if code failed for a
-     * reason that the first attempt need not have had. A quarantined constructor counts as a refusal, since it would
+     * reason that the first attempt need not have had, such as a limit. A quarantined constructor counts as a refusal, since it would
      * otherwise keep the deploy of its fix from taking effect.
      */
     public static <T> @Nullable T tryRun(
@@ -37,7 +37,7 @@ public final class ArgumentRunner {
         } catch (RuntimeException | Error failure) {
             boolean isTransient = failure instanceof FunctionRefusedException refusal
                     ? refusal.getErrorCode().isRetryable()
-                    : isOutOfMemory(failure) || monitor.permitsRetry(function);
+                    : isOutOfMemory(failure) || findLimitError(monitor) != null;
             if (isTransient) {
                 throw new HotshardException(
                         ErrorCode.OVERLOADED,
@@ -51,10 +51,26 @@ public final class ArgumentRunner {
     }
 
     /** Converts what a constructor or a selector threw, as a shard does. It must precede the end of the execution. */
-    static HotshardException describeFailure(TransactionFunction<?, ?> function, Throwable failure) {
-        CallError error = FunctionRunner.describeFailure(function, failure, ErrorCode.INVALID_ARGUMENT);
+    static HotshardException describeFailure(
+            FunctionMonitor monitor, TransactionFunction<?, ?> function, Throwable failure) {
+        Throwable limitError = findLimitError(monitor);
+        CallError error = FunctionRunner.describeFailure(
+                function, limitError == null ? failure : limitError, ErrorCode.INVALID_ARGUMENT);
+        // An earlier attempt can have stayed within the limit, and its result cannot be looked up without the
+        // arguments.
+        Outcome outcome = limitError == null || function.isReadOnly() ? Outcome.NOT_APPLIED : Outcome.UNKNOWN;
         return new HotshardException(
-                isOutOfMemory(failure) ? ErrorCode.OVERLOADED : error.code(), Outcome.NOT_APPLIED, error.message());
+                isOutOfMemory(failure) ? ErrorCode.OVERLOADED : error.code(), outcome, error.message());
+    }
+
+    /** Returns null unless the current execution has exceeded its CPU time or allocation. Both vary between executions. */
+    private static @Nullable Throwable findLimitError(FunctionMonitor monitor) {
+        try {
+            monitor.checkLimits();
+            return null;
+        } catch (RuntimeException | Error limitError) {
+            return limitError;
+        }
     }
 
     /** A constructor that is called by reflection has its Error wrapped twice. */

@@ -53,7 +53,7 @@ final class JsonCall {
         try {
             return encodeArguments(function);
         } catch (RuntimeException | Error failure) {
-            throw ArgumentRunner.describeFailure(function, failure);
+            throw ArgumentRunner.describeFailure(catalog.getMonitor(), function, failure);
         } finally {
             catalog.getMonitor().endExecution();
         }

@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Limits;
+import io.hotshard.api.Outcome;
 import io.hotshard.api.PartitionKind;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
@@ -26,15 +27,19 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 
@@ -66,6 +71,12 @@ final class RetryAcrossVersionsTest {
             AT_SENDER.insertCode("home", "payment.amount() == " + RARE_AMOUNT + " ? payment.recipientId() : ");
     private static final CounterJar LIMITED =
             AT_SENDER.insertCode("check", "if (amount > 1000) throw new InvalidArgumentException(\"too much\");");
+
+    /** While it is set, the constructor of TIMING_OUT exceeds its CPU time, as a costly one can on a busier processor. */
+    private static final String TIMEOUT_PROPERTY = "test.constructorTimesOut";
+
+    private static final CounterJar TIMING_OUT =
+            AT_SENDER.insertCode("check", "if (Boolean.getBoolean(\"" + TIMEOUT_PROPERTY + "\")) while (true) {}");
 
     private static final PartitionKind KIND = PartitionKind.define("counter");
     private static final TransactionFunction<Payment, Total> PAY_AT_SENDER = TransactionFunction.define(
@@ -180,6 +191,51 @@ final class RetryAcrossVersionsTest {
         assertEquals("{\"status\":\"OK\",\"count\":2}", postPayment(RequestId.generate(), payment));
         String response = postPayment(RequestId.generate(), new NotedPayment(1, RECIPIENT_ID, 1, note + "\0"));
         assertTrue(response.contains(ErrorCode.TOO_LARGE.name()), response);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"otherHome", "stricterConstructor", "noDeploy"})
+    void reportsUnknownOutcomeWhileTheFirstAttemptsConstructorTimesOut(String change) throws IOException {
+        startCluster(1, TIMING_OUT.buildJar(directory));
+        executeRequest(PAY_AT_SENDER, 0);
+        if (!change.equals("noDeploy")) {
+            deployJar((change.equals("otherHome") ? AT_RECIPIENT : LIMITED).buildJar(directory));
+        }
+
+        System.setProperty(TIMEOUT_PROPERTY, "true");
+        try {
+            // A function's first three timeouts count as a cold start.
+            for (int attemptCount = 0; attemptCount < 5; attemptCount++) {
+                String response = postPayment(requestIds.getFirst());
+                assertTrue(response.contains("\"outcome\":\"UNKNOWN\""), response);
+            }
+        } finally {
+            System.clearProperty(TIMEOUT_PROPERTY);
+        }
+
+        assertFirstHttpResults();
+    }
+
+    @Test
+    void executesNoJavaRetryWhileTheFirstAttemptsConstructorTimesOut() throws IOException {
+        startCluster(1, TIMING_OUT.buildJar(directory));
+        executeRequest(PAY_AT_SENDER, 0);
+        deployJar(AT_RECIPIENT.buildJar(directory));
+
+        System.setProperty(TIMEOUT_PROPERTY, "true");
+        try (HotshardClient client = cluster.connectClient()) {
+            CompletableFuture<?> retry =
+                    client.callAsync(PAY_AT_RECIPIENT, PAYMENT, requestIds.getFirst(), Duration.ofSeconds(3));
+            Throwable error =
+                    assertThrows(CompletionException.class, retry::join).getCause();
+            assertEquals(Outcome.UNKNOWN, ((HotshardException) error).getOutcome());
+        } finally {
+            System.clearProperty(TIMEOUT_PROPERTY);
+        }
+
+        try (HotshardClient client = cluster.connectClient()) {
+            assertEquals(1, pay(client, PAY_AT_RECIPIENT, PAYMENT, requestIds.getFirst()));
+        }
     }
 
     private boolean hasClosedVersion() throws IOException {
