@@ -18,6 +18,7 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.cluster.backup.Backup;
 import io.hotshard.cluster.backup.BackupMessage;
 import io.hotshard.cluster.backup.BackupMessage.BeginRestore;
+import io.hotshard.cluster.backup.BackupMessage.FinishRestore;
 import io.hotshard.cluster.backup.BackupMessage.GetBarrier;
 import io.hotshard.cluster.backup.BackupMessage.LoadChunk;
 import io.hotshard.cluster.backup.Progress;
@@ -32,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AutoClose;
@@ -143,6 +145,27 @@ final class RestoreScenarioTest {
         assertEquals(
                 List.of(0L, 0L),
                 target.sendCall(READ, HOME, homeCounter, ownerCounter).awaitCounts());
+    }
+
+    /** THIRD gets no chunk, so a cancellation would let it serve without the backup's counters and time bounds. */
+    @Test
+    void finishesConcurrentRestoreThatHasResumedSomeShards() throws IOException {
+        AtomicBoolean hasRunOtherRestore = new AtomicBoolean();
+        ScriptedCommand other = new ScriptedCommand(target.cluster, (_, shardId, request) -> {
+            if (request instanceof FinishRestore && shardId == THIRD) {
+                throw new CancellationException();
+            }
+        });
+
+        new ScriptedCommand(target.cluster, (_, _, request) -> {
+                    if (request instanceof BeginRestore && !hasRunOtherRestore.getAndSet(true)) {
+                        assertThrows(CancellationException.class, () -> other.restoreBackup(backup));
+                    }
+                })
+                .restoreBackup(backup);
+
+        assertRestored(target);
+        assertRefused("already has the data of this backup", () -> restoreInto(target));
     }
 
     @Test

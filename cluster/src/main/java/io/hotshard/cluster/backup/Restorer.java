@@ -19,12 +19,19 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Loads a backup into an empty cluster in three phases: all shards stop serving, all load their ranges, and all resume.
  * Before they load, they take the ranges of the {@link RestoreLayout} if that applies. The shards log their progress, so a restore that was interrupted in any phase can be repeated.
  */
 public final class Restorer {
+    private static final class AlreadyLoadedException extends IOException {
+        AlreadyLoadedException() {
+            super("another restore command has already loaded the cluster");
+        }
+    }
+
     private final BackupEnvironment environment;
     private final Backup backup;
     private final long backupId;
@@ -46,6 +53,14 @@ public final class Restorer {
     public boolean isRestored() throws IOException {
         askAllShards(new GetRestoreStatus());
         return hasShardInPhase(Phase.RESTORED) && !hasShardInPhase(Phase.LOADING);
+    }
+
+    /** Throws if any shard has resumed, which a concurrent restore can have caused since this one began. */
+    public void requireUnfinishedRestore() throws IOException {
+        askAllShards(new GetRestoreStatus());
+        if (hasShardInPhase(Phase.RESTORED)) {
+            throw new AlreadyLoadedException();
+        }
     }
 
     /**
@@ -76,6 +91,8 @@ public final class Restorer {
             }
             BackupManifest manifest = backup.getManifest();
             askAllShards(new FinishRestore(backupId, manifest.counters(), manifest.timeBounds()));
+        } catch (AlreadyLoadedException e) {
+            throw e;
         } catch (IOException e) {
             throw new IOException(e.getMessage() + "\nThe cluster stays unavailable until you repeat the restore.", e);
         }
@@ -89,8 +106,8 @@ public final class Restorer {
                 shard -> new RestoreStream(client, backup, shard, owners, options.chunkBytes()).loadShard(counter));
     }
 
-    /** Returns the ranges of the shards, which no longer move. */
-    private RangeMap beginRestore() throws IOException {
+    /** Returns the ranges of the shards, which no longer move, or null if a concurrent restore has loaded all shards. */
+    private @Nullable RangeMap beginRestore() throws IOException {
         requireEmptyCluster();
         RangeMap owners = client.retryUntilTimeout("the cluster", () -> {
             askAllShards(new BeginRestore(backupId));
@@ -108,6 +125,9 @@ public final class Restorer {
             }
             return ranges;
         });
+        if (hasShardInPhase(Phase.RESTORED)) {
+            return null;
+        }
         requireEmptyCluster();
         return owners;
     }

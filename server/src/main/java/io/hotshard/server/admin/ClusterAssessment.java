@@ -9,6 +9,7 @@ import io.hotshard.server.admin.ClusterStatus.HotPartitionSummary;
 import io.hotshard.server.admin.ClusterStatus.IsolationSummary;
 import io.hotshard.server.admin.ClusterStatus.NodeSummary;
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;
+import io.hotshard.server.deploy.Deployer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -123,6 +124,9 @@ final class ClusterAssessment {
 
     private List<String> describeOperations() {
         List<String> operations = new ArrayList<>();
+        Deployer.findUnfinishedVersion(state)
+                .ifPresent(version ->
+                        operations.add("deploying version " + version + "; repeat the deploy if it was interrupted"));
         state.getNodes().stream()
                 .filter(node -> node.state() == NodeRecord.State.LEAVING)
                 .forEach(node -> operations.add("removing node " + node.nodeId()));

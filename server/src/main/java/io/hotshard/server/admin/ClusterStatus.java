@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param directory the shard that stores the placement; null if no node is reachable
  * @param historyConflicts the shards that have a leader, but need a recovery
  * @param isolations the partitions that have a shard of their own
- * @param operations the changes of placement that are in progress
+ * @param operations the deploy and the changes of placement that are in progress
  * @param hotPartitions the busiest partitions of the cluster, in descending order
  * @param quarantines describes each function that is refused because it blocked a node
  */

@@ -4,7 +4,10 @@ import io.hotshard.api.Table;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.cluster.backup.Attachment;
 import io.hotshard.cluster.backup.Backup;
+import io.hotshard.cluster.backup.BackupOptions;
+import io.hotshard.cluster.backup.Restorer;
 import io.hotshard.server.admin.AdminClient;
+import io.hotshard.server.backup.HttpBackupEnvironment;
 import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.deploy.VersionHistory.Version;
 import java.io.IOException;
@@ -159,7 +162,8 @@ public final class ApplicationArchive {
         }
         RetainedVersions retained = contents.selectRetainedVersions()
                 .addUnusedVersions(nodes.fetchVersionHistory().listVersions());
-        Deployer deployer = new Deployer(cluster, progress);
+        Restorer restorer = new Restorer(new HttpBackupEnvironment(cluster), backup, BackupOptions.DEFAULT);
+        Deployer deployer = new Deployer(cluster, progress, restorer::requireUnfinishedRestore);
         boolean isInstalled = Objects.equals(contents.jar(), running.jar())
                 && contents.schemas().equals(running.schemas())
                 && deployment.listReleases().stream().allMatch(deployment.engines()::equals);

@@ -1,5 +1,6 @@
 package io.hotshard.server.deploy;
 
+import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.SettingRecord;
@@ -14,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -38,14 +40,40 @@ public final class Deployer {
         RetainedVersions getVersions(Deployment current) throws IOException;
     }
 
+    /** Throws if the deployment must not change. */
+    @FunctionalInterface
+    interface Precondition {
+        void checkCluster() throws IOException;
+    }
+
     private final AdminClient admin;
     private final ApplicationPeers nodes;
     private final Consumer<String> progress;
+    private final Precondition precondition;
 
     public Deployer(ClusterFile cluster, Consumer<String> progress) {
+        this(cluster, progress, () -> {});
+    }
+
+    /** Each change checks precondition after it has read the deployment, and fails if that has changed since. */
+    Deployer(ClusterFile cluster, Consumer<String> progress, Precondition precondition) {
+        this.precondition = precondition;
         this.admin = new AdminClient(cluster);
         this.nodes = new ApplicationPeers(cluster);
         this.progress = progress;
+    }
+
+    /** Returns the version of a deploy that is running or was interrupted, unless state has none or an unknown format. */
+    public static OptionalLong findUnfinishedVersion(ClusterState state) {
+        SettingRecord setting = state.findSetting(ApplicationHost.SETTING_NAME);
+        try {
+            Deployment deployment = setting == null ? Deployment.INITIAL : Deployment.decodeJson(setting.value());
+            return deployment.staged().equals(deployment.frontEnds())
+                    ? OptionalLong.empty()
+                    : OptionalLong.of(deployment.staged().version());
+        } catch (IOException | UnsupportedFormatException _) {
+            return OptionalLong.empty();
+        }
     }
 
     /** Deploys a jar that has all its libraries. */
@@ -126,6 +154,7 @@ public final class Deployer {
         progress.accept(description + "...");
         Deployment current = previous;
         for (int conflictCount = 0; ; conflictCount++) {
+            precondition.checkCluster();
             Deployment next = step.applyTo(current);
             try {
                 admin.runCommand(next.createCommand(), Deployer::isApplied, STEP_TIMEOUT);

@@ -9,6 +9,9 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import io.hotshard.api.RequestId;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.client.HotshardClient;
+import io.hotshard.cluster.backup.Backup;
+import io.hotshard.cluster.backup.BackupOptions;
+import io.hotshard.cluster.backup.Restorer;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.server.PrivateFilesTest;
@@ -16,6 +19,7 @@ import io.hotshard.server.TestCluster;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.application.CounterJar;
+import io.hotshard.server.backup.HttpBackupEnvironment;
 import io.hotshard.server.config.Transport;
 import io.hotshard.server.deploy.ApplicationArchive;
 import io.hotshard.server.deploy.Deployer;
@@ -205,6 +209,34 @@ final class BackupCommandTest {
 
             runCommand(0, "target", "call getCounter {\"id\":2}");
             runCommand(0, "target", "deploy " + jarFile);
+        }
+    }
+
+    /** The first restore is suspended when all shards have stopped serving, and before it installs the application. */
+    @Test
+    void keepsNewerJarWhenASuspendedRestoreResumes() throws Exception {
+        Path backupDirectory = directory.resolve("backup");
+        Path newerJar = CounterJar.BASE.addFunction("added", "").buildJar(directory);
+        try (TestCluster _ = startCluster("source", 1, Transport.PLAINTEXT, CounterJar.BASE.buildJar(directory));
+                TestCluster target = startCluster("target", 1, Transport.PLAINTEXT, null)) {
+            runCommand(0, "source", "call increment {\"homeId\":1,\"otherId\":2}");
+            runCommand(0, "source", "backup --directory " + backupDirectory);
+            ProgressPrinter progress = new ProgressPrinter(new PrintWriter(Writer.nullWriter()));
+            Backup backup = RestoreCommand.openBackup(backupDirectory, progress);
+            Restorer suspended = new Restorer(new HttpBackupEnvironment(target.file), backup, BackupOptions.DEFAULT);
+
+            IOException error = assertThrows(
+                    IOException.class,
+                    () -> suspended.restoreCluster(
+                            _ -> {
+                                runCommand(0, "target", "restore --directory " + backupDirectory);
+                                runCommand(0, "target", "deploy " + newerJar);
+                                new ApplicationArchive(backup).installApplication(target.file, _ -> {});
+                            },
+                            progress));
+
+            runCommand(0, "target", "call added {\"id\":1}");
+            assertEquals("another restore command has already loaded the cluster", error.getMessage());
         }
     }
 

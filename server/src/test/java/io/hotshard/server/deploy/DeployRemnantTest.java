@@ -25,6 +25,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What deploys leave behind: a front end with the earlier version, and the jars of expired versions. */
 final class DeployRemnantTest {
@@ -111,6 +113,20 @@ final class DeployRemnantTest {
         assertTrue(postCall(0, "second").contains("\"OK\""));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"Switching the shards", "Switching the HTTP front ends"})
+    void reportsInterruptedDeployUntilItIsRepeated(String interruptedStep) throws IOException {
+        startCluster(1);
+
+        interruptDeploy("added", interruptedStep);
+
+        assertEquals(
+                List.of("deploying version 1; repeat the deploy if it was interrupted"),
+                cluster.admin.getClusterStatus().operations());
+        deployFunction("added");
+        assertEquals(List.of(), cluster.admin.getClusterStatus().operations());
+    }
+
     @Test
     void deletesInterruptedUploadAfterNextDeploy() throws IOException, InterruptedException {
         startCluster(1);
@@ -191,9 +207,13 @@ final class DeployRemnantTest {
 
     /** Interrupts a deploy before it switches the shards. Returns the digest of its jar. */
     private String stageFunction(String name) throws IOException {
+        return interruptDeploy(name, "Switching");
+    }
+
+    private String interruptDeploy(String name, String interruptedStep) throws IOException {
         byte[] jar = Files.readAllBytes(CounterJar.BASE.addFunction(name, "").buildJar(directory));
         Deployer deployer = new Deployer(cluster.file, step -> {
-            if (step.startsWith("Switching")) {
+            if (step.startsWith(interruptedStep)) {
                 throw new CancellationException();
             }
         });
