@@ -35,6 +35,9 @@ final class DensePage {
     /** A page shrinks when its live bytes occupy less than this fraction of it. */
     private static final int SHRINK_DIVISOR = 3;
 
+    /** It also shrinks when its garbage exceeds this fraction of its live bytes, since garbage counts as used memory. */
+    private static final int GARBAGE_DIVISOR = 5;
+
     private DensePage() {}
 
     /** Returns an empty page for the keys that differ from key only in the digit at position. */
@@ -134,7 +137,7 @@ final class DensePage {
         setField(page, GARBAGE_BYTES_OFFSET, getField(page, GARBAGE_BYTES_OFFSET) + byteCount);
     }
 
-    /** Returns the word of a smaller page if most of this one is unused, or EMPTY if it has no rows. */
+    /** Returns the word of a copy without unused space if this page has too much, or EMPTY if it has no rows. */
     static long releaseSpace(BlockAllocator allocator, long page) {
         if (getRowCount(page) == 0) {
             freePage(allocator, page);
@@ -149,7 +152,8 @@ final class DensePage {
     }
 
     private static boolean isOversized(long page, int liveBytes) {
-        return liveBytes * SHRINK_DIVISOR < getField(page, CAPACITY_OFFSET);
+        return liveBytes * SHRINK_DIVISOR < getField(page, CAPACITY_OFFSET)
+                || (getUsedBytes(page) - liveBytes) * GARBAGE_DIVISOR > liveBytes;
     }
 
     /** A page grows by half, but not beyond the projected size of 64 rows. */
