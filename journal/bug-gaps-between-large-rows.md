@@ -21,4 +21,4 @@ But blocks that another thread has allocated, as when a checkpoint is loaded, mo
 refuse writes after an upgrade.
 
 **Test.** `FreedRowMemoryTest`. Its case of 20,000 bytes failed only because it omitted the trim. It now trims, and passes within the same bound. A case
-of 8,292 bytes is expected to fail.
+of 8,292 bytes is expected to fail. Another leaves the trim to a JVM with a node's options, and `LauncherTest` checks that nodes get that option.

@@ -13,6 +13,11 @@
 | One replica of five could be damaged | Two can | |
 | The simulator forced a verification whenever the replicas' statuses called for it | Its own record must show the restarts that made it necessary | A simulator that counts no restart: 3 of 60 seeds |
 | A crash of the JVM counted as a detection | It is an error. One of the 26 defects of rows and results relied on it. | `PartitionIndexTest` detects that defect |
+| `FreedRowMemoryTest` trimmed the native heap itself, and its allowance was 62% of the live rows | Another case has only a node's JVM options, and an allowance of 4%. `LauncherTest` reads the option from both kinds of node. | No `TrimNativeHeapInterval`; 2 KiB of padding per row |
+| `StreamReceiverTest` allowed one overlapping `HIGH` burst, so the rate of bursts at most doubled | That bound was [given up](bug-high-priority-latency.md#second-fix). It counts the bursts exactly: 2 per round of one interval, 12 per round of 60, and always 1 without `HIGH` calls. | A constant interval; overlapping `NORMAL` bursts |
+| The controller of `UnlistedIsolationRestoreTest` saw 8 times the enforced memory | Each case also runs with the enforced memory | No added shard; a shard for a small backup |
+| `InjectedFailureTest` failed only writes to peers | It fails writes to clients too | A connection that catches the error |
+| `RowMemorySizingTest` missed a compaction that starts late or is too slow | Deletions and insertions also alternate, which found [a bug](bug-deletions-free-no-row-memory.md) | Both defects; coarser size classes |
 | `RelayFuzzTest` bounded only hops | It bounds frames too, at the original 16 | |
 
 `BackpressureTest` has bounded the latency at 600 ms again since 9fd50b26.

@@ -47,7 +47,7 @@ A node now exits where it used to continue, so every way to fill the heap become
 allocated for each loop task.
 
 ## Tests
-`InjectedFailureTest` attaches an agent to real nodes, throws at nine entry points during transfers, and audits every
+`InjectedFailureTest` attaches an agent to real nodes, throws at ten entry points during transfers, and audits every
 wallet. `HaltingHandlerTest` covers the failing and the blocked log. `SimulationTest` interrupts replicas at their calls
 of the clock, the network and the disk; that checks that closing and reopening is safe at any such point, and passes
 without the fix, because the simulator has its own host.

@@ -24,8 +24,15 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The rows of a backup fit only on shards that the old cluster had added. */
+/**
+ * The rows of a backup fit only on shards that the old cluster had added. A node reports its enforced row memory, or 8 times
+ * that, so that the controller also plans moves that the destination must refuse.
+ */
+@ParameterizedClass(name = "reportedMemoryFactor={0}")
+@ValueSource(ints = {1, 8})
 final class UnlistedIsolationRestoreTest {
     private static final long ROW_MEMORY_BYTES = 16L << 20;
     private static final int ROWS_PER_PARTITION = 170;
@@ -33,12 +40,17 @@ final class UnlistedIsolationRestoreTest {
     private static final List<Integer> RESERVED_NODE_IDS = List.of(3, 4, 5);
 
     @AutoClose
-    private final ControlledCluster source = startCluster();
+    private final ControlledCluster source;
 
     @AutoClose
-    private final ControlledCluster target = startCluster();
+    private final ControlledCluster target;
 
     private final List<String> messages = new ArrayList<>();
+
+    UnlistedIsolationRestoreTest(int reportedMemoryFactor) {
+        source = startCluster(reportedMemoryFactor * ROW_MEMORY_BYTES);
+        target = startCluster(reportedMemoryFactor * ROW_MEMORY_BYTES);
+    }
 
     @Test
     void restoresIntoClusterWithEqualOptions() throws IOException {
@@ -171,14 +183,14 @@ final class UnlistedIsolationRestoreTest {
         }
     }
 
-    private static ControlledCluster startCluster() {
+    private static ControlledCluster startCluster(long reportedMemoryBytes) {
         ControlledCluster test = new ControlledCluster(ControlledCluster.createCluster(
                 1,
                 new CounterApplication(),
                 3,
                 RESERVED_NODE_IDS.size() + 1,
                 3,
-                ControlOptions.createDefault(8 * ROW_MEMORY_BYTES)));
+                ControlOptions.createDefault(reportedMemoryBytes)));
         test.cluster.waitUntilHealthy(TIMEOUT_MS);
         RESERVED_NODE_IDS.forEach(nodeId ->
                 runCommand(test, new Command.AddNode(SimulatedCluster.createNodeRecord(nodeId, nodeId, true))));

@@ -18,13 +18,17 @@ import io.hotshard.protocol.StreamStatus;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Drives a receiver on simulated time, with an executor of CALLS_PER_MS and senders that ignore their credit. A call's functionId names its group. */
 final class StreamReceiverTest {
@@ -360,6 +364,14 @@ final class StreamReceiverTest {
         }
     }
 
+    /** Within a round of N intervals, the bursts leave after 0, 0, 1, 3, 6, 10 and so on, so they number about sqrt(2 * N). */
+    @ParameterizedTest(name = "roundMs={0}")
+    @CsvSource({"1, 2", "2, 3", "4, 4", "16, 7", "60, 12", "250, 23"})
+    void boundsHighPriorityBurstsPerAnswerOfBusyReceiver(int roundMs, int expectedBurstCount) {
+        assertEquals(Collections.nCopies(10, 1), countBurstsPerRound(Priority.NORMAL, roundMs, 10));
+        assertEquals(Collections.nCopies(10, expectedBurstCount), countBurstsPerRound(Priority.HIGH, roundMs, 10));
+    }
+
     @Test
     void countsTimeInTransitTowardTimeout() {
         timeoutMs = 100;
@@ -389,6 +401,31 @@ final class StreamReceiverTest {
                 1_100 / 4 * AnswerScheduler.ANSWERS_PER_INTERVAL,
                 connections.stream().mapToInt(sender -> sender.answerCount).sum());
         assertTrue(connections.stream().allMatch(sender -> sender.answerCount >= 10));
+    }
+
+    /** The sender always has calls. The busy receiver has an interval of 1 ms, and acknowledges all frames every roundMs. */
+    private List<Integer> countBurstsPerRound(Priority priority, int roundMs, int roundCount) {
+        StreamSender sender = new StreamSender();
+        LongSupplier getSendTimeNs =
+                priority == Priority.HIGH ? sender::getHighPrioritySendTimeNs : sender::getSendTimeNs;
+        sender.beginBurst(nowNs);
+        sender.stampFrame(createFrame(priority, 0, 0), priority, 0, 0, 0);
+        int sequence = 1;
+        List<Integer> burstCounts = new ArrayList<>();
+        while (burstCounts.size() < roundCount) {
+            sender.receiveStatus(new StreamStatus(true, false, sequence, 10, 10, 0, nowNs, 1_000, 0), nowNs);
+            int burstCount = 0;
+            for (long endNs = nowNs + roundMs * MS; nowNs < endNs; nowNs += MS / 10) {
+                if (nowNs >= getSendTimeNs.getAsLong()) {
+                    sender.beginBurst(nowNs);
+                    sender.stampFrame(createFrame(priority, 0, 0), priority, 0, 0, 0);
+                    burstCount++;
+                }
+            }
+            sequence += burstCount;
+            burstCounts.add(burstCount);
+        }
+        return burstCounts;
     }
 
     private byte[] createSequencedFrame(Connection sender, int callCount) {

@@ -5,7 +5,11 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.application.CounterJar;
+import io.hotshard.server.config.LoopbackPorts;
+import io.hotshard.server.config.Setting;
 import io.hotshard.server.config.Transport;
+import io.hotshard.server.local.LocalCluster;
+import io.hotshard.server.local.LocalClusterOptions;
 import java.io.File;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -17,6 +21,7 @@ import java.util.Map;
 import java.util.jar.Attributes;
 import java.util.jar.JarOutputStream;
 import java.util.jar.Manifest;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -24,6 +29,9 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs bin/hotshard in the layout of a release, on the classes of this test. */
 final class LauncherTest {
+    /** As "Sizing" in docs/operations.md states. FreedRowMemoryTest checks the effect. */
+    private static final long TRIM_INTERVAL_MS = 5_000;
+
     @TempDir
     Path directory;
 
@@ -37,6 +45,33 @@ final class LauncherTest {
                 cat output
                 """);
         assertTrue(output.matches("Hotshard \\S+\n"), output);
+    }
+
+    @Test
+    void startsServerThatTrimsNativeHeap() throws Exception {
+        createRelease();
+        Files.copy(Path.of("src/main/resources/server.jvm-options"), directory.resolve("lib/server.jvm-options"));
+        assertEquals(TRIM_INTERVAL_MS, readTrimIntervalMs("""
+                HOTSHARD_SERVER_OPTS='-XX:-AlwaysPreTouch -XX:+PrintFlagsFinal --version' bin/hotshard server
+                """));
+    }
+
+    @Test
+    void startsLocalNodeThatTrimsNativeHeap() throws Exception {
+        try (LocalCluster cluster = LocalCluster.startCluster(
+                directory.resolve("cluster"),
+                LocalClusterOptions.DEFAULT
+                        .withNodeCount(1)
+                        .withBasePort(LoopbackPorts.findFreeBasePort(1))
+                        .withSetting(Setting.WARM_UP_MS, 0))) {
+            // Repeats the node's command line up to its main class.
+            assertEquals(TRIM_INTERVAL_MS, readTrimIntervalMs("""
+                    sed -z '/^io.hotshard.server.cli.Main$/,$d' /proc/%d/cmdline >arguments
+                    printf -- '-XX:+PrintFlagsFinal\\0--version\\0' >>arguments
+                    xargs -0 env <arguments
+                    """.formatted(
+                            cluster.findProcess(0).orElseThrow().pid())));
+        }
     }
 
     @Test
@@ -89,6 +124,14 @@ final class LauncherTest {
             assertEquals("", Files.readString(directory.resolve("counters.jsonl")));
             assertTrue(output.contains("initialized"), output);
         }
+    }
+
+    /** script starts a JVM that prints its flags. */
+    private long readTrimIntervalMs(String script) throws IOException, InterruptedException {
+        String output = runScript(script);
+        Matcher flag = Pattern.compile("TrimNativeHeapInterval += (\\d+)").matcher(output);
+        assertTrue(flag.find(), output);
+        return Long.parseLong(flag.group(1));
     }
 
     private void createRelease() throws IOException {

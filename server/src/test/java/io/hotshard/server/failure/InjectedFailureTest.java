@@ -83,6 +83,7 @@ final class InjectedFailureTest {
                 "server.node.FrameRouter routeClientFrame",
                 "server.node.FrameRouter routePeerFrame",
                 "server.node.Connection writePeerFrame",
+                "server.node.Connection writeChargedFrame",
                 "cluster.agent.NodeAgent poll")) {
             int nodeId = injectDueFailure(method, Kind.OUT_OF_MEMORY);
             assertTrue(waitUntil(() -> !isRunning(nodeId), TestCluster.TIMEOUT), "the node outlived " + method);

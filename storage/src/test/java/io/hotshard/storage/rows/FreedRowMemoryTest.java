@@ -4,6 +4,7 @@ import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.storage.NativeAllocator;
@@ -13,6 +14,9 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -32,6 +36,8 @@ final class FreedRowMemoryTest {
     private static final long TOLERATED_GAP_BYTES = 8L << 20;
     private static final int SMALL_ROW_BYTES = 4_000;
     private static final int LARGE_ROW_BYTES = 20_000;
+    private static final String NODE_OPTIONS_PATH = "../server/src/main/resources/server.jvm-options";
+    private static final Duration TRIM_TIMEOUT = Duration.ofSeconds(60);
 
     private final Set<Long> writtenPages = new HashSet<>();
 
@@ -56,6 +62,39 @@ final class FreedRowMemoryTest {
     }
 
     @Test
+    void returnsGapsBetweenLargeRowsWithOnlyTheJvmOptionsOfNode() throws Exception {
+        Process process = new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "@" + NODE_OPTIONS_PATH,
+                        "-XX:-AlwaysPreTouch",
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        FreedRowMemoryTest.class.getName())
+                .redirectErrorStream(true)
+                .start();
+        try {
+            String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+            assertEquals(0, process.waitFor(), output);
+        } finally {
+            process.destroyForcibly();
+        }
+    }
+
+    /** Waits for the JVM's periodic trim. A fifth of 1 GiB stays in use, of which TOLERATED_GAP_BYTES is only 4%. */
+    public static void main(String[] arguments) throws Throwable {
+        FreedRowMemoryTest test = new FreedRowMemoryTest();
+        try (BlockAllocator allocator = new BlockAllocator()) {
+            test.createGaps(allocator, LARGE_ROW_BYTES, 16 * TOTAL_BYTES);
+            long deadlineNs = System.nanoTime() + TRIM_TIMEOUT.toNanos();
+            while (test.countResidentBytes() > computeMaxResidentBytes(allocator)
+                    && System.nanoTime() - deadlineNs < 0) {
+                Thread.sleep(500);
+            }
+            test.assertResidentBytesAreBounded(allocator);
+        }
+    }
+
+    @Test
     @ExpectedToFail(
             value = "a gap keeps the pages that it shares with its neighbors",
             withExceptions = AssertionFailedError.class)
@@ -63,27 +102,37 @@ final class FreedRowMemoryTest {
         assertGapsAreBounded(BlockAllocator.MAX_SMALL_BYTES + 100, 4 * TOTAL_BYTES);
     }
 
-    /** Allocates totalBytes in blocks of blockBytes, and frees four of every five. */
     private void assertGapsAreBounded(int blockBytes, long totalBytes) throws Throwable {
         try (BlockAllocator allocator = new BlockAllocator()) {
-            List<Long> blocks = allocateBlocks(allocator, blockBytes, totalBytes);
-            for (int index = 0; index < blocks.size(); index++) {
-                if (index % 5 != 0) {
-                    allocator.free(blocks.get(index), blockBytes);
-                }
-            }
-            for (int index = 0; index < blocks.size(); index += 5) {
-                touchPages(allocator.compactBlock(blocks.get(index), blockBytes), blockBytes);
-            }
+            createGaps(allocator, blockBytes, totalBytes);
             // A node's JVM does this periodically; see TrimNativeHeapInterval in server.jvm-options.
             NativeAllocator.trimFreeMemory();
-
-            long residentBytes = countResidentBytes();
-
-            assertTrue(
-                    residentBytes <= 1.2 * allocator.getUsedBytes() + TOLERATED_GAP_BYTES,
-                    "residentBytes=" + residentBytes + " with usedBytes=" + allocator.getUsedBytes());
+            assertResidentBytesAreBounded(allocator);
         }
+    }
+
+    /** Allocates totalBytes in blocks of blockBytes, and frees four of every five. */
+    private void createGaps(BlockAllocator allocator, int blockBytes, long totalBytes) {
+        List<Long> blocks = allocateBlocks(allocator, blockBytes, totalBytes);
+        for (int index = 0; index < blocks.size(); index++) {
+            if (index % 5 != 0) {
+                allocator.free(blocks.get(index), blockBytes);
+            }
+        }
+        for (int index = 0; index < blocks.size(); index += 5) {
+            touchPages(allocator.compactBlock(blocks.get(index), blockBytes), blockBytes);
+        }
+    }
+
+    private void assertResidentBytesAreBounded(BlockAllocator allocator) throws Throwable {
+        long residentBytes = countResidentBytes();
+        assertTrue(
+                residentBytes <= computeMaxResidentBytes(allocator),
+                "residentBytes=" + residentBytes + " with usedBytes=" + allocator.getUsedBytes());
+    }
+
+    private static double computeMaxResidentBytes(BlockAllocator allocator) {
+        return 1.2 * allocator.getUsedBytes() + TOLERATED_GAP_BYTES;
     }
 
     private List<Long> allocateBlocks(BlockAllocator allocator, int blockBytes, long totalBytes) {
