@@ -12,8 +12,12 @@ dependence on busy rows, and the call requested the lock again after every timeo
 execution commits. A holder whose keys change eight times releases the lock, and waits 1 s, then four times as long each time, before it requests it again.
 A first version doubled from 0.5 s, and still cost the partition a quarter of its calls.
 
+**Two gaps,** found by independent testing of that fix, by a model. It kept one range of IDs, so a call that scheduled again only after a loan lost
+its first ID; it now keeps every range. And the time of an overdue scheduled call was raised to the present even in an execution at a predicted
+time, which hid a key's dependence on the time.
+
 **Rejected.** Keeping the IDs of every call would add work to each hold of a sale.
 
 **Limit.** A random key for a row on another shard can never commit. Each such call still holds the lock for eight loans at a time.
 
-**Tests.** Both of `UnstableRowKeyTest` fail without the fix.
+**Tests.** All of `UnstableRowKeyTest` fail without their fixes.

@@ -26,6 +26,7 @@ final class UnstableRowKeyTest {
 
     private static final Table<Entry> ENTRIES = Table.defineLendable(1, "entries", PARTITION, Entry.class);
     private static final int REMINDER_COUNT = 3;
+    private static final int SLOT_COUNT = 4096;
 
     private static final TransactionFunction<Order, Order> APPEND_AT_HOME = TransactionFunction.define(
                     "appendAtHome", Order.class, Order.class)
@@ -45,6 +46,38 @@ final class UnstableRowKeyTest {
                 }
                 return Result.ok(order);
             });
+    /** Schedules its second call only once it has the row that the first one's ID selects. */
+    private static final TransactionFunction<Order, Order> SCHEDULE_AFTER_READ = TransactionFunction.define(
+                    "scheduleAfterRead", Order.class, Order.class)
+            .homeIn(PARTITION, Order::shopId)
+            .writes((context, order) -> {
+                long callId = context.schedule(context.getTimeMs(), APPEND_AT_HOME, order)
+                        .callId();
+                Entry slot = context.get(ENTRIES, order.userId(), Math.floorMod(callId, SLOT_COUNT));
+                if (slot != null) {
+                    context.put(ENTRIES, slot);
+                    long secondCallId = context.schedule(context.getTimeMs(), APPEND_AT_HOME, order)
+                            .callId();
+                    context.put(ENTRIES, new Entry(order.userId(), secondCallId));
+                }
+                return Result.ok(order);
+            });
+
+    private static final TransactionFunction<Entry, Entry> PUT_ENTRY = TransactionFunction.define(
+                    "putEntry", Entry.class, Entry.class)
+            .homeIn(PARTITION, Entry::userId)
+            .writes((context, entry) -> {
+                context.put(ENTRIES, entry);
+                return Result.ok(entry);
+            });
+    private static final TransactionFunction<Order, Order> SCHEDULE_OVERDUE_CALL = TransactionFunction.define(
+                    "scheduleOverdueCall", Order.class, Order.class)
+            .homeIn(PARTITION, Order::shopId)
+            .writes((context, order) -> {
+                long dueTimeMs = context.schedule(0, APPEND_AT_HOME, order).timeMs();
+                context.put(ENTRIES, new Entry(order.userId(), dueTimeMs));
+                return Result.ok(order);
+            });
 
     private final AtomicLong executionCount = new AtomicLong();
     private final TransactionFunction<Order, Order> appendWithNewKey = TransactionFunction.define(
@@ -59,7 +92,14 @@ final class UnstableRowKeyTest {
     private final SimulatedCluster cluster = new SimulatedCluster(
             1,
             new CatalogUpdateTest.Version(
-                    List.of(ENTRIES), List.of(APPEND_AT_HOME, SCHEDULE_REMINDERS, appendWithNewKey)),
+                    List.of(ENTRIES),
+                    List.of(
+                            APPEND_AT_HOME,
+                            SCHEDULE_REMINDERS,
+                            SCHEDULE_AFTER_READ,
+                            PUT_ENTRY,
+                            SCHEDULE_OVERDUE_CALL,
+                            appendWithNewKey)),
             new ClusterOptions(
                     3, 2, 3, 1, 1, 1, ClusterOptions.createUnreplicated(1).shardOptions()));
 
@@ -84,6 +124,30 @@ final class UnstableRowKeyTest {
         // Each scheduled call has a row with its unique ID, and writes another when it runs.
         assertEquals(
                 2 * REMINDER_COUNT * callCount, requests.exportTable(ENTRIES).size());
+    }
+
+    @Test
+    void commitsIfSecondCallIsScheduledAfterLoan() {
+        for (int key = 0; key < SLOT_COUNT; key++) {
+            requests.executeRequest(PUT_ENTRY, new Entry(order.userId(), key)).requireResult();
+        }
+        int callCount = 10;
+        List<Supplier<CallOutcome<Order>>> calls = new ArrayList<>();
+        for (int index = 0; index < callCount; index++) {
+            calls.add(requests.submitCall(SCHEDULE_AFTER_READ, order, requests.createRequestId(SCHEDULE_AFTER_READ)));
+        }
+        calls.forEach(call -> call.get().requireResult());
+        cluster.runFor(1_000);
+
+        assertEquals(SLOT_COUNT + 3 * callCount, requests.exportTable(ENTRIES).size());
+    }
+
+    @Test
+    void commitsIfKeyIsTimeOfOverdueScheduledCall() {
+        requests.executeRequest(SCHEDULE_OVERDUE_CALL, order).requireResult();
+        cluster.runFor(1_000);
+
+        assertEquals(2, requests.exportTable(ENTRIES).size());
     }
 
     @Test

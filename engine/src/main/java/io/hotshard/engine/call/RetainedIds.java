@@ -1,23 +1,28 @@
 package io.hotshard.engine.call;
 
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.LongSupplier;
 
-/** Gives each execution of one call the same sequence of IDs. It keeps only a consecutive range, so its size is constant. */
+/** Gives each execution of one call the same sequence of IDs. It stores ranges, since an execution's new IDs are consecutive. */
 public final class RetainedIds {
-    private long firstId;
+    private final TreeMap<Integer, Long> firstIdsByIndex = new TreeMap<>();
+    private long lastId;
     private int idCount;
 
     /** Returns the ID at index, which must count up from 0 in each execution. */
     public long getId(int index, LongSupplier allocator) {
         if (index < idCount) {
-            return firstId + index;
+            Map.Entry<Integer, Long> range = Objects.requireNonNull(firstIdsByIndex.floorEntry(index));
+            return range.getValue() + (index - range.getKey());
         }
         long id = allocator.getAsLong();
-        if (index == 0) {
-            firstId = id;
+        if (idCount == 0 || id != lastId + 1) {
+            firstIdsByIndex.put(idCount, id);
         }
-        // After a gap, the next execution allocates a whole new range.
-        idCount = index == idCount && id == firstId + index ? index + 1 : 0;
+        lastId = id;
+        idCount++;
         return id;
     }
 }

@@ -321,7 +321,8 @@ public final class Transaction extends AbstractTransactionContext {
         long id = caller.starvation == null
                 ? metadata.allocateId()
                 : caller.starvation.scheduledCallIds.getId(scheduledCallCount++, metadata::allocateId);
-        ScheduledCall scheduled = scheduler.encodeCall(timeMs, id, caller.partitionHash, function, arguments, values);
+        ScheduledCall scheduled = scheduler.encodeCall(
+                Math.max(timeMs, predictedTimeMs), id, caller.partitionHash, function, arguments, values);
         offset = prepareWrite(offset);
         accessSet.setEffect(accessScheduledCall(scheduled), RowAccess.PUT, offset);
         return scheduled;
