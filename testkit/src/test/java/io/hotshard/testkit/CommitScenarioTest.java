@@ -43,6 +43,23 @@ final class CommitScenarioTest {
         assertEquals(ErrorCode.UNAVAILABLE, read.awaitError().code());
     }
 
+    /** No uncommitted batch precedes the read, and no witness reports the successor, so only the confirmation withholds it. */
+    @Test
+    void answersNoReadAsDeposedLeaderThatReceivesNoPeerFrame() {
+        scenario.sendCall(INCREMENT, HOME, counter).awaitResult();
+        scenario.runForRoundTrip();
+        scenario.isolateHomeLeader();
+        scenario.network.holdFrames(
+                frame -> frame.receiverNodeId() == firstLeader.getNode().getNodeId());
+        scenario.waitForSuccessor(firstLeader);
+        scenario.sendCall(INCREMENT, HOME, counter).awaitResult();
+        assertTrue(firstLeader.findStatus().serving());
+        assertFalse(firstLeader.findStatus().history().witnesses().suspended());
+
+        DirectCall read = scenario.createCall(READ, HOME, counter).sendTo(firstLeader);
+        assertEquals(ErrorCode.UNAVAILABLE, read.awaitError().code());
+    }
+
     @Test
     void answersNoReadOrRetryBeforeFollowersSyncTheWrite() {
         List<ReplicaHost> followers = scenario.getHosts(HOME).subList(1, 3);

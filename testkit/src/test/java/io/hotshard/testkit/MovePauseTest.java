@@ -7,15 +7,23 @@ import static io.hotshard.testkit.Scenario.OWNER;
 import static io.hotshard.testkit.Scenario.THIRD;
 import static io.hotshard.testkit.TicketingScenario.assertAtMost;
 import static io.hotshard.testkit.TicketingScenario.awaitMaxLatencyMs;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.engine.loan.LoanMessage.Acquire;
+import io.hotshard.engine.loan.LoanMessage.Grant;
+import io.hotshard.engine.loan.LoanMessage.Redirect;
+import io.hotshard.engine.loan.LoanMessage.Return;
 import io.hotshard.protocol.ShardRange;
 import io.hotshard.testkit.CounterApplication.Command;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.CounterApplication.Counts;
+import io.hotshard.testkit.ScriptedNetwork.HeldFrames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -61,6 +69,36 @@ class MovePauseTest {
             assertTrue(
                     destinationRanges.stream().anyMatch(range -> range.containsHash(move.firstHash())),
                     "destinationRanges=" + destinationRanges);
+        }
+    }
+
+    @Test
+    void returnsHeldRowWhenRequestForSecondRowMeetsFrozenRange() {
+        try (Scenario scenario = Scenario.startCluster()) {
+            CounterId firstId = scenario.getCounterId(OWNER, 0);
+            scenario.sendCall(INCREMENT, OWNER, firstId).awaitResult();
+            ShardRange move = scenario.cluster
+                    .getDirectory()
+                    .getRangeMap()
+                    .getRangesOfShard(OWNER)
+                    .getFirst()
+                    .withShardId(THIRD);
+            HeldFrames secondAcquire = scenario.network.holdFrames(frame -> frame.hasMessage(Acquire.class)
+                    && !scenario.network.findSentFrames(Grant.class).isEmpty());
+            DirectCall call = scenario.sendCall(REQUIRE_COUNTER, HOME, firstId, scenario.getCounterId(OWNER, 1));
+            secondAcquire.waitForFrames(1);
+            long startNs = scenario.cluster.getEvents().getMonotonicNs();
+
+            scenario.getLeader(OWNER).deliverInput(replica -> replica.startMove(move));
+            scenario.runForRoundTrip();
+            secondAcquire.releaseFrames();
+            scenario.waitUntil(
+                    () -> !scenario.network.findSentFrames(Return.class).isEmpty());
+
+            long holdNs = scenario.cluster.getEvents().getMonotonicNs() - startNs;
+            assertAtMost(MAX_LATENCY_MS, (double) holdNs / EventQueue.MS, "holdMs");
+            assertFalse(scenario.network.findSentFrames(Redirect.class).isEmpty(), "the range was not frozen");
+            assertEquals(List.of(2L, 1L), call.awaitCounts());
         }
     }
 }
