@@ -12,6 +12,16 @@ public interface VersionComparator {
     /** For an application that has no other version. */
     VersionComparator NONE = new VersionComparator() {};
 
+    /** Identifies the configured jar that the shard runs as version 0. */
+    default long getJarId() {
+        return 0;
+    }
+
+    /** Returns a number that changes whenever an earlier answer of {@link #isOnlyHome} may no longer hold. */
+    default long getUpdateCount() {
+        return 0;
+    }
+
     /** Returns the greatest request ID timestamp that another version can have executed. */
     default long getLastIdMs() {
         return Long.MIN_VALUE;

@@ -8,6 +8,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Writes, and iterates over, a batch of calls of one priority to one shard.
@@ -51,11 +52,13 @@ public final class CallFrame {
 
     /**
      * Replaces the function ID of a call that no version above maxCatalogVersion may execute. The arguments then end with
-     * functionId:4 and maxCatalogVersion:8. A later version answers with the stored result, or with UNKNOWN_FUNCTION.
+     * {jarId:8}* jarCount:1 functionId:4 maxCatalogVersion:8. A later version answers with the stored result, or with
+     * UNKNOWN_FUNCTION. All configured jars have version 0, so unless jarCount is 0, one that is not listed does too.
      */
     private static final int VERSIONED_FUNCTION_ID = 3;
 
-    private static final int VERSION_SUFFIX_BYTES = Integer.BYTES + Long.BYTES;
+    private static final int VERSION_SUFFIX_BYTES = 1 + Integer.BYTES + Long.BYTES;
+    private static final int MAX_JAR_COUNT = 255;
 
     /** The maxCatalogVersion of a call that every version may execute. */
     public static final long ANY_VERSION = Long.MAX_VALUE;
@@ -184,7 +187,10 @@ public final class CallFrame {
         writer.writeSizedBytes(arguments);
     }
 
-    /** Writes a call that no version of the application above maxCatalogVersion executes. */
+    /**
+     * Writes a call that no version of the application above maxCatalogVersion executes. Unless jarIds is empty, neither
+     * does a configured jar that is not among its first 255 elements.
+     */
     public static void writeCall(
             ByteWriter writer,
             int callId,
@@ -193,14 +199,21 @@ public final class CallFrame {
             long requestIdHigh,
             long requestIdLow,
             byte[] arguments,
-            long maxCatalogVersion) {
+            long maxCatalogVersion,
+            List<Long> jarIds) {
         if (maxCatalogVersion == ANY_VERSION) {
             writeCall(writer, callId, functionId, partitionHash, requestIdHigh, requestIdLow, arguments);
             return;
         }
-        byte[] content = Arrays.copyOf(arguments, arguments.length + VERSION_SUFFIX_BYTES);
-        INT.set(content, arguments.length, functionId);
-        LONG.set(content, arguments.length + Integer.BYTES, maxCatalogVersion);
+        int jarCount = Math.min(jarIds.size(), MAX_JAR_COUNT);
+        int suffixOffset = arguments.length + jarCount * Long.BYTES;
+        byte[] content = Arrays.copyOf(arguments, suffixOffset + VERSION_SUFFIX_BYTES);
+        for (int index = 0; index < jarCount; index++) {
+            LONG.set(content, arguments.length + index * Long.BYTES, (long) jarIds.get(index));
+        }
+        content[suffixOffset] = (byte) jarCount;
+        INT.set(content, suffixOffset + 1, functionId);
+        LONG.set(content, suffixOffset + 1 + Integer.BYTES, maxCatalogVersion);
         writeCall(writer, callId, VERSIONED_FUNCTION_ID, partitionHash, requestIdHigh, requestIdLow, content);
     }
 
@@ -327,17 +340,36 @@ public final class CallFrame {
     }
 
     public int getFunctionId() {
-        return (int)
-                INT.get(frame, isVersioned() ? nextCallOffset - VERSION_SUFFIX_BYTES : callOffset + FUNCTION_ID_OFFSET);
+        return (int) INT.get(
+                frame, isVersioned() ? nextCallOffset - Long.BYTES - Integer.BYTES : callOffset + FUNCTION_ID_OFFSET);
     }
 
     public long getMaxCatalogVersion() {
         return isVersioned() ? (long) LONG.get(frame, nextCallOffset - Long.BYTES) : ANY_VERSION;
     }
 
+    /** Returns whether the configured jar with jarId may execute the current call. */
+    public boolean permitsJar(long jarId) {
+        int jarCount = isVersioned() ? getJarCount() : 0;
+        for (int index = 1; index <= jarCount; index++) {
+            if ((long) LONG.get(frame, nextCallOffset - VERSION_SUFFIX_BYTES - index * Long.BYTES) == jarId) {
+                return true;
+            }
+        }
+        return jarCount == 0;
+    }
+
+    private int getJarCount() {
+        return Byte.toUnsignedInt(frame[nextCallOffset - VERSION_SUFFIX_BYTES]);
+    }
+
+    private int getSuffixBytes() {
+        return VERSION_SUFFIX_BYTES + getJarCount() * Long.BYTES;
+    }
+
     private boolean isVersioned() {
         return (int) INT.get(frame, callOffset + FUNCTION_ID_OFFSET) == VERSIONED_FUNCTION_ID
-                && nextCallOffset - getArgumentOffset() >= VERSION_SUFFIX_BYTES;
+                && nextCallOffset - getArgumentOffset() >= getSuffixBytes();
     }
 
     public long getRequestIdHigh() {
@@ -361,6 +393,6 @@ public final class CallFrame {
     }
 
     public int getArgumentLength() {
-        return nextCallOffset - getArgumentOffset() - (isVersioned() ? VERSION_SUFFIX_BYTES : 0);
+        return nextCallOffset - getArgumentOffset() - (isVersioned() ? getSuffixBytes() : 0);
     }
 }

@@ -55,7 +55,8 @@ final class DirectCall implements ClientConnection {
                 requestId.highBits(),
                 requestId.lowBits(),
                 arguments.toByteArray(),
-                maxCatalogVersion);
+                maxCatalogVersion,
+                List.of());
         host.deliverInput(replica -> replica.receiveClientFrame(attempt, frame.toByteArray()));
         return attempt;
     }

@@ -9,6 +9,7 @@ import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Fingerprinter;
 import io.hotshard.protocol.json.RecordAccess;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A call as it is sent, which no longer depends on the application's classes. Immutable. */
@@ -22,9 +23,10 @@ public final class EncodedCall {
     final long partitionHash;
     final byte[] arguments;
     private final long maxCatalogVersion;
+    private final List<Long> jarIds;
 
     private EncodedCall(int functionId, Priority priority, boolean readOnly, long partitionHash, byte[] arguments) {
-        this(functionId, priority, readOnly, partitionHash, arguments, CallFrame.ANY_VERSION);
+        this(functionId, priority, readOnly, partitionHash, arguments, CallFrame.ANY_VERSION, List.of());
     }
 
     private EncodedCall(
@@ -33,7 +35,9 @@ public final class EncodedCall {
             boolean readOnly,
             long partitionHash,
             byte[] arguments,
-            long maxCatalogVersion) {
+            long maxCatalogVersion,
+            List<Long> jarIds) {
+        this.jarIds = jarIds;
         this.maxCatalogVersion = maxCatalogVersion;
         this.functionId = functionId;
         this.priority = priority;
@@ -64,16 +68,20 @@ public final class EncodedCall {
         return partitionHash;
     }
 
-    /** Returns this call, which a shard refuses if it runs a version of the application above version. */
-    public EncodedCall withMaxCatalogVersion(long version) {
-        return new EncodedCall(functionId, priority, readOnly, partitionHash, arguments, version);
+    /**
+     * Returns this call, which a shard refuses if it runs a version of the application above version, or a configured jar
+     * that a non-empty permittedJarIds lacks.
+     */
+    public EncodedCall withMaxCatalogVersion(long version, List<Long> permittedJarIds) {
+        return new EncodedCall(functionId, priority, readOnly, partitionHash, arguments, version, permittedJarIds);
     }
 
     /** Appends this call to a {@link CallFrame}. */
     public void writeAttempt(ByteWriter writer, int callId, @Nullable RequestId requestId) {
         long highBits = requestId == null ? 0 : requestId.highBits();
         long lowBits = requestId == null ? 0 : requestId.lowBits();
-        CallFrame.writeCall(writer, callId, functionId, partitionHash, highBits, lowBits, arguments, maxCatalogVersion);
+        CallFrame.writeCall(
+                writer, callId, functionId, partitionHash, highBits, lowBits, arguments, maxCatalogVersion, jarIds);
     }
 
     /** Returns the call of {@link CallFrame#LOOKUP_FUNCTION_ID} that asks for this one's stored result. */
@@ -97,10 +105,14 @@ public final class EncodedCall {
 
     /** Returns whether a shard takes this call and other, given one request ID, for attempts of the same request. */
     public boolean matchesCall(EncodedCall other) {
+        return partitionHash == other.partitionHash && matchesArguments(other);
+    }
+
+    /** Returns whether this call and other differ at most in their home partitions. */
+    public boolean matchesArguments(EncodedCall other) {
         // Like a fingerprint, the comparison ignores trailing zeros.
         int length = Math.max(arguments.length, other.arguments.length);
         return functionId == other.functionId
-                && partitionHash == other.partitionHash
                 && Arrays.equals(Arrays.copyOf(arguments, length), Arrays.copyOf(other.arguments, length));
     }
 }

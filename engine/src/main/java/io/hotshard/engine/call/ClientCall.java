@@ -80,6 +80,11 @@ public final class ClientCall extends FunctionCall {
         this.abandonedNs = arrivalNs + 2 * MILLISECONDS.toNanos(frame.getTimeoutMs());
     }
 
+    /** Makes every version refuse the result of {@link #createFrame}, which lists no jars. */
+    public void forbidExecution() {
+        maxCatalogVersion = Long.MIN_VALUE;
+    }
+
     /** Runs the function's selectors, which are application code. */
     public void bindArguments(
             Catalog catalog, TransactionFunction<?, ?> function, Record arguments, int argumentBytes) {
@@ -113,7 +118,8 @@ public final class ClientCall extends FunctionCall {
                 requestIdHigh,
                 requestIdLow,
                 copyArguments(),
-                maxCatalogVersion);
+                maxCatalogVersion,
+                List.of());
         CallFrame frame = new CallFrame(writer.toByteArray());
         frame.readNextCall();
         return frame;

@@ -79,6 +79,12 @@ final class CallDecoder {
             String message = "the call was encoded without knowledge of version=" + catalog.getVersion();
             return deferRefusal(catalog, call, frame, ErrorCode.UNKNOWN_FUNCTION, message);
         }
+        if (catalog.getVersion() <= 0
+                && !frame.permitsJar(catalog.getComparator().getJarId())) {
+            call.forbidExecution();
+            String message = "the call was encoded without knowledge of the leader's application.jar";
+            return deferRefusal(catalog, call, frame, ErrorCode.UNKNOWN_FUNCTION, message);
+        }
         TransactionFunction<?, ?> function = catalog.findFunction(frame.getFunctionId());
         if (function == null || function.isInternal()) {
             String message = "no function has functionId=" + frame.getFunctionId();

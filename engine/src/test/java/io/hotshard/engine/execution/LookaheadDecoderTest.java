@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertNull;
 import io.hotshard.api.Application;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.Empty;
+import io.hotshard.api.FunctionMonitor;
 import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.PartitionKind;
 import io.hotshard.api.Priority;
@@ -14,12 +15,14 @@ import io.hotshard.api.RequestId;
 import io.hotshard.api.Result;
 import io.hotshard.api.Table;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.api.VersionComparator;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.call.ClientCall;
 import io.hotshard.protocol.CallFrame;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -40,6 +43,7 @@ final class LookaheadDecoderTest {
         }
     }
 
+    private final AtomicLong updateCount = new AtomicLong();
     private final Catalog catalog = createCatalog();
     private final List<Runnable> tasks = new ArrayList<>();
     private final LookaheadDecoder decoder = new LookaheadDecoder(tasks::add, null);
@@ -66,6 +70,19 @@ final class LookaheadDecoderTest {
 
         assertNextCall(0, frame);
         assertNull(findNextCall(createCatalog(), frame));
+    }
+
+    @Test
+    void ignoresCallsThatWereDecodedBeforeAnotherJarWasAnnounced() {
+        CallFrame frame = offerFrame(LARGE_CALL_COUNT);
+        tasks.getFirst().run();
+        assertNextCall(0, frame);
+
+        updateCount.incrementAndGet();
+        // This frame stands for the other jar's lookup.
+        assertNull(findNextCall(catalog, offerFrame(1)));
+
+        assertNull(findNextCall(catalog, frame));
     }
 
     @Test
@@ -131,8 +148,8 @@ final class LookaheadDecoderTest {
         return frame;
     }
 
-    private static Catalog createCatalog() {
-        return new Catalog(new Application() {
+    private Catalog createCatalog() {
+        Application application = new Application() {
             @Override
             public List<Table<?>> getTables() {
                 return List.of();
@@ -141,6 +158,12 @@ final class LookaheadDecoderTest {
             @Override
             public List<TransactionFunction<?, ?>> getFunctions() {
                 return List.of(FUNCTION);
+            }
+        };
+        return new Catalog(application, 0, FunctionMonitor.NONE, new VersionComparator() {
+            @Override
+            public long getUpdateCount() {
+                return updateCount.get();
             }
         });
     }

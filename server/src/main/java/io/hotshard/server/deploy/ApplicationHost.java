@@ -175,6 +175,7 @@ public final class ApplicationHost implements AutoCloseable {
         shardIdFinder = hash -> node.getClusterState().getDirectory().findShardId(hash);
         clientSupplier = clients;
         scheduleTask(() -> exchangeHistory(node, onFollowed), 0);
+        scheduleTask(this::completeAnnouncement, 0);
         scheduleTask(this::completeFiles, FILE_RETRY_DELAY_MS);
         scheduleTask(this::deleteExpiredJars, 0);
         closer.execute(new VersionCloser(node, this::forwardCall, versions, files, peers)::runAttempts);
@@ -217,6 +218,19 @@ public final class ApplicationHost implements AutoCloseable {
 
     private boolean isOutdated() {
         return state.deployment().engines().version() < requiredVersion;
+    }
+
+    /** Always runs again, since a node can get its history, and so learn of another jar, at any time. */
+    private boolean completeAnnouncement() {
+        try {
+            // The peers' history can still show the configured application to be incompatible.
+            if (hasPeerHistory || listPeers().isEmpty()) {
+                versions.completeAnnouncement();
+            }
+        } catch (IOException e) {
+            LOGGER.debug("Cannot announce the configured application to all nodes yet", e);
+        }
+        return false;
     }
 
     private boolean completeFiles() {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -98,7 +99,28 @@ final class ApplicationPeers {
     }
 
     void announceVersions(VersionHistory history) throws IOException {
-        postToSample(Integer.MAX_VALUE, ApplicationRoutes.ANNOUNCEMENT_PATH, history.encodeJson());
+        announceVersions(history, Set.of());
+    }
+
+    /** Sends history to the nodes that informedNodeIds lacks, and returns the IDs of the nodes that now have it. */
+    List<Integer> announceVersions(VersionHistory history, Set<Integer> informedNodeIds) throws IOException {
+        byte[] json = history.encodeJson();
+        return askSample(Integer.MAX_VALUE, node -> {
+            if (!informedNodeIds.contains(node.id())) {
+                http.sendPost(
+                                node,
+                                ApplicationRoutes.ANNOUNCEMENT_PATH,
+                                Map.of(),
+                                ApplicationRoutes.PART_CONTENT_TYPE,
+                                json)
+                        .requireOk();
+            }
+            return node.id();
+        });
+    }
+
+    List<Integer> listNodeIds() throws IOException {
+        return nodes.listNodes().stream().map(ClusterFile.Node::id).toList();
     }
 
     byte[] fetchPart(String digest) throws IOException {

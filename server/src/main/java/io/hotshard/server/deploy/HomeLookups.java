@@ -18,12 +18,14 @@ import io.hotshard.protocol.ReplyFrame;
 import io.hotshard.server.deploy.VersionCache.Bound;
 import io.hotshard.server.deploy.VersionCache.Slot;
 import io.hotshard.server.http.FunctionRoutes.FunctionCaller;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,14 +35,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param slot that of catalog
  * @param previousRevision the further homes that a jar declares for the requests of earlier versions
+ * @param isUnannounced whether catalog is a configured jar that some node may not know. Such a node would execute a
+ *     request without a lookup, so catalog then executes only those for which all versions select the same home.
  */
 record HomeLookups(
         VersionCache cache,
         Slot slot,
         Catalog catalog,
         @Nullable Catalog previousRevision,
-        FunctionCaller caller) implements VersionComparator {
+        FunctionCaller caller,
+        long getJarId,
+        BooleanSupplier isUnannounced)
+        implements VersionComparator {
     private static final int RETRY_DELAY_MS = 50;
+
+    @Override
+    public long getUpdateCount() {
+        return cache.getUpdateCount();
+    }
 
     @Override
     public long getLastIdMs() {
@@ -56,6 +68,7 @@ record HomeLookups(
             Consumer<FunctionMonitor> endExecution) {
         int offset = arguments.getPosition();
         int length = arguments.getRemainingBytes();
+        boolean requiresHome = isUnannounced.getAsBoolean();
         List<Bound> bounds = cache.getBounds();
         for (int index = 0; index < bounds.size() && bounds.get(index).lastIdMs() >= idTimestampMs; index++) {
             Slot otherSlot = bounds.get(index).slot();
@@ -64,25 +77,31 @@ record HomeLookups(
             }
             Catalog other = otherSlot.findCatalog();
             arguments.wrap(arguments.getArray(), offset, length);
-            if (other == null || hasOtherHome(other, functionId, partitionHash, arguments, endExecution)) {
+            if (other == null
+                    || hasOtherHome(other, functionId, partitionHash, arguments, endExecution, requiresHome)) {
                 return false;
             }
         }
         arguments.wrap(arguments.getArray(), offset, length);
         return previousRevision == null
                 || idTimestampMs > getLastIdMs()
-                || !hasOtherHome(previousRevision, functionId, partitionHash, arguments, endExecution);
+                || !hasOtherHome(previousRevision, functionId, partitionHash, arguments, endExecution, false);
     }
 
     @Override
     public void findResult(
             int functionId, long partitionHash, RequestId requestId, byte[] arguments, Consumer<byte[]> onReply) {
+        boolean requiresEqualHomes = isUnannounced.getAsBoolean();
         Set<Long> homes = new LinkedHashSet<>();
+        Set<Boolean> acceptances = new HashSet<>();
         Consumer<Catalog> addHome = version -> {
             Long home = HomeSelector.findHome(
                     version, functionId, new ByteReader(arguments), FunctionMonitor::endExecution);
             if (home != null && home != partitionHash) {
                 homes.add(home);
+            }
+            if (version != previousRevision) {
+                acceptances.add(home != null);
             }
         };
         TransactionFunction<?, ?> function = catalog.findFunction(functionId);
@@ -102,20 +121,30 @@ record HomeLookups(
                                         functionId, priority, home, arguments, catalog.getVersion()))
                                 .iterator(),
                         requestId))
+                .thenApply(reply -> {
+                    if (reply.length == 0 && requiresEqualHomes && (!homes.isEmpty() || acceptances.size() > 1)) {
+                        throw new HotshardException(
+                                ErrorCode.UNAVAILABLE,
+                                Outcome.UNKNOWN,
+                                "not every node knows the leader's application.jar; start or remove the absent nodes, or use deploy");
+                    }
+                    return reply;
+                })
                 .exceptionally(failure -> describeFailure(failure).encodeReply())
                 .thenAccept(onReply);
     }
 
-    /** Also returns true if version cannot tell now. */
+    /** Also returns true if version cannot tell now, or if it refuses arguments and requiresHome is set. */
     private static boolean hasOtherHome(
             Catalog version,
             int functionId,
             long partitionHash,
             ByteReader arguments,
-            Consumer<FunctionMonitor> endExecution) {
+            Consumer<FunctionMonitor> endExecution,
+            boolean requiresHome) {
         try {
             Long home = HomeSelector.findHome(version, functionId, arguments, endExecution);
-            return home != null && home != partitionHash;
+            return home == null ? requiresHome : home != partitionHash;
         } catch (HotshardException _) {
             return true;
         }

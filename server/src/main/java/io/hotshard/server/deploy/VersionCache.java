@@ -22,6 +22,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -79,6 +80,8 @@ final class VersionCache implements AutoCloseable {
     /** By descending lastIdMs. */
     private volatile List<Bound> bounds = List.of();
 
+    private final AtomicLong updateCount = new AtomicLong();
+
     VersionCache(Blob.PartReader parts, long maxBytes) {
         this.parts = parts;
         this.maxBytes = maxBytes;
@@ -110,12 +113,18 @@ final class VersionCache implements AutoCloseable {
         newBounds.sort(Comparator.comparingLong(Bound::lastIdMs).reversed());
         slotsByKey = newSlots;
         bounds = List.copyOf(newBounds);
+        updateCount.incrementAndGet();
         unloadExcess(1);
     }
 
     /** version must be among the loaded versions of the last update. */
     synchronized Slot getSlot(Version version) {
         return Objects.requireNonNull(slotsByKey.get(createKey(version)));
+    }
+
+    /** Returns how often {@link #getBounds} has been replaced. */
+    long getUpdateCount() {
+        return updateCount.get();
     }
 
     /** Returns all versions, by descending lastIdMs. */

@@ -57,13 +57,16 @@ record VersionCloser(
             return;
         }
         Set<Version> used = listOwnVersions(deployment);
+        // This node closes these only after the deployment has opened them, even if no node runs them any more.
+        List<Version> announced = deployment.engines().jar() == null ? versions.listAnnouncedVersions() : List.of();
+        used.addAll(announced);
         if (deployment.engines().jar() != null) {
             // A restore closes the configured version while the front ends still have it.
             retained.entries().stream()
                     .filter(RetainedVersions.Entry::closed)
                     .forEach(entry -> used.remove(entry.version()));
         }
-        if (!needsChange(retained, used, checksExpiry)) {
+        if (announced.isEmpty() && !needsChange(retained, used, checksExpiry)) {
             return;
         }
         if (deployment.retainedVersions() == null && countNodes() > 1) {
@@ -73,7 +76,7 @@ record VersionCloser(
         }
         RetainedVersions next = retained.openVersions(used);
         if (deployment.usesConfiguredApplication()) {
-            used.addAll(listVersionsOfPeers(retained));
+            used.addAll(listVersionsOfPeers(retained, versions.identifyVersion(deployment.frontEnds())));
         }
         if (next.equals(retained) && needsChange(retained, used, checksExpiry)) {
             next = closeEntries(retained, used, state, deployment);
@@ -100,8 +103,8 @@ record VersionCloser(
         return used;
     }
 
-    /** Returns the configured versions that other nodes can be running. A bundled one changes only with the release. */
-    private List<Version> listVersionsOfPeers(RetainedVersions retained) throws IOException {
+    /** Returns the configured versions that other nodes can be running. All nodes run one release, so at most one is bundled. */
+    private List<Version> listVersionsOfPeers(RetainedVersions retained, Version ownVersion) throws IOException {
         List<Version> candidates = retained.entries().stream()
                 .filter(entry -> !entry.closed() && entry.version().wasConfigured())
                 .map(RetainedVersions.Entry::version)
@@ -109,7 +112,7 @@ record VersionCloser(
         List<VersionHistory> histories = countNodes() > 1 ? peers.fetchAllHistories() : List.of();
         boolean isComplete = histories.size() >= countNodes() - 1;
         return candidates.stream()
-                .filter(version -> (!isComplete && version.jar() != null)
+                .filter(version -> (!isComplete && (version.jar() != null || ownVersion.jar() != null))
                         || histories.stream().anyMatch(history -> version.equals(history.configured())))
                 .toList();
     }

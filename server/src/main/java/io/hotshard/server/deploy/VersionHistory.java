@@ -1,8 +1,10 @@
 package io.hotshard.server.deploy;
 
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -36,6 +38,12 @@ record VersionHistory(
     record Version(@Nullable Blob jar, @Nullable Blob schema) {
         boolean wasConfigured() {
             return schema != null;
+        }
+
+        /** Returns 64 bits of the jar's digest. All releases of the bundled application have the same ID. */
+        long computeJarId() {
+            String digests = jar == null ? "" : String.join("", jar.partDigests());
+            return HexFormat.fromHexDigitsToLong(Blob.computeDigest(digests.getBytes(StandardCharsets.UTF_8)), 0, 16);
         }
 
         List<String> listPartDigests() {

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -43,7 +44,12 @@ final class VersionRegistry implements AutoCloseable {
     private record Usage(
             Deployment deployment, Map<Version, LoadedApplication> applications, Catalog frontEnd, Catalog staged) {}
 
-    private record OtherCatalogs(VersionCache cache, VersionCache.Slot slot, long getLastUnknownIdMs)
+    private record OtherCatalogs(
+            VersionCache cache,
+            VersionCache.Slot slot,
+            long getLastUnknownIdMs,
+            List<Long> getJarIds,
+            boolean isUnannounced)
             implements FrontEndCatalogs.OtherVersions {
         @Override
         public long getLastIdMs() {
@@ -70,6 +76,15 @@ final class VersionRegistry implements AutoCloseable {
 
     /** Versions that a node has announced to run, until the deployment lists them as open. The directory can be down. */
     private final Set<Version> announcedVersions = new LinkedHashSet<>();
+
+    /** The nodes that have confirmed the announcement of the configured application. */
+    private final Set<Integer> informedNodeIds = ConcurrentHashMap.newKeySet();
+
+    /** Set once all nodes have confirmed the announcement, or all have run the configured application. */
+    private boolean isKnownToAllNodes;
+
+    /** Whether the configured application is in use beside another, and some node may not know it. */
+    private volatile boolean isUnannounced;
 
     private RetainedVersions retained = RetainedVersions.EMPTY;
     private volatile boolean hasAllFiles = true;
@@ -169,6 +184,10 @@ final class VersionRegistry implements AutoCloseable {
             merged = recordUse(
                             merged, List.of(configuredVersion, Objects.requireNonNullElse(previous, configuredVersion)))
                     .withConfigured(configuredVersion);
+            if (previous != null && isReplaced && previous.jar() != null) {
+                // It can have run since the deployment closed it.
+                announcedVersions.add(previous);
+            }
             if (peerHistory.configured() != null) {
                 announcedVersions.add(peerHistory.configured());
             }
@@ -213,7 +232,14 @@ final class VersionRegistry implements AutoCloseable {
         Version version = identifyVersion(release);
         // A bundled application's earlier revisions are retained versions of their own.
         Catalog previousRevision = version.jar() == null ? null : application.findPreviousRevision();
-        HomeLookups lookups = new HomeLookups(cache, cache.getSlot(version), catalog, previousRevision, caller);
+        HomeLookups lookups = new HomeLookups(
+                cache,
+                cache.getSlot(version),
+                catalog,
+                previousRevision,
+                caller,
+                version.computeJarId(),
+                () -> release.jar() == null && isUnannounced);
         return new Catalog(application.application(), catalog.getVersion(), catalog.getMonitor(), lookups);
     }
 
@@ -271,8 +297,30 @@ final class VersionRegistry implements AutoCloseable {
 
     /** Tells running nodes of a replaced application. They fetch it, so this node must be serving HTTP. */
     void announceReplacement() throws IOException {
-        peers.announceVersions(getHistory());
+        informedNodeIds.addAll(peers.announceVersions(getHistory(), informedNodeIds));
         announcementDue = false;
+    }
+
+    /** Repeats the announcement to the nodes that have missed it, as long as they can be running another jar. */
+    void completeAnnouncement() throws IOException {
+        if (!isUnannounced) {
+            return;
+        }
+        List<Integer> nodeIds = peers.listNodeIds();
+        if (!informedNodeIds.containsAll(nodeIds)) {
+            informedNodeIds.addAll(peers.announceVersions(getHistory(), informedNodeIds));
+        }
+        if (informedNodeIds.containsAll(nodeIds)) {
+            synchronized (this) {
+                isKnownToAllNodes = true;
+                publishHistory(history, requireActivated(usage));
+            }
+        }
+    }
+
+    /** Returns the versions that stay open on this node until the deployment lists them as open. */
+    synchronized List<Version> listAnnouncedVersions() {
+        return List.copyOf(announcedVersions);
     }
 
     boolean isAnnouncementDue() {
@@ -347,19 +395,33 @@ final class VersionRegistry implements AutoCloseable {
         history = next;
         retained = nextRetained;
         announcedVersions.removeIf(retained::isOpen);
-        cache.updateVersions(
-                deployment.usesConfiguredApplication()
-                        ? retained.openVersions(List.of(configuredVersion)).openVersions(announcedVersions)
-                        : retained,
-                newUsage.applications());
+        RetainedVersions current = deployment.usesConfiguredApplication()
+                ? retained.openVersions(List.of(configuredVersion)).openVersions(announcedVersions)
+                : retained;
+        List<Long> jarIds = deployment.usesConfiguredApplication() ? listOpenJarIds(current) : List.of();
+        isKnownToAllNodes |= jarIds.size() == 1;
+        isUnannounced = jarIds.size() > 1 && !isKnownToAllNodes;
+        cache.updateVersions(current, newUsage.applications());
         usage = newUsage;
         VersionCache.Slot frontEndSlot = cache.getSlot(identifyVersion(deployment.frontEnds()));
         catalogs = new FrontEndCatalogs(
                 newUsage.frontEnd(),
                 newUsage.staged(),
-                new OtherCatalogs(cache, frontEndSlot, findLastUnknownIdMs()),
+                new OtherCatalogs(cache, frontEndSlot, findLastUnknownIdMs(), jarIds, isUnannounced),
                 () -> probe.confirmVersion(deployment.engines().version()));
         storeFiles();
+    }
+
+    /** Returns the IDs of the configured applications that some node can be running, this node's first. */
+    private List<Long> listOpenJarIds(RetainedVersions versions) {
+        return Stream.concat(
+                        Stream.of(configuredVersion),
+                        versions.entries().stream()
+                                .map(RetainedVersions.Entry::version)
+                                .filter(version -> version.wasConfigured() && versions.isOpen(version)))
+                .map(Version::computeJarId)
+                .distinct()
+                .toList();
     }
 
     /** Returns the greatest request ID timestamp of the expired versions, and of those that another release bundled. */

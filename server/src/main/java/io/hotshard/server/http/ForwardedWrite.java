@@ -9,6 +9,8 @@ import io.hotshard.client.core.EncodedCall;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,20 +31,49 @@ record ForwardedWrite(
             call = json.encodeCall(catalogs.current());
         } catch (RuntimeException | Error refusal) {
             return lookUpOtherCalls(
-                    null, requestId.getTimestampMs(), () -> catalogs.confirmRefusal(json, describeRefusal(refusal)));
+                    null, requestId.getTimestampMs(), _ -> catalogs.confirmRefusal(json, describeRefusal(refusal)));
         }
         // The lookups come first, because a result in another home partition would cause no conflict.
         return catalogs.mayPredateDeploy(requestId)
-                ? lookUpOtherCalls(call, requestId.getTimestampMs(), () -> executeCall(call))
+                ? lookUpOtherCalls(
+                        call,
+                        requestId.getTimestampMs(),
+                        isAmbiguous -> isAmbiguous ? refuseAmbiguousCall(call) : executeCall(call))
                 : executeCall(call);
+    }
+
+    /**
+     * Returns whether a node with another configured jar can execute the request in another partition, unnoticed by the
+     * shards. They compare the homes of equal arguments. otherCall is null if its version refuses the request.
+     */
+    private boolean isAmbiguous(EncodedCall call, @Nullable EncodedCall otherCall) {
+        if (otherCall == null) {
+            // A third jar can accept the request too, on a node that knows this one no more than this node knows it.
+            return catalogs.others().isUnannounced();
+        }
+        return catalogs.others().getJarIds().size() > 1
+                && otherCall.getPartitionHash() != call.getPartitionHash()
+                && !otherCall.matchesArguments(call);
+    }
+
+    /** Returns the stored result of call, and otherwise stores nothing. */
+    private CompletableFuture<byte[]> refuseAmbiguousCall(EncodedCall call) {
+        String message = "the nodes can be running different application jars, which disagree on the home partition of"
+                + " the call; start every node with the same jar, or use deploy";
+        return lookUpResult(
+                List.of(call),
+                () -> CompletableFuture.failedFuture(
+                        new HotshardException(ErrorCode.UNAVAILABLE, Outcome.NOT_APPLIED, message)));
     }
 
     /** After a conflict, every retained version counts, because a Java client keeps the encoding that it was built with. */
     private CompletableFuture<byte[]> executeCall(EncodedCall call) {
-        return caller.forwardCall(call.withMaxCatalogVersion(findMaxCatalogVersion(call)), requestId)
+        EncodedCall limitedCall = call.withMaxCatalogVersion(
+                findMaxCatalogVersion(call), catalogs.others().getJarIds());
+        return caller.forwardCall(limitedCall, requestId)
                 .exceptionallyCompose(failure -> hasCode(failure, ErrorCode.REQUEST_ID_CONFLICT)
                         ? lookUpOtherCalls(
-                                call, Long.MIN_VALUE, () -> CompletableFuture.failedFuture(describeRefusal(failure)))
+                                call, Long.MIN_VALUE, _ -> CompletableFuture.failedFuture(describeRefusal(failure)))
                         : CompletableFuture.failedFuture(FrontEndCatalogs.translateShardFailure(failure)));
     }
 
@@ -57,20 +88,29 @@ record ForwardedWrite(
         return (hasOtherHome ? catalogs.current() : staged).getVersion();
     }
 
-    /** Looks up the distinct encodings of the other versions that can have executed minIdTimestampMs, except currentCall. */
+    /**
+     * Looks up the distinct encodings of the other versions that can have executed minIdTimestampMs, except currentCall.
+     * onAbsent receives whether any of those versions makes currentCall {@link #isAmbiguous ambiguous}.
+     */
     private CompletableFuture<byte[]> lookUpOtherCalls(
-            @Nullable EncodedCall currentCall, long minIdTimestampMs, Supplier<CompletableFuture<byte[]>> onAbsent) {
+            @Nullable EncodedCall currentCall,
+            long minIdTimestampMs,
+            Function<Boolean, CompletableFuture<byte[]>> onAbsent) {
+        AtomicBoolean isAmbiguous = new AtomicBoolean();
         List<EncodedCall> calls = new ArrayList<>();
         CompletableFuture<byte[]> result = catalogs.others()
                 .visitCatalogs(minIdTimestampMs, catalog -> {
                     EncodedCall call = json.tryEncodeWrite(catalog);
+                    if (currentCall != null && isAmbiguous(currentCall, call)) {
+                        isAmbiguous.set(true);
+                    }
                     if (call != null
                             && (currentCall == null || !call.matchesCall(currentCall))
                             && calls.stream().noneMatch(call::matchesCall)) {
                         calls.add(call);
                     }
                 })
-                .thenCompose(_ -> lookUpResult(calls, onAbsent));
+                .thenCompose(_ -> lookUpResult(calls, () -> onAbsent.apply(isAmbiguous.get())));
         return deadline.limitWait(result);
     }
 

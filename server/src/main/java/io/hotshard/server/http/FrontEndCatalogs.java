@@ -9,6 +9,7 @@ import io.hotshard.api.TransactionFunction;
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.protocol.json.RecordJson;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -34,6 +35,16 @@ public record FrontEndCatalogs(
         /** Returns the same for the versions whose code is gone. */
         default long getLastUnknownIdMs() {
             return Long.MIN_VALUE;
+        }
+
+        /** Returns the IDs of the configured jars that nodes can be running, or none if current was deployed. */
+        default List<Long> getJarIds() {
+            return List.of();
+        }
+
+        /** Returns whether current is a configured jar that some node may not know. */
+        default boolean isUnannounced() {
+            return false;
         }
 
         /** Passes each version that can have executed idTimestampMs to visitor, one at a time and on any thread. */

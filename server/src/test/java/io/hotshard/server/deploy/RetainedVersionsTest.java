@@ -115,6 +115,34 @@ final class RetainedVersionsTest {
     }
 
     @Test
+    void opensAClosedVersionThatTheNodeRanBeforeItsRestart() throws Exception {
+        ApplicationFiles files = ApplicationFiles.openDirectory(directory.resolve("application"));
+        ApplicationCode running = ApplicationCode.loadFile(CounterJar.BASE.buildJar(directory));
+        // The same schema in another jar.
+        Version earlier = ApplicationCode.loadFile(
+                        CounterJar.BASE.insertCode("functions", "\n").buildJar(directory))
+                .writeVersion(0, files::writePart);
+        files.writeHistory(
+                VersionHistory.EMPTY.recordUse(List.of(earlier), 0, 0).withConfigured(earlier));
+        Deployment deployment = Deployment.INITIAL.replaceRetainedVersions(RetainedVersions.EMPTY
+                .openVersions(List.of(earlier))
+                .closeEntries(Set.of(), 500, 100)
+                .writeBlob(files::writePart));
+        ApplicationPeers peers = new ApplicationPeers(
+                new TestCluster(directory.resolve("cluster"), 1, Transport.LOOPBACK, Map.of()).file,
+                List::of,
+                Duration.ofSeconds(1));
+        try (VersionRegistry versions = new VersionRegistry(
+                running, files, peers, new ShardVersionProbe((_, _) -> new CompletableFuture<>()), 1000, true, false)) {
+            versions.admitConfiguredApplication(deployment, VersionHistory.EMPTY);
+            versions.activateDeployment(deployment, _ -> running.application);
+
+            Catalog catalog = versions.createEngineCatalog(deployment.engines(), running.application, null);
+            assertEquals(Long.MAX_VALUE, catalog.getComparator().getLastIdMs());
+        }
+    }
+
+    @Test
     void reopensNoConfiguredJarThatTheEarlierReleaseHadExpired() throws IOException {
         Version replaced = new Version(new Blob(List.of("d")), CONFIGURED.schema());
         Version bundled = new Version(null, CONFIGURED.schema());
