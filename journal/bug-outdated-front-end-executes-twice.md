@@ -15,6 +15,6 @@ by a shard that runs it, so no such write can follow that lookup.
 **Cost.** 12 bytes for each HTTP write. During a deploy, each is encoded once more. Those whose home changes, and those that wait from before the
 staging until the shards switch, get `UNAVAILABLE`.
 
-**What remains.** Configured jars all have version 0, so a rolling replacement of `application.jar` has no such fence.
+Configured jars all have version 0, so a rolling replacement of `application.jar` needed [another fix](bug-replaced-jar-executes-twice.md).
 
 **Test.** `OutdatedFrontEndTest`.

@@ -40,13 +40,13 @@ The same testing found two more:
 - A node that went back to a closed `application.jar` reopened it only through the directory. With that down, a retry executed
   twice. Nodes now open an announced version themselves (`opensAClosedVersionThatANodeAnnouncesWithoutTheDirectory`), and
   the node executes nothing before its announcement (`executesNothingUnderAReplacedJarBeforeTheOtherNodesKnowIt`).
+  A node that misses it has [its own entry](bug-replaced-jar-executes-twice.md).
 
 **Limits.**
 
 - If a rebuilt Java client's constructor changes the values, the original ones never reach the cluster. No server can tell.
 - A quarantined constructor counts as refusing the arguments. Otherwise the deploy of its fix would not take effect for a
   minute. One that exceeds its CPU limit [no longer does](bug-constructor-timeout-skips-lookup.md).
-- A node that is cut off while another announces a replaced `application.jar` learns of it only from the directory.
 - Entries that a1e7bf5d wrote have only the nodes' clocks. The latest of those counts, plus a whole retention period.
 - A release that changes a bundled home partition without declaring a revision is still not detected.
 
