@@ -21,6 +21,11 @@ public final class ClusterView {
     /** A live node is out of sight while the tree routes around its ancestors: this many child timeouts at most. */
     private static final int MAX_REROUTING_TIMEOUTS = 3;
 
+    /** In repair delays. A change can try twelve nodes in that time. */
+    private static final int UNREACHABLE_REPLICA_RETENTION_FACTOR = 180;
+
+    record ReplicaId(int shardId, int nodeId) {}
+
     private record ReportedSize(long rowBytes, long sinceMs) {}
 
     private final ControlOptions options;
@@ -29,6 +34,7 @@ public final class ClusterView {
     private final Map<Integer, Long> lastLiveTimesMs = new HashMap<>();
     private final Map<Integer, Long> lastHotTimesMs = new HashMap<>();
     private final Map<Integer, ReportedSize> sizesByShardId = new HashMap<>();
+    private final Map<ReplicaId, Long> lastUnreachableTimesMs = new HashMap<>();
     private final MoveBackoff moveBackoff;
     private Summary summary = new Summary(List.of(), 0, List.of());
     private boolean rerouting;
@@ -54,6 +60,8 @@ public final class ClusterView {
             report.leaders().forEach(this::addLeader);
         }
         leadersByShardId.values().forEach(this::observeSize);
+        long retentionMs = UNREACHABLE_REPLICA_RETENTION_FACTOR * options.repairDelayMs();
+        lastUnreachableTimesMs.values().removeIf(lastTimeMs -> nowMs - lastTimeMs > retentionMs);
         if (!previousLiveNodeIds.equals(reportsByNodeId.keySet())) {
             liveSetChangeTimeMs = nowMs;
         }
@@ -125,6 +133,16 @@ public final class ClusterView {
                 .filter(node -> node.isActive() && !isLive(node.nodeId()))
                 .map(NodeRecord::nodeId)
                 .toList();
+    }
+
+    /** Records that the replica of a live node counts as lost, because it does not answer the leader of shardId. */
+    void recordUnreachableReplica(int shardId, int nodeId) {
+        lastUnreachableTimesMs.put(new ReplicaId(shardId, nodeId), nowMs);
+    }
+
+    /** Returns the time of a recent {@link #recordUnreachableReplica}, or Long.MIN_VALUE. */
+    long getLastUnreachableTimeMs(int shardId, int nodeId) {
+        return lastUnreachableTimesMs.getOrDefault(new ReplicaId(shardId, nodeId), Long.MIN_VALUE);
     }
 
     MoveBackoff getMoveBackoff() {

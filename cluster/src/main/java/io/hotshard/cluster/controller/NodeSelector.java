@@ -69,12 +69,15 @@ final class NodeSelector {
         Comparator<NodeRecord> byZoneUse = Comparator.comparingLong(node -> keptNodes.stream()
                 .filter(kept -> kept.zone().equals(node.zone()))
                 .count());
+        Comparator<NodeRecord> byUnreachability =
+                Comparator.comparingLong(node -> view.getLastUnreachableTimeMs(shard.shardId(), node.nodeId()));
         Set<Integer> excludedNodeIds = shard.isIsolatedAutomatically() ? SaleNodes.selectNodeIds(state) : Set.of();
         return state.getNodes().stream()
                 .filter(node -> canHost(node, shard) && !excludedNodeIds.contains(node.nodeId()) && filter.test(node))
                 .filter(node ->
                         keptNodes.stream().noneMatch(kept -> kept.machine().equals(node.machine())))
-                .min(byZoneUse
+                .min(byUnreachability
+                        .thenComparing(byZoneUse)
                         .thenComparing(node -> lacksDiskSpace(view, node, shard))
                         .thenComparingInt(node -> -preferredNodeIds.reversed().indexOf(node.nodeId()))
                         .thenComparing(shard.dedicated() ? orderByActivity() : orderByReplicaCount())

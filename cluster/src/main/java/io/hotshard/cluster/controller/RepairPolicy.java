@@ -1,6 +1,7 @@
 package io.hotshard.cluster.controller;
 
 import io.hotshard.cluster.Placement;
+import io.hotshard.cluster.controller.ClusterView.ReplicaId;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.DirectoryShard;
 import io.hotshard.cluster.directory.NodeRecord;
@@ -27,13 +28,12 @@ final class RepairPolicy implements Policy {
     private static final int MIN_CONCURRENT_REPAIRS = 3;
     private static final int NODES_PER_ADDITIONAL_REPAIR = 100;
 
-    private record ReplicaId(int shardId, int nodeId) {}
-
     private final Stopwatches<ReplicaId> unreachableTimes = new Stopwatches<>();
     private final Stopwatches<Integer> changeTimes = new Stopwatches<>();
 
     @Override
     public void planChanges(ClusterView view, Plan plan) {
+        unreachableTimes.removeKeys(replica -> !isVoter(plan.getState(), replica));
         boolean outage = isOutage(view, plan.getState());
         for (ShardRecord shard : plan.getState().getShards()) {
             List<Integer> lostNodeIds = findLostVoters(view, shard);
@@ -87,6 +87,11 @@ final class RepairPolicy implements Policy {
         return unresponsiveCount > Math.max(1, MAX_UNRESPONSIVE_FRACTION * hostNodeIds.size());
     }
 
+    private static boolean isVoter(ClusterState state, ReplicaId replica) {
+        ShardRecord shard = state.findShard(replica.shardId());
+        return shard != null && shard.getVoterNodeIds().contains(replica.nodeId());
+    }
+
     /** A replica is lost only if its leader agrees, so a fault of the control tree alone moves nothing. */
     private List<Integer> findLostVoters(ClusterView view, ShardRecord shard) {
         LeaderReport leader = view.findLeader(shard.shardId());
@@ -99,6 +104,9 @@ final class RepairPolicy implements Policy {
             if ((unreachable && view.getUnresponsiveDurationMs(nodeId) >= delayMs)
                     || unreachableMs >= STUCK_REPLICA_DELAY_FACTOR * delayMs) {
                 lostNodeIds.add(nodeId);
+                if (view.isLive(nodeId)) {
+                    view.recordUnreachableReplica(shard.shardId(), nodeId);
+                }
             }
         }
         return lostNodeIds;

@@ -2,6 +2,7 @@ package io.hotshard.cluster.controller;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Measures, for each key, how long a condition has held at every observation. */
 final class Stopwatches<K> {
@@ -14,5 +15,10 @@ final class Stopwatches<K> {
             return -1;
         }
         return nowMs - startTimesMs.computeIfAbsent(key, _ -> nowMs);
+    }
+
+    /** Resets the keys that meet isUnobserved, whose conditions cannot be known to have held since. */
+    void removeKeys(Predicate<K> isUnobserved) {
+        startTimesMs.keySet().removeIf(isUnobserved);
     }
 }

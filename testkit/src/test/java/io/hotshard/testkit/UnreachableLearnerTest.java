@@ -1,0 +1,109 @@
+package io.hotshard.testkit;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import io.hotshard.cluster.controller.Command;
+import io.hotshard.cluster.directory.DirectoryShard;
+import io.hotshard.cluster.directory.Isolation;
+import io.hotshard.cluster.directory.ShardRecord;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** The nodes that the controller prefers for a shard are live, but cut off from that shard's leader. */
+final class UnreachableLearnerTest {
+    private static final String PARTITION = "group:1";
+    private static final long HASH = Isolation.hashPartition(PARTITION);
+    private static final int REPAIR_DELAY_MS = 20_000;
+
+    /** Each unreachable learner is replaced after 15 repair delays. */
+    private static final int TIMEOUT_MS = 3 * 15 * REPAIR_DELAY_MS;
+
+    @AutoClose
+    private ControlledCluster test;
+
+    @Test
+    void repairsOntoThirdNodeIfTwoAreUnreachable() {
+        test = new ControlledCluster(8, 0);
+        test.waitUntilSettled();
+        List<Integer> initialNodeIds = test.getState().getShard(0).getVoterNodeIds();
+        test.getNode(initialNodeIds.getLast()).destroyMachine();
+        Set<Integer> cutNodeIds = new HashSet<>();
+
+        test.waitForState(
+                state -> {
+                    ShardRecord shard = state.getShard(0);
+                    int learnerNodeId = shard.getVoterNodeIds().getLast();
+                    if (!initialNodeIds.contains(learnerNodeId) && cutNodeIds.size() < 2) {
+                        cutNodeIds.add(learnerNodeId);
+                        cutLink(initialNodeIds.getFirst(), learnerNodeId);
+                    }
+                    return !shard.replicas().getNodeIds().contains(initialNodeIds.getLast());
+                },
+                TIMEOUT_MS);
+
+        assertEquals(2, cutNodeIds.size());
+    }
+
+    @Test
+    void givesEachLearnerItsFullTimeoutIfAllAreUnreachable() {
+        test = new ControlledCluster(5, 0);
+        test.waitUntilSettled();
+        // A node that is cut off from the controller would count as unresponsive.
+        int controllerNodeId = test.getState()
+                .getShard(DirectoryShard.SHARD_ID)
+                .getVoterNodeIds()
+                .getFirst();
+        ShardRecord shard = test.getState().getDataShards().stream()
+                .filter(candidate -> candidate.getVoterNodeIds().get(1) == controllerNodeId)
+                .findFirst()
+                .orElseThrow();
+        List<Integer> initialNodeIds = shard.getVoterNodeIds();
+        for (int nodeId = 0; nodeId < 5; nodeId++) {
+            if (!initialNodeIds.contains(nodeId)) {
+                cutLink(initialNodeIds.getFirst(), nodeId);
+            }
+        }
+        test.events.runFor(10_000);
+        test.getNode(initialNodeIds.getLast()).destroyMachine();
+
+        test.events.runFor(TIMEOUT_MS);
+
+        assertEquals(3, test.getState().getShard(shard.shardId()).replicas().version(), "changeCount");
+    }
+
+    @Test
+    void isolatesOnOtherNodesIfTwoReservedNodesAreUnreachable() {
+        test = new ControlledCluster(6, 3);
+        test.waitUntilSettled();
+        assertNull(test.runCommand(0, new Command.Isolate(PARTITION)));
+        test.waitForState(state -> state.isPartitionPlaced(HASH), TIMEOUT_MS);
+        int spareShardId = test.getState().getOwner(HASH).shardId();
+        assertNull(test.runCommand(0, new Command.EndIsolation(PARTITION)));
+        for (int nodeId = 6; nodeId < 9; nodeId++) {
+            assertNull(
+                    test.runCommand(0, new Command.AddNode(SimulatedCluster.createNodeRecord(nodeId, nodeId, true))));
+        }
+        test.waitUntilSettled();
+        int leaderNodeId =
+                test.getState().getShard(spareShardId).getVoterNodeIds().getFirst();
+        cutLink(leaderNodeId, 7);
+        cutLink(leaderNodeId, 8);
+        // The control tree must have routed around the cuts.
+        test.events.runFor(10_000);
+
+        assertNull(test.runCommand(0, new Command.Isolate(PARTITION)));
+
+        test.waitForState(state -> state.getOwner(HASH).shardId() == spareShardId, TIMEOUT_MS);
+    }
+
+    private void cutLink(int nodeId, int otherNodeId) {
+        int endpoint = test.getNode(nodeId).getEndpoint();
+        int otherEndpoint = test.getNode(otherNodeId).getEndpoint();
+        test.cluster.getNetwork().blockLink(endpoint, otherEndpoint);
+        test.cluster.getNetwork().blockLink(otherEndpoint, endpoint);
+    }
+}
