@@ -37,6 +37,17 @@ Each test was seen to fail with its fix reverted.
 These tests had never been seen to fail, and do with their fix disabled: `KeyCountTest`, `ScheduledCallRetryTest`,
 `DirectoryRecoveryTest`, `UnknownVersionTest` and `QuarantineTest`. A grant's term has a planted defect and a test again.
 
+## Planted defects
+
+All 273 entries applied and compiled at 42babd1c. The tests missed 3 of the 271 that name one, in 22 minutes on 4 busy cores. The random simulation
+found its 18 in 18 more minutes, a few commits later. With nine new entries and the changes below, each of the 282 has been detected.
+
+| Missed defect | Why | Detected now by |
+|---|---|---|
+| A read is not confirmed | An uncommitted batch preceded the read, and withheld it too. The simulation did find it. | `answersNoReadAsDeposedLeaderThatReceivesNoPeerFrame`, which is new |
+| A call keeps its rows while it waits for a frozen range | No call held a row when its request was redirected | `returnsHeldRowWhenRequestForSecondRowMeetsFrozenRange`, which is new |
+| A restored shard overwrites the record of its loss | A suspended shard replaces no record anyway | `stopsServingWhenWitnessWithLostPositionReturns`, in which the shard has resumed |
+
 ## Not restored
 
 - **The simulator still acts as an operator.** After a lost disk and a restart, a shard [must wait](replication.md), because a
