@@ -37,11 +37,12 @@ final class QueuedErrorStream extends OutputStream {
         return stream;
     }
 
-    /** Replaces System.err. */
+    /** Replaces System.err, and also System.out, to which an application can print on an event loop. */
     static void installStream() {
         QueuedErrorStream stream = startStream(System.err);
         installed = stream;
         System.setErr(new PrintStream(stream, false, StandardCharsets.UTF_8));
+        System.setOut(System.err);
     }
 
     /** Gives the installed stream, if there is one, a short time to write what it has queued. */
