@@ -2,7 +2,7 @@ package io.hotshard.replication;
 
 /**
  * Bounds the present reading of a follower's wall clock. The follower read it between a request and its response, so
- * the leader's monotonic clock bounds the time that has passed since.
+ * the leader's monotonic clock bounds the time that has passed since, unless a suspension has stopped that clock.
  */
 final class FollowerClock {
     private static final long NANOS_PER_MILLI = 1_000_000;
@@ -11,26 +11,36 @@ final class FollowerClock {
     /** Limits the error from a wrong monotonic clock. */
     private static final int MAX_AGE_ELECTION_TIMEOUTS = 3;
 
+    private static final long MAX_ROUNDING_ERROR_MS = 1;
+
     private final long maxReportAgeNs;
+    private final long maxOffsetGrowthMs;
 
     /** Requests after this sequence were sent no earlier than pendingRequestNs. */
     private long pendingSequence = NO_SEQUENCE;
 
     private long pendingRequestNs;
-    private long pendingLeaderTimeMs;
+    private long pendingOffsetMs;
     private long reportedTimeMs = Quorum.NO_VALUE;
     private long reportedLagMs;
     private long requestNs;
-    /** The leader's wall time at requestNs. */
-    private long requestLeaderTimeMs;
-
     private long responseNs = Long.MIN_VALUE;
     private long lastRoundTripNs;
     /** The shorter of the last two round trips, since a pause of the leader lengthens only one. */
     private long roundTripNs;
 
-    FollowerClock(long electionTimeoutNs) {
+    /** The leader's wall clock minus its monotonic clock, at requestNs. */
+    private long requestOffsetMs;
+
+    private long lastOffsetGrowthMs;
+    /** The lesser growth of that offset in the last two round trips. Only a slow monotonic clock causes it in both. */
+    private long offsetGrowthMs;
+
+    private boolean predatesSuspension;
+
+    FollowerClock(long electionTimeoutNs, long heartbeatIntervalNs) {
         maxReportAgeNs = MAX_AGE_ELECTION_TIMEOUTS * electionTimeoutNs;
+        maxOffsetGrowthMs = heartbeatIntervalNs / NANOS_PER_MILLI + MAX_ROUNDING_ERROR_MS;
     }
 
     /** Times the next request, unless a timed one is unanswered. sentSequence is that of the follower's last one. */
@@ -38,21 +48,31 @@ final class FollowerClock {
         if (sentSequence <= pendingSequence) {
             pendingSequence = lastAllocatedSequence;
             pendingRequestNs = monotonicNs;
-            pendingLeaderTimeMs = leaderTimeMs;
+            pendingOffsetMs = computeOffsetMs(leaderTimeMs, monotonicNs);
         }
     }
 
-    void handleResponse(long sequence, long wallTimeMs, long clockLagMs, long monotonicNs) {
+    void handleResponse(long sequence, long wallTimeMs, long clockLagMs, long leaderTimeMs, long monotonicNs) {
         if (sequence > pendingSequence) {
             pendingSequence = NO_SEQUENCE;
             reportedTimeMs = wallTimeMs;
             reportedLagMs = clockLagMs;
             requestNs = pendingRequestNs;
-            requestLeaderTimeMs = pendingLeaderTimeMs;
             responseNs = monotonicNs;
             roundTripNs = Math.min(lastRoundTripNs, responseNs - requestNs);
             lastRoundTripNs = responseNs - requestNs;
+            requestOffsetMs = pendingOffsetMs;
+            long growthMs = Math.max(0, computeOffsetMs(leaderTimeMs, monotonicNs) - requestOffsetMs);
+            offsetGrowthMs = Math.min(lastOffsetGrowthMs, growthMs);
+            lastOffsetGrowthMs = growthMs;
+            predatesSuspension = false;
         }
+    }
+
+    /** Expires the report if the leader's wall clock has stepped ahead since the request, as it does in a suspension. */
+    void checkSuspension(long leaderTimeMs, long monotonicNs) {
+        predatesSuspension |=
+                computeOffsetMs(leaderTimeMs, monotonicNs) - requestOffsetMs > maxOffsetGrowthMs + 2 * offsetGrowthMs;
     }
 
     /** Returns Quorum.NO_VALUE without a recent report. */
@@ -78,11 +98,6 @@ final class FollowerClock {
                 : reportedTimeMs + Math.ceilDiv(monotonicNs - requestNs, NANOS_PER_MILLI);
     }
 
-    /** Returns how much further the leader's wall clock has advanced than its monotonic clock since the report's request. */
-    long computeLeaderStepMs(long leaderTimeMs, long monotonicNs) {
-        return leaderTimeMs - requestLeaderTimeMs - Math.ceilDiv(monotonicNs - requestNs, NANOS_PER_MILLI);
-    }
-
     /** Returns when the last report arrived, or Long.MIN_VALUE. */
     long getResponseNs() {
         return responseNs;
@@ -90,8 +105,13 @@ final class FollowerClock {
 
     private long advanceReport(long elapsedMs, long monotonicNs) {
         // A report is one round trip old when it arrives, and the next arrives one round trip later.
-        boolean isRecent =
-                reportedTimeMs != Quorum.NO_VALUE && monotonicNs - requestNs <= maxReportAgeNs + 2 * roundTripNs;
+        boolean isRecent = reportedTimeMs != Quorum.NO_VALUE
+                && !predatesSuspension
+                && monotonicNs - requestNs <= maxReportAgeNs + 2 * roundTripNs;
         return isRecent ? reportedTimeMs + elapsedMs : Quorum.NO_VALUE;
+    }
+
+    private static long computeOffsetMs(long wallTimeMs, long monotonicNs) {
+        return wallTimeMs - Math.floorDiv(monotonicNs, NANOS_PER_MILLI);
     }
 }

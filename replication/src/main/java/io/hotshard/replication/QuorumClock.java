@@ -49,6 +49,9 @@ final class QuorumClock {
         // In this order, a pause between the two readings cannot make the wall clock appear to be ahead.
         long ownTimeMs = context.clock.getWallTimeMs();
         long nowNs = context.clock.readMonotonicNs();
+        for (Replicator replicator : replicators.getAll()) {
+            replicator.getClock().checkSuspension(ownTimeMs, nowNs);
+        }
         long minTimeMs =
                 computeQuorumTimeMs(ownTimeMs, follower -> follower.getClock().getMinTimeMs(nowNs));
         if (minTimeMs == Quorum.NO_VALUE) {
@@ -87,18 +90,14 @@ final class QuorumClock {
 
     /**
      * Returns whether the reported clocks disagree, and a reachable follower has yet to report. The wait lasts at most an
-     * election timeout, so that one slow follower does not stop the shard. A report from before a forward step of the own
-     * wall clock decides nothing, since the machine can have been suspended, which stops its monotonic clock.
+     * election timeout, so that one slow follower does not stop the shard.
      */
     private boolean awaitsDecisiveReport(long ownTimeMs, long minTimeMs, long nowNs) {
-        long toleranceMs = TimeUnit.NANOSECONDS.toMillis(context.heartbeatIntervalNs);
         long possibleTimeMs = computeQuorumTimeMs(ownTimeMs, follower -> {
             long reportedTimeMs = follower.getClock().getMinTimeMs(nowNs);
-            boolean lacksReport = reportedTimeMs == Quorum.NO_VALUE
-                    || follower.getClock().computeLeaderStepMs(ownTimeMs, nowNs) > toleranceMs;
-            return lacksReport && follower.isReachable() ? Long.MAX_VALUE : reportedTimeMs;
+            return reportedTimeMs == Quorum.NO_VALUE && follower.isReachable() ? Long.MAX_VALUE : reportedTimeMs;
         });
-        boolean isUndecided = possibleTimeMs > minTimeMs + toleranceMs;
+        boolean isUndecided = possibleTimeMs > minTimeMs + TimeUnit.NANOSECONDS.toMillis(context.heartbeatIntervalNs);
         waitDeadlineNs = isUndecided ? Math.min(waitDeadlineNs, nowNs + context.electionTimeoutNs) : NO_DEADLINE;
         return isUndecided && nowNs < waitDeadlineNs;
     }

@@ -91,7 +91,7 @@ final class Replicator {
     Replicator(ReplicaContext context, int nodeId, long termStartIndex, Identity voterIdentity) {
         this.context = context;
         this.nodeId = nodeId;
-        clock = new FollowerClock(context.electionTimeoutNs);
+        clock = new FollowerClock(context.electionTimeoutNs, context.heartbeatIntervalNs);
         log = context.log;
         frameSender = new FrameSender(context, nodeId);
         throttle = new CatchUpThrottle(context);
@@ -319,7 +319,11 @@ final class Replicator {
         if (response.sequence() >= answeredSequence) {
             answeredSequence = response.sequence();
             clock.handleResponse(
-                    response.sequence(), response.wallTimeMs(), response.clockLagMs(), context.clock.readMonotonicNs());
+                    response.sequence(),
+                    response.wallTimeMs(),
+                    response.clockLagMs(),
+                    context.clock.getWallTimeMs(),
+                    context.clock.readMonotonicNs());
             electable = response.electable();
             diskSlow = response.diskSlow();
             outOfMemory = response.outOfMemory();

@@ -3,6 +3,7 @@ package io.hotshard.replication;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -40,6 +41,22 @@ final class SlowLinkTimeTest {
         cluster.addedDelayMs = packet -> packet.involvesNode(cluster.getNode(2)) ? delayMs : 0;
 
         assertTrue(countSamplesWithoutTime(100) <= 2 * TestCluster.ELECTION_TIMEOUT_MS);
+    }
+
+    /** Each round trip then looks like a suspension of the leader. */
+    @Test
+    void hasTimeWithSlowLinksWhileLeadersWallClockOutrunsItsMonotonicClock() {
+        raiseDelay(leader, 320);
+        int unknownCount = 0;
+        for (int sample = 0; sample < 20_000; sample++) {
+            leader.wallClockOffsetMs += 3;
+            cluster.runForMs(1);
+            if (leader.replica.getQuorumTimeMs() == Replica.UNKNOWN_TIME && sample >= 5_000) {
+                unknownCount++;
+            }
+        }
+
+        assertTrue(unknownCount < 1_500, "unknownCount=" + unknownCount);
     }
 
     /** The delay grows as a queue fills, so that no node misses its peer for an election timeout. */

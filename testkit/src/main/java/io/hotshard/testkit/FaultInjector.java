@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiPredicate;
+import java.util.function.IntConsumer;
 import java.util.random.RandomGenerator;
 
 /** Injects faults at random times, half of them into leaders, and ends each after a while. Faults overlap. */
@@ -161,9 +162,9 @@ final class FaultInjector {
                 node.setWallOffsetMs(random.nextLong(-maxJumpMs, maxJumpMs));
                 scheduleRepair(() -> node.setWallOffsetMs(0));
             }
-            case SLOW_CLOCK -> slowDownClock(node);
+            case SLOW_CLOCK -> slowDownClock(node::setMonotonicSlowdown);
             case STALE_LEADER -> {
-                slowDownClock(node);
+                slowDownClock(node::setClockSlowdown);
                 partitionNetwork(
                         (1L << node.getEndpoint()) | (1L << cluster.getNodes().size()), true, true);
             }
@@ -236,9 +237,9 @@ final class FaultInjector {
                 pickElement(cluster.getInitializedShardIds())));
     }
 
-    private void slowDownClock(SimulatedNode node) {
-        node.setClockSlowdown(2 << random.nextInt(5));
-        scheduleRepair(() -> node.setClockSlowdown(1));
+    private void slowDownClock(IntConsumer slowdownSetter) {
+        slowdownSetter.accept(2 << random.nextInt(5));
+        scheduleRepair(() -> slowdownSetter.accept(1));
     }
 
     /** Every acknowledged write must keep an intact copy, so only a minority of replicas may be damaged. */

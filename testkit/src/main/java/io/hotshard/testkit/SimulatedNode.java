@@ -50,6 +50,8 @@ final class SimulatedNode implements Clock, PeerNetwork {
     private long clockBaseSimulatedNs;
     private int clockSlowdown = 1;
     private long wallOffsetMs;
+    private int wallClockSlowdown = 1;
+    private long wallSlowdownStartMs;
     private @Nullable Runnable armedCrash;
 
     SimulatedNode(SimulatedCluster cluster, int nodeId, int endpoint, SplittableRandom random) {
@@ -125,7 +127,7 @@ final class SimulatedNode implements Clock, PeerNetwork {
 
     @Override
     public long getWallTimeMs() {
-        return events.getWallTimeMs() + wallOffsetMs;
+        return wallSlowdownStartMs + (events.getWallTimeMs() - wallSlowdownStartMs) / wallClockSlowdown + wallOffsetMs;
     }
 
     long toSimulatedTimeNs(long monotonicNs) {
@@ -139,8 +141,18 @@ final class SimulatedNode implements Clock, PeerNetwork {
         setMonotonicNs(Math.addExact(getMonotonicNs(), durationNs));
     }
 
-    /** Makes the monotonic clock run factor times slower than true time. */
+    /**
+     * Makes both clocks run factor times slower than true time, so that the node cannot notice it. The wall clock starts
+     * from the true time again.
+     */
     void setClockSlowdown(int factor) {
+        wallSlowdownStartMs = events.getWallTimeMs();
+        wallClockSlowdown = factor;
+        setMonotonicSlowdown(factor);
+    }
+
+    /** Makes the monotonic clock run factor times slower than true time. */
+    void setMonotonicSlowdown(int factor) {
         setMonotonicNs(getMonotonicNs());
         clockSlowdown = factor;
         getHosts().forEach(ReplicaHost::requestPoll);

@@ -1,11 +1,13 @@
 package io.hotshard.testkit;
 
 import static io.hotshard.testkit.CounterApplication.GET_TIME;
+import static io.hotshard.testkit.CounterApplication.INCREMENT_WITH_TIME;
 import static io.hotshard.testkit.Scenario.HOME;
 import static io.hotshard.testkit.Scenario.HOUR_MS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +43,34 @@ final class ShardTimeScenarioTest {
     @CsvSource({"0, 4000", "0, 100", "2000, 4000", "3600000, 4000", "-3600000, 4000"})
     void showsTimeOfArrivalAfterAllMachinesWereSuspended(long leaderOffsetMs, int pauseMs) {
         assertTimeOfArrivalAfterPauses(leaderOffsetMs, pauseMs, true);
+    }
+
+    /** The delays end before, while and after the leader gives up on its followers. */
+    @ParameterizedTest(name = "delayMs={0}")
+    @ValueSource(ints = {100, 210, 230, 300, 1000})
+    void showsTimeOfArrivalIfFollowersResumeAfterSuspendedLeader(int delayMs) {
+        Requests requests = scenario.cluster.getRequests();
+        var command = scenario.createCommand(HOME, List.of(scenario.getCounterId(HOME, 0)), 0);
+        // The client needs its connection before the suspension.
+        requests.executeRequest(INCREMENT_WITH_TIME, command).requireResult();
+        SimulatedNode leaderNode = scenario.getLeader(HOME).getNode();
+        scenario.cluster.runFor(100);
+        scenario.cluster.getNodes().forEach(SimulatedNode::pauseProcess);
+        scenario.cluster.runFor(PAUSE_MS);
+        leaderNode.skipMonotonicTime(-PAUSE_MS * EventQueue.MS);
+        leaderNode.resumeProcess();
+        long sendTimeMs = getTrueTimeMs();
+        var call = requests.submitCall(INCREMENT_WITH_TIME, command, requests.createRequestId(INCREMENT_WITH_TIME));
+        scenario.cluster.runFor(delayMs);
+        for (SimulatedNode node : scenario.cluster.getNodes()) {
+            if (node != leaderNode) {
+                node.skipMonotonicTime(-(PAUSE_MS + delayMs) * EventQueue.MS);
+                node.resumeProcess();
+            }
+        }
+
+        long timeMs = call.get().requireResult().getValue().values().getFirst();
+        assertTrue(timeMs >= sendTimeMs, "timeMs=" + timeMs + " is before sendTimeMs=" + sendTimeMs);
     }
 
     private void assertTimeOfArrivalAfterPauses(long leaderOffsetMs, int pauseMs, boolean stopsMonotonicClocks) {
