@@ -18,6 +18,6 @@ time, which hid a key's dependence on the time.
 
 **Rejected.** Keeping the IDs of every call would add work to each hold of a sale.
 
-**Limit.** A random key for a row on another shard can never commit. Each such call still holds the lock for eight loans at a time.
+**Limit.** A random key for a row on another shard can never commit. Such a call [does not take the lock](bug-random-key-calls-hold-partition-lock.md).
 
 **Tests.** All of `UnstableRowKeyTest` fail without their fixes.

@@ -22,9 +22,12 @@ import org.junit.jupiter.api.Test;
 final class UnstableRowKeyTest {
     record Entry(@PartitionId long userId, @Key long key) {}
 
+    record Counter(@PartitionId long id, long count) {}
+
     record Order(long shopId, long userId) {}
 
     private static final Table<Entry> ENTRIES = Table.defineLendable(1, "entries", PARTITION, Entry.class);
+    private static final Table<Counter> COUNTERS = Table.define(2, "counters", PARTITION, Counter.class);
     private static final int REMINDER_COUNT = 3;
     private static final int SLOT_COUNT = 4096;
 
@@ -87,19 +90,32 @@ final class UnstableRowKeyTest {
                 context.put(ENTRIES, new Entry(order.userId(), executionCount.incrementAndGet()));
                 return Result.ok(order);
             });
+    /** Only the key of its home row is nondeterministic. That of its borrowed row is the home partition's counter. */
+    private final TransactionFunction<Order, Order> appendWithNewHomeKey = TransactionFunction.define(
+                    "appendWithNewHomeKey", Order.class, Order.class)
+            .homeIn(PARTITION, Order::shopId)
+            .writes((context, order) -> {
+                Counter counter = context.get(COUNTERS, order.shopId());
+                long number = counter == null ? 1 : counter.count() + 1;
+                context.put(COUNTERS, new Counter(order.shopId(), number));
+                context.put(ENTRIES, new Entry(order.shopId(), -executionCount.incrementAndGet()));
+                context.put(ENTRIES, new Entry(order.userId(), number));
+                return Result.ok(order);
+            });
 
     @AutoClose
     private final SimulatedCluster cluster = new SimulatedCluster(
             1,
             new CatalogUpdateTest.Version(
-                    List.of(ENTRIES),
+                    List.of(ENTRIES, COUNTERS),
                     List.of(
                             APPEND_AT_HOME,
                             SCHEDULE_REMINDERS,
                             SCHEDULE_AFTER_READ,
                             PUT_ENTRY,
                             SCHEDULE_OVERDUE_CALL,
-                            appendWithNewKey)),
+                            appendWithNewKey,
+                            appendWithNewHomeKey)),
             new ClusterOptions(
                     3, 2, 3, 1, 1, 1, ClusterOptions.createUnreplicated(1).shardOptions()));
 
@@ -159,6 +175,38 @@ final class UnstableRowKeyTest {
 
         assertTrue(executionCount.get() > 100, "executionCount=" + executionCount);
         assertTrue(callCount > undisturbedCallCount * 3 / 4, "callCount=" + callCount + " of " + undisturbedCallCount);
+    }
+
+    @Test
+    void servesHomePartitionBesideStreamOfCallsThatCannotCommit() {
+        int undisturbedCallCount = countSequentialCalls();
+        for (int delayMs = 0; delayMs < 5_000; delayMs += 100) {
+            cluster.getEvents().schedule(delayMs * EventQueue.MS, () -> {
+                var _ = requests.submitCall(appendWithNewKey, order, requests.createRequestId(appendWithNewKey));
+            });
+        }
+
+        int callCount = countSequentialCalls();
+
+        assertTrue(executionCount.get() > 100, "executionCount=" + executionCount);
+        assertTrue(callCount > undisturbedCallCount * 3 / 4, "callCount=" + callCount + " of " + undisturbedCallCount);
+    }
+
+    @Test
+    void commitsBesideLocalCallsIfOnlyHomeKeyIsNondeterministic() {
+        Order localOrder = new Order(order.shopId(), order.shopId());
+        var _ = requests.submitCall(appendWithNewHomeKey, order, requests.createRequestId(appendWithNewHomeKey));
+        int localCallCount = 8_000;
+        for (int index = 0; index < localCallCount; index++) {
+            var _ = requests.submitCall(
+                    appendWithNewHomeKey, localOrder, requests.createRequestId(appendWithNewHomeKey));
+            if (index % 4 == 0) {
+                cluster.runFor(1);
+            }
+        }
+
+        assertTrue(requests.exportTable(ENTRIES).stream()
+                .anyMatch(entry -> entry.userId() == order.userId() && entry.key() < localCallCount / 2));
     }
 
     /** Returns how many local calls commit in 5 s of simulated time. */

@@ -33,7 +33,7 @@ final class StarvingCalls {
     /** The wait for a planned time with this lead is below MAX_LOCKING_WAIT_NS. */
     private static final long MAX_LOCKING_LEAD_MS = 64;
 
-    /** After this many key changes of a holder, the lock does not help it, as with a random key. */
+    /** After this many key changes of a holder, the lock does not help it, as with a key from the system clock. */
     private static final int MAX_HOLDER_KEY_CHANGE_COUNT = 8;
 
     private static final int MAX_LOCK_BACKOFF_EXPONENT = 4;
@@ -100,9 +100,13 @@ final class StarvingCalls {
         starvation.parkedNs = nowNs;
         starvation.dependsOnRows |= wasOnTime;
         if (starvation.dependsOnRows && lock.isHolder(call)) {
-            long leadMs = wasOnTime || hasWaitedForLock ? holderLeadMs * 7 / 8 : waitMs * 3 / 2;
-            holderLeadMs = Math.clamp(leadMs, TIME_STEP_MS, MAX_LOCKING_LEAD_MS);
-            starvation.leadMs = holderLeadMs;
+            boolean wasLate = !wasOnTime && !hasWaitedForLock;
+            holderLeadMs =
+                    Math.clamp(wasLate ? waitMs * 3 / 2 : holderLeadMs * 7 / 8, TIME_STEP_MS, MAX_LOCKING_LEAD_MS);
+            if (wasLate) {
+                starvation.minHolderLeadMs = holderLeadMs;
+            }
+            starvation.leadMs = Math.max(holderLeadMs, starvation.minHolderLeadMs);
         } else if (wasOnTime) {
             starvation.leadMs = Math.min(starvation.leadMs, MAX_LOCKING_LEAD_MS);
         } else if (!hasWaitedForLock || starvation.leadMs == 0) {
@@ -116,7 +120,13 @@ final class StarvingCalls {
         RowKeys futureKeys = predictKeys(call, argumentDecoder, timeMs);
         boolean dependsOnTime = futureKeys != null && !futureKeys.hasSameKeys(currentKeys);
         if (wasLoanPrompt && nowNs >= starvation.lockBackoffEndNs && (!dependsOnTime || starvation.dependsOnRows)) {
-            lock.requestLock(call, currentKeys);
+            if (futureKeys != null
+                    && dependsOnTime
+                    && hasNondeterministicKey(call, argumentDecoder, timeMs, futureKeys)) {
+                lock.releaseLock(call);
+            } else {
+                lock.requestLock(call, currentKeys);
+            }
         }
         CallGate turnGate = dependsOnTime ? lock.findTurnGate(call) : null;
         starvation.plannedTimeMs = dependsOnTime && turnGate == null ? timeMs : 0;
@@ -151,16 +161,40 @@ final class StarvingCalls {
         boolean isExempt = !lock.isHeld()
                 || call.hasWaitedForLock
                 || call.function.isReadOnly()
-                || (call.starvation != null && call.starvation.plannedTimeMs != 0 && !call.starvation.dependsOnRows)
+                || isPlanExempt(call.starvation)
                 || !parkedCalls.hasSpareCapacity();
         return isExempt
                 ? null
                 : lock.findGate(call, transaction.getLendableAccesses().getKeys());
     }
 
+    /**
+     * A call whose keys depend only on the time misses its planned time if it waits for the lock, so it waits only once.
+     * Without that wait, a stream of new calls with fast loans could change the rows of a slower holder in each of its plans.
+     */
+    private static boolean isPlanExempt(@Nullable Starvation starvation) {
+        return starvation != null
+                && starvation.plannedTimeMs != 0
+                && !starvation.dependsOnRows
+                && starvation.wasDelayedByLock;
+    }
+
     void parkForLock(FunctionCall call, CallGate gate) {
         call.hasWaitedForLock = true;
+        if (call.starvation != null) {
+            call.starvation.wasDelayedByLock = true;
+        }
         parkedCalls.parkCall(call, transaction.getLendableAccesses().getKeys(), gate);
+    }
+
+    /**
+     * Returns whether a second execution at timeMs, on the same rows, misses a row that is not in firstKeys. The lock cannot
+     * stabilize such a key. The result is not stored, since a key that is random among few values can also depend on a row.
+     */
+    private <C extends FunctionCall> boolean hasNondeterministicKey(
+            C call, Predicate<C> argumentDecoder, long timeMs, RowKeys firstKeys) {
+        return predictKeys(call, argumentDecoder, timeMs) != null
+                && transaction.getLendableAccesses().hasMissingRowOutside(firstKeys);
     }
 
     /** Returns the keys that call would access at timeMs, or null if it has none or cannot be decoded. */
@@ -172,6 +206,6 @@ final class StarvingCalls {
         call.arguments = null;
         return transaction.getLendableAccesses().isEmpty()
                 ? null
-                : transaction.getLendableAccesses().getKeys();
+                : transaction.getLendableAccesses().getKeys().copyKeys();
     }
 }

@@ -71,6 +71,19 @@ public final class LendableAccesses {
         return IntStream.range(0, missingKeys.getKeyCount()).map(index -> loans.getHoldingShardId(missingKeys, index));
     }
 
+    /** Returns whether a missing row's key is not in expectedKeys, which must not be the result of {@link #getKeys}. */
+    public boolean hasMissingRowOutside(RowKeys expectedKeys) {
+        for (int index = 0; index < accessSet.getAccessCount(); index++) {
+            RowAccess access = accessSet.getAccess(index);
+            if (access.isMissing
+                    && expectedKeys.findKey(access.partitionHash, access.tableId, access.firstKey, access.secondKey)
+                            < 0) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** The result is valid until the next use of this object. */
     public RowKeys getKeys() {
         return collectKeys(false);
