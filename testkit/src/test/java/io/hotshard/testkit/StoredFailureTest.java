@@ -192,6 +192,17 @@ final class StoredFailureTest {
         assertEquals(101, monitor.stepCount);
     }
 
+    /** Without steps, the sorting of a large write set looks like a call that cannot be interrupted. */
+    @Test
+    void checksLimitsWhileScanSortsWrites() {
+        monitor.maxStepCount = 100;
+        assertEquals("FUNCTION_FAILED", runBody(context -> {
+            putTexts(context, 0, 1_000, 1);
+            var _ = context.scan(TEXTS, TARGET.id(), 0, 1);
+        }));
+        assertEquals(101, monitor.stepCount);
+    }
+
     private void assertSucceedsAfterRepair(Runnable repair) {
         RequestId requestId = requests.createRequestId(run);
         Supplier<CallOutcome<Empty>> refused = requests.submitCall(run, TARGET, requestId);

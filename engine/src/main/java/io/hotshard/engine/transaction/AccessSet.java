@@ -1,6 +1,7 @@
 package io.hotshard.engine.transaction;
 
 import io.hotshard.api.ErrorCode;
+import io.hotshard.api.FunctionMonitor;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Limits;
 import io.hotshard.api.Outcome;
@@ -167,15 +168,21 @@ final class AccessSet {
     }
 
     /** Returns the writes to startKey's table and partition from startKey on, in key order. */
-    List<RowAccess> listWritesFrom(RowKey startKey) {
+    List<RowAccess> listWritesFrom(RowKey startKey, FunctionMonitor monitor) {
         if (writeCount == 0) {
             return List.of();
         }
         return Arrays.stream(accesses, 0, accessCount)
-                .filter(access -> access.isWritten()
-                        && startKey.isInTable(access.partitionHash, access.tableId)
-                        && access.getKey().compareTo(startKey) >= 0)
-                .sorted(Comparator.comparing(RowAccess::getKey))
+                .filter(access -> {
+                    monitor.recordStep();
+                    return access.isWritten()
+                            && startKey.isInTable(access.partitionHash, access.tableId)
+                            && access.getKey().compareTo(startKey) >= 0;
+                })
+                .sorted((first, second) -> {
+                    monitor.recordStep();
+                    return first.getKey().compareTo(second.getKey());
+                })
                 .toList();
     }
 

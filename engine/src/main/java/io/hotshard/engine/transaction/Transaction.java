@@ -249,7 +249,7 @@ public final class Transaction extends AbstractTransactionContext {
         FunctionMonitor monitor = getCall().catalog.getMonitor();
         List<R> found = TableScan.readRows(
                 rows,
-                accessSet.listWritesFrom(startKey),
+                accessSet.listWritesFrom(startKey, monitor),
                 startKey,
                 Math.min(limit, Limits.MAX_SCANNED_ROWS + 1),
                 monitor,
