@@ -197,6 +197,78 @@ final class LinkMemoryTest {
         }
     }
 
+    /** A call with two owners claims its rows, and so can be abandoned. */
+    @Test
+    void boundsAcquiresOfAbandonedCallsForUnresponsiveOwner() {
+        try (Scenario scenario = Scenario.startWithHeap(SMALL_HEAP_BYTES)) {
+            HeldFrames frames = scenario.network.holdFrames(frame -> frame.isFromShardToShard(HOME, OWNER));
+            long firstRoundBytes = 0;
+            for (int round = 0; round < 4; round++) {
+                sendCallsWithTwoOwners(scenario, HOME, round, 100);
+                scenario.cluster.runFor(3 * Scenario.TIMEOUT_MS);
+                firstRoundBytes = round == 0 ? getUsedBytes(scenario, HOME, HeapPool.LINK_SENDS) : firstRoundBytes;
+            }
+
+            assertTrue(firstRoundBytes > 0);
+            assertAtMost(2 * firstRoundBytes, getUsedBytes(scenario, HOME, HeapPool.LINK_SENDS));
+            frames.dropFrames();
+            scenario.cluster.runFor(3 * Scenario.TIMEOUT_MS);
+            assertEquals(0, scenario.getStatistics(HOME).parkedCallCount());
+            assertEquals(
+                    1,
+                    scenario.sendCall(INCREMENT, HOME, scenario.getCounterId(OWNER, 0))
+                            .awaitCount());
+        }
+    }
+
+    @Test
+    void dropsAcquiresThatPrecedeFenceReplyAndRequestsThePendingOnesAgain() {
+        try (Scenario scenario = Scenario.startWithHotBorrowers(SMALL_HEAP_BYTES)) {
+            scenario.sendCall(READ, THIRD, scenario.getCounterId(OWNER, -1)).awaitResult();
+            scenario.runForRoundTrip();
+            HeldFrames replies = scenario.network.holdMessages(FenceReply.class);
+            scenario.crashLeader(OWNER);
+            replies.waitForFrames(1);
+            int roundCount = 40;
+            int callCount = 20;
+            for (int round = 0; round < roundCount; round++) {
+                sendCallsWithTwoOwners(scenario, HOME, round, callCount);
+                scenario.cluster.runFor(3 * Scenario.TIMEOUT_MS);
+            }
+            DirectCall pendingCall = scenario.sendCall(INCREMENT, HOME, scenario.getCounterId(OWNER, 0));
+            scenario.runForRoundTrip();
+            long acquireCount = scenario.network.findSentFrames(Acquire.class).stream()
+                    .filter(frame -> frame.isFromShardToShard(HOME, OWNER))
+                    .mapToLong(frame -> frame.messages().stream()
+                            .filter(Acquire.class::isInstance)
+                            .count())
+                    .sum();
+            assertTrue(acquireCount >= (roundCount - 1) * callCount, "acquireCount=" + acquireCount);
+
+            replies.dropFrames();
+            assertEquals(1, pendingCall.awaitCount());
+            assertReleased(scenario);
+            // Each acquire that the owner has kept gets a grant.
+            long grantCount = scenario.network.findSentFrames(Grant.class).stream()
+                    .filter(frame -> frame.isFromShardToShard(OWNER, HOME))
+                    .mapToLong(frame -> frame.messages().stream()
+                            .filter(Grant.class::isInstance)
+                            .count())
+                    .sum();
+            assertAtMost(acquireCount / 2, grantCount);
+        }
+    }
+
+    /** Each call reads its own 60 rows of OWNER, and one row of THIRD. */
+    private static void sendCallsWithTwoOwners(Scenario scenario, int homeShardId, int round, int callCount) {
+        for (int callIndex = 0; callIndex < callCount; callIndex++) {
+            long firstKey = 100L * (round * callCount + callIndex + 1);
+            List<CounterId> counterIds = new ArrayList<>(List.of(scenario.getCounterId(THIRD, firstKey)));
+            IntStream.range(0, 60).forEach(index -> counterIds.add(scenario.getCounterId(OWNER, firstKey + index)));
+            scenario.sendPaddedCall(READ, homeShardId, counterIds, 0);
+        }
+    }
+
     @Test
     void refusesGrowthBeyondOwnersSpareMemoryAlthoughAllRowsAreGranted() {
         int rowMemoryBytes = 8 * MIB;

@@ -39,8 +39,13 @@ final class SendBuffer {
         return firstUnsentSequence;
     }
 
+    /** Returns the sequence that the next segment will get. */
+    long getEndSequence() {
+        return firstSequence + segments.size();
+    }
+
     boolean hasUnsentSegments() {
-        return firstUnsentSequence < firstSequence + segments.size();
+        return firstUnsentSequence < getEndSequence();
     }
 
     long prefetchState() {

@@ -95,6 +95,16 @@ public final class ShardLink {
         flushIfFull();
     }
 
+    /** Returns the sequence of the segment that will have the next message. */
+    public long getOpenSequence() {
+        return outgoing.getEndSequence();
+    }
+
+    /** Returns whether this link has released the segment, after its acknowledgement or a change of the other leader. */
+    public boolean isReleased(long sequence) {
+        return sequence < outgoing.getFirstSequence();
+    }
+
     /** Loads what a frame will touch into the processor's cache. The caller must store the meaningless result. */
     public long prefetchState() {
         return outgoing.prefetchState()

@@ -393,7 +393,7 @@ final class Borrower {
     }
 
     void handleRepeatRequest(ShardLink link) {
-        getOwner(link.getShardId()).returns.sendUnacknowledgedRows();
+        getOwner(link.getShardId()).rebuildStream();
     }
 
     /** The link accepts no more frames of the owner's earlier terms, so the reply stays complete. */

@@ -6,6 +6,7 @@ import io.hotshard.engine.link.ShardLinks;
 import io.hotshard.engine.loan.LoanMessage.RepeatRequest;
 import io.hotshard.engine.loan.LoanMessage.Return;
 import io.hotshard.engine.loan.LoanMessage.ReturnAck;
+import java.util.function.BooleanSupplier;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
@@ -71,19 +72,23 @@ final class IncomingReturns {
         return true;
     }
 
-    /**
-     * Keeps loanReturn until no fence is pending. Without capacity it is dropped, and not left in its stream, because the
-     * reply to a fence may be behind it.
-     */
     void deferReturn(ShardLink link, Return loanReturn) {
+        int heapBytes = loanReturn.rows().length + loanReturn.getDecodingOverheadBytes();
+        deferMessage(link, heapBytes, () -> tryApplyReturn(link, loanReturn));
+    }
+
+    /**
+     * Keeps the handler of a return or an acquire until no fence is pending. Without capacity it is dropped, and not left
+     * in its stream, because the reply to a fence may be behind it. The borrower then repeats both kinds.
+     */
+    void deferMessage(ShardLink link, int heapBytes, BooleanSupplier handler) {
         Sequence sequence = getSequence(link);
         if (sequence.isDropping) {
             return;
         }
         if (deferredAccount.hasCapacity()) {
-            int heapBytes = loanReturn.rows().length + loanReturn.getDecodingOverheadBytes();
             deferredAccount.addBytes(heapBytes);
-            fences.deferMessage(link, () -> tryApplyReturn(link, loanReturn));
+            fences.deferMessage(link, handler);
             fences.deferAction(() -> deferredAccount.addBytes(-heapBytes));
         } else {
             sequence.isDropping = true;

@@ -178,7 +178,7 @@ public sealed interface LoanMessage extends LinkMessage {
         }
     }
 
-    /** Owner to borrower: a return was not applied, so send all unacknowledged ones again. */
+    /** Owner to borrower: a message was not applied, so send the unacknowledged returns and pending acquires again. */
     record RepeatRequest() implements LoanMessage {
         @Override
         public void encode(ByteWriter writer) {

@@ -378,7 +378,8 @@ public final class Loans {
         if (fences.mustDefer() && message instanceof LoanMessage.Return loanReturn) {
             incomingReturns.deferReturn(link, loanReturn);
         } else if (fences.mustDefer() && message instanceof LoanMessage.Acquire) {
-            fences.deferMessage(link, () -> dispatchMessage(link, message));
+            incomingReturns.deferMessage(
+                    link, message.getDecodingOverheadBytes(), () -> dispatchMessage(link, message));
         } else {
             return dispatchMessage(link, message);
         }

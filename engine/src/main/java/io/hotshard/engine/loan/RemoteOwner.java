@@ -76,8 +76,18 @@ final class RemoteOwner {
 
     void sendIfUnsent(@Nullable RowGroup group) {
         if (group != null && closeGroup(group)) {
-            link.sendMessage(group.createAcquire());
+            sendAcquire(group);
         }
+    }
+
+    /** Returns whether the link still keeps the acquire of group, which nothing can withdraw from it. */
+    boolean isUnacknowledged(RowGroup group) {
+        return !link.isReleased(group.linkSequence);
+    }
+
+    private void sendAcquire(RowGroup group) {
+        group.linkSequence = link.getOpenSequence();
+        link.sendMessage(group.createAcquire());
     }
 
     /** Marks the pending rows of rowMask as present, and returns their mask. */
@@ -123,7 +133,7 @@ final class RemoteOwner {
         return returns.awaitsAcknowledgement() ? LinkWait.DEFERRED : LinkWait.NONE;
     }
 
-    /** Repeats the returns and acquires that the owner's previous leader has not answered. */
+    /** Repeats the returns and acquires that the owner has not answered. It has a new leader, or has dropped some. */
     void rebuildStream() {
         returns.sendUnacknowledgedRows();
         acquires.forEachGroup(group -> {
@@ -131,7 +141,7 @@ final class RemoteOwner {
                     && group.pendingRowMask != 0
                     && group != unsentGroup
                     && group != unsentOptimisticGroup) {
-                link.sendMessage(group.createAcquire());
+                sendAcquire(group);
             }
         });
     }

@@ -153,13 +153,27 @@ final class Reservation {
     /**
      * Wakes an abandoned call that waits for another shard's row, so that the executor refuses it. It counts against the
      * owner's limit, although the row may be at a third shard. A waiter of an owned row counts against its borrower's.
+     * A call also stays while a link keeps one of its acquires, since only the calls' limit bounds those.
      */
     void checkExpiry(long nowNs) {
-        if (isWaitingForRows() && call.isAbandoned(nowNs) && !(findMissingRow() instanceof OwnedRow)) {
-
+        if (isWaitingForRows()
+                && call.isAbandoned(nowNs)
+                && !(findMissingRow() instanceof OwnedRow)
+                && !hasUnacknowledgedAcquire()) {
             deferClaims(_ -> true);
             endWait();
         }
+    }
+
+    private boolean hasUnacknowledgedAcquire() {
+        for (RowClaim claim = firstClaim; claim != null; claim = claim.nextOfCall) {
+            if (claim.row instanceof BorrowedRow row
+                    && !row.isPresent()
+                    && row.getGroup().owner.isUnacknowledged(row.getGroup())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Releases the claims on the rows that match condition, and keeps their keys. */

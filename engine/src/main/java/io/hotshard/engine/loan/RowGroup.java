@@ -21,6 +21,9 @@ sealed class RowGroup permits OptimisticGroup {
     /** The pending and present rows that have a {@link BorrowedRow}. */
     long trackedRowMask;
 
+    /** The segment of the link that has the latest copy of the acquire, or -1 before it is sent. */
+    long linkSequence = -1;
+
     private BorrowedRow[] rows = NO_ROWS;
 
     RowGroup(RemoteOwner owner, long acquireNumber, long timestamp, int expectedRowCount) {
