@@ -6,6 +6,6 @@
 
 **Cause** (read in the code). A scan sorts the call's writes, and counted no step meanwhile. That looked like a JDK call that cannot be interrupted.
 
-**Fix.** Each examined write and each comparison is a step, like [each scanned row](bug-scan-ignores-limits.md).
+**Fix.** Every 64 comparisons count as a step, like [a scanned row](bug-scan-ignores-limits.md). A step for each would lower the CPU limit of such a call.
 
 **Test.** `StoredFailureTest.checksLimitsWhileScanSortsWrites`.

@@ -197,7 +197,7 @@ final class StoredFailureTest {
     void checksLimitsWhileScanSortsWrites() {
         monitor.maxStepCount = 100;
         assertEquals("FUNCTION_FAILED", runBody(context -> {
-            putTexts(context, 0, 1_000, 1);
+            putTexts(context, 0, 10_000, 1);
             var _ = context.scan(TEXTS, TARGET.id(), 0, 1);
         }));
         assertEquals(101, monitor.stepCount);

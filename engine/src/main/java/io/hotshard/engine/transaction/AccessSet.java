@@ -28,6 +28,9 @@ final class AccessSet {
     private static final int MAX_SPARE_ACCESSES = 4096;
     private static final int MAX_SPARE_VALUE_BYTES = 1024 * 1024;
 
+    /** A step for each comparison would give a large sort the lower CPU limit of a runaway loop. */
+    private static final int COMPARISONS_PER_STEP = 64;
+
     private record IndexKey(@Nullable Table<?> table, long partitionId, long firstKey, long secondKey) {
         /** The default hash of a record collides for small keys. */
         @Override
@@ -37,6 +40,7 @@ final class AccessSet {
     }
 
     private final ByteWriter values = new ByteWriter(1024);
+    private int comparisonCount;
     /** The elements from accessCount on are spare. */
     private RowAccess[] accesses = growArray(new RowAccess[0], MAX_UNINDEXED_ACCESSES);
 
@@ -174,16 +178,22 @@ final class AccessSet {
         }
         return Arrays.stream(accesses, 0, accessCount)
                 .filter(access -> {
-                    monitor.recordStep();
+                    countComparison(monitor);
                     return access.isWritten()
                             && startKey.isInTable(access.partitionHash, access.tableId)
                             && access.getKey().compareTo(startKey) >= 0;
                 })
                 .sorted((first, second) -> {
-                    monitor.recordStep();
+                    countComparison(monitor);
                     return first.getKey().compareTo(second.getKey());
                 })
                 .toList();
+    }
+
+    private void countComparison(FunctionMonitor monitor) {
+        if (++comparisonCount % COMPARISONS_PER_STEP == 0) {
+            monitor.recordStep();
+        }
     }
 
     static HotshardException createLimitError(String message) {
