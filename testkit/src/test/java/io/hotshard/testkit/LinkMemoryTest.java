@@ -243,7 +243,7 @@ final class LinkMemoryTest {
                             .filter(Acquire.class::isInstance)
                             .count())
                     .sum();
-            assertTrue(acquireCount >= (roundCount - 1) * callCount, "acquireCount=" + acquireCount);
+            assertTrue(acquireCount >= (roundCount - 1L) * callCount, "acquireCount=" + acquireCount);
 
             replies.dropFrames();
             assertEquals(1, pendingCall.awaitCount());
