@@ -9,4 +9,7 @@ the retry. All shards were unavailable until the collectors read again.
 
 **Fix.** On a node, `System.out` is the same queue, so an application's output is part of the log.
 
-**Test.** `StalledLogTest.servesFunctionThatPrintsWhileItsPipeIsFull`.
+**A regression of this fix,** found by independent testing of it, by a model: a function that closed `System.out` then ended the node's log. The
+stream now ignores `close`.
+
+**Tests.** `StalledLogTest`: `servesFunctionThatPrintsWhileItsPipeIsFull` and `keepsLoggingAfterApplicationClosesTheStream`.

@@ -41,8 +41,16 @@ final class QueuedErrorStream extends OutputStream {
     static void installStream() {
         QueuedErrorStream stream = startStream(System.err);
         installed = stream;
-        System.setErr(new PrintStream(stream, false, StandardCharsets.UTF_8));
+        System.setErr(stream.createPrintStream());
         System.setOut(System.err);
+    }
+
+    /** The result ignores close(), since an application must not end the log. */
+    PrintStream createPrintStream() {
+        return new PrintStream(this, false, StandardCharsets.UTF_8) {
+            @Override
+            public void close() {}
+        };
     }
 
     /** Gives the installed stream, if there is one, a short time to write what it has queued. */

@@ -64,6 +64,19 @@ final class StalledLogTest {
     }
 
     @Test
+    void keepsLoggingAfterApplicationClosesTheStream() {
+        ByteArrayOutputStream log = new ByteArrayOutputStream();
+        QueuedErrorStream stream = QueuedErrorStream.startStream(new PrintStream(log, false, StandardCharsets.UTF_8));
+        PrintStream output = stream.createPrintStream();
+
+        output.close();
+        output.print("text");
+        stream.waitUntilIdle(TestCluster.TIMEOUT);
+
+        assertEquals("text", log.toString(StandardCharsets.UTF_8));
+    }
+
+    @Test
     void dropsAndCountsWhatExceedsTheQueue() {
         CompletableFuture<Boolean> stalled = new CompletableFuture<>();
         CompletableFuture<Boolean> resumed = new CompletableFuture<>();
