@@ -20,6 +20,7 @@ import io.hotshard.engine.transaction.FunctionRunner;
 import io.hotshard.engine.transaction.ScheduledCallEncoder;
 import io.hotshard.protocol.Clock;
 import io.hotshard.protocol.LogText;
+import io.hotshard.protocol.json.RecordAccess;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -94,6 +95,10 @@ public final class Scheduler implements ScheduledCallEncoder {
         output.writeInt(function.getId());
         int argumentOffset = output.getLength();
         function.getArgumentCodec().encode(arguments, output);
+        if (output.getLength() - argumentOffset > Limits.MAX_ARGUMENT_BYTES) {
+            // A deploy can have appended these to a call that reschedules itself. Each is one zero byte.
+            output.truncate(output.getLength() - RecordAccess.countTrailingNulls(arguments));
+        }
         if (output.getLength() - argumentOffset > Limits.MAX_ARGUMENT_BYTES) {
             throw new HotshardException(
                     ErrorCode.TOO_LARGE,
