@@ -22,6 +22,18 @@ final class InterruptedExecutionTest {
     private static final class ColdMonitor implements FunctionMonitor {
         int interruptionCount;
         boolean incrementRan;
+        boolean isExecuting;
+
+        @Override
+        public void beginExecution(TransactionFunction<?, ?> function, Phase phase) {
+            isExecuting = true;
+        }
+
+        @Override
+        public boolean endExecution() {
+            isExecuting = false;
+            return false;
+        }
 
         @Override
         public void checkLimits() {
@@ -58,15 +70,34 @@ final class InterruptedExecutionTest {
                 return Result.ok();
             });
 
+    private final TransactionFunction<Counter, Empty> incrementWithColdSelector = TransactionFunction.define(
+                    "incrementWithColdSelector", Counter.class, Empty.class)
+            .homeIn(KIND, counter -> {
+                if (monitor.isExecuting && monitor.interruptionCount < 2) {
+                    throw new IllegalStateException("interrupted");
+                }
+                return counter.id();
+            })
+            .writes(increment.getBody());
+
     @AutoClose
     private final SimulatedCluster cluster = new SimulatedCluster(
             1,
-            new Catalog(new CatalogUpdateTest.Version(List.of(COUNTERS), List.of(increment, schedule)), 0, monitor),
+            new Catalog(
+                    new CatalogUpdateTest.Version(
+                            List.of(COUNTERS), List.of(increment, schedule, incrementWithColdSelector)),
+                    0,
+                    monitor),
             ClusterOptions.createUnreplicated(1));
 
     @Test
     void clientRetriesInterruptedCall() {
         assertTakesEffectOnce(increment);
+    }
+
+    @Test
+    void clientRetriesCallWithInterruptedSelector() {
+        assertTakesEffectOnce(incrementWithColdSelector);
     }
 
     @Test

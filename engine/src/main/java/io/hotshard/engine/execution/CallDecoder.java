@@ -124,6 +124,9 @@ final class CallDecoder {
                 return false;
             }
             CallError error = FunctionRunner.describeFailure(function, thrown, ErrorCode.INVALID_ARGUMENT);
+            if (catalog.getMonitor().permitsRetry(function)) {
+                error = new CallError(ErrorCode.OVERLOADED, Outcome.NOT_APPLIED, error.message());
+            }
             return refuseArguments(catalog, call, frame, function, error);
         } finally {
             runner.endExecution(catalog.getMonitor());

@@ -51,7 +51,12 @@ public final class RecordJson {
     private RecordJson() {}
 
     public static <R extends Record> R parseRecord(Class<R> recordType, byte[] json) {
-        return parseJson(json, parser -> recordType.cast(new RecordReader(parser).readRecord(recordType)));
+        return parseComponents(recordType, json).constructRecord(recordType, () -> {});
+    }
+
+    /** Does the part of {@link #parseRecord} that runs no constructor. */
+    public static ParsedRecord parseComponents(Class<? extends Record> recordType, byte[] json) {
+        return parseJson(json, parser -> new RecordReader(parser).readRecord(recordType));
     }
 
     public static <R extends Record> R parseRecord(Class<R> recordType, String json) {

@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
-import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -43,16 +42,10 @@ final class RecordReader {
         return text.length() <= MAX_QUOTED_LENGTH ? text : LogText.truncateText(text, MAX_QUOTED_LENGTH) + "...";
     }
 
-    Object readRecord(Class<?> recordType) throws IOException {
+    ParsedRecord readRecord(Class<?> recordType) throws IOException {
         requireType(parser.isExpectedStartObjectToken(), "an object");
         RecordAccess access = RecordAccess.getAccess(recordType);
-        @Nullable Object[] values = readComponents(access.getComponents());
-        try {
-            return access.createRecord(values);
-        } catch (InvalidArgumentException | IllegalArgumentException e) {
-            String path = getPath();
-            throw new InvalidArgumentException((path.isEmpty() ? "" : path + ": ") + e.getMessage());
-        }
+        return new ParsedRecord(access, readComponents(access.getComponents()));
     }
 
     private @Nullable Object[] readComponents(List<RecordSchema.Component> components) throws IOException {
@@ -175,7 +168,11 @@ final class RecordReader {
                 return constant;
             }
         }
-        throw createTypeError("one of " + Arrays.toString(constants));
+        // An enum's toString is application code.
+        throw createTypeError("one of "
+                + Arrays.stream(constants)
+                        .map(constant -> ((Enum<?>) constant).name())
+                        .toList());
     }
 
     private int[] readIntArray() throws IOException {
@@ -199,7 +196,7 @@ final class RecordReader {
         for (requireArray(); advanceToElement(); ) {
             elements.add(readValue(elementType));
         }
-        return Collections.unmodifiableList(elements);
+        return elements;
     }
 
     private void requireArray() throws IOException {
@@ -239,7 +236,7 @@ final class RecordReader {
                 : appendName(parentPath, abbreviateText(context.getCurrentName()));
     }
 
-    private static String appendName(String path, String name) {
+    static String appendName(String path, String name) {
         return path.isEmpty() ? name : path + "." + name;
     }
 }

@@ -35,18 +35,23 @@ public final class ArgumentRunner {
             monitor.beginExecution(function, Phase.ARGUMENTS);
             return code.get();
         } catch (RuntimeException | Error failure) {
-            boolean isTransient = failure instanceof FunctionRefusedException refusal
-                    ? refusal.getErrorCode().isRetryable()
-                    : isOutOfMemory(failure) || findLimitError(monitor) != null;
-            if (isTransient) {
-                throw new HotshardException(
-                        ErrorCode.OVERLOADED,
-                        Outcome.UNKNOWN,
-                        "another version of function " + function + " could not construct the arguments in time");
-            }
+            requireRefusal(monitor, function, failure);
             return null;
         } finally {
             endExecution.accept(monitor);
+        }
+    }
+
+    /** Throws OVERLOADED unless failure counts as a refusal of the arguments in {@link #tryRun}. */
+    static void requireRefusal(FunctionMonitor monitor, TransactionFunction<?, ?> function, Throwable failure) {
+        boolean isTransient = failure instanceof FunctionRefusedException refusal
+                ? refusal.getErrorCode().isRetryable()
+                : isOutOfMemory(failure) || findLimitError(monitor) != null;
+        if (isTransient) {
+            throw new HotshardException(
+                    ErrorCode.OVERLOADED,
+                    Outcome.UNKNOWN,
+                    "another version of function " + function + " could not construct the arguments in time");
         }
     }
 
@@ -59,8 +64,8 @@ public final class ArgumentRunner {
         // An earlier attempt can have stayed within the limit, and its result cannot be looked up without the
         // arguments.
         Outcome outcome = limitError == null || function.isReadOnly() ? Outcome.NOT_APPLIED : Outcome.UNKNOWN;
-        return new HotshardException(
-                isOutOfMemory(failure) ? ErrorCode.OVERLOADED : error.code(), outcome, error.message());
+        boolean isRetryable = isOutOfMemory(failure) || monitor.permitsRetry(function);
+        return new HotshardException(isRetryable ? ErrorCode.OVERLOADED : error.code(), outcome, error.message());
     }
 
     /** Returns null unless the current execution has exceeded its CPU time or allocation. Both vary between executions. */

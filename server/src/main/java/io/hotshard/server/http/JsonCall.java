@@ -10,6 +10,7 @@ import io.hotshard.api.PartitionKind;
 import io.hotshard.api.RequestId;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.client.core.EncodedCall;
+import io.hotshard.protocol.json.ParsedRecord;
 import io.hotshard.protocol.json.RecordJson;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -46,12 +47,21 @@ final class JsonCall {
         return function;
     }
 
-    /** The arguments' constructor and home selector are application code, and run here on a shard's thread. */
+    /**
+     * The arguments' constructor and home selector are application code, and run here on a shard's thread. Parsing
+     * precedes the execution, so that it counts toward none of its limits.
+     */
     EncodedCall encodeCall(Catalog catalog) {
         TransactionFunction<?, ?> function = getFunction(catalog);
+        ParsedRecord arguments;
+        try {
+            arguments = RecordJson.parseComponents(function.getArgumentType(), argumentsJson);
+        } catch (RuntimeException | Error failure) {
+            throw ArgumentRunner.describeFailure(FunctionMonitor.NONE, function, failure);
+        }
         catalog.getMonitor().beginExecution(function, Phase.ARGUMENTS);
         try {
-            return encodeArguments(function);
+            return encodeArguments(function, arguments, catalog.getMonitor());
         } catch (RuntimeException | Error failure) {
             throw ArgumentRunner.describeFailure(catalog.getMonitor(), function, failure);
         } finally {
@@ -72,10 +82,21 @@ final class JsonCall {
     @Nullable
     EncodedCall tryEncodeWrite(Catalog catalog) {
         TransactionFunction<?, ?> function = catalog.findFunction(getFunctionName());
-        return function == null || !isCallable(function) || function.isReadOnly()
-                ? null
-                : ArgumentRunner.tryRun(
-                        catalog, function, () -> encodeArguments(function), FunctionMonitor::endExecution);
+        if (function == null || !isCallable(function) || function.isReadOnly()) {
+            return null;
+        }
+        ParsedRecord arguments;
+        try {
+            arguments = RecordJson.parseComponents(function.getArgumentType(), argumentsJson);
+        } catch (RuntimeException | Error failure) {
+            ArgumentRunner.requireRefusal(FunctionMonitor.NONE, function, failure);
+            return null;
+        }
+        return ArgumentRunner.tryRun(
+                catalog,
+                function,
+                () -> encodeArguments(function, arguments, catalog.getMonitor()),
+                FunctionMonitor::endExecution);
     }
 
     /** Returns null for a read. */
@@ -109,9 +130,11 @@ final class JsonCall {
         return !function.isInternal() && !function.isBulk();
     }
 
-    private <A extends Record> EncodedCall encodeArguments(TransactionFunction<A, ?> function) {
-        EncodedCall call =
-                EncodedCall.encodeCall(function, RecordJson.parseRecord(function.getArgumentType(), argumentsJson));
+    private <A extends Record> EncodedCall encodeArguments(
+            TransactionFunction<A, ?> function, ParsedRecord arguments, FunctionMonitor monitor) {
+        // A constructor without a loop passes no check of its own, so a long list would count as a blocked call.
+        EncodedCall call = EncodedCall.encodeCall(
+                function, arguments.constructRecord(function.getArgumentType(), monitor::recordStep));
         homeKind = function.getHomeKind();
         partitionHash = call.getPartitionHash();
         return call;
