@@ -14,7 +14,7 @@ If the running version does so in an HTTP front end, a write's `INVALID_ARGUMENT
 
 **Cost.** Arguments for which the replaced constructor always exceeds a limit need a request ID from about a minute after the deploy of its fix.
 
-**Limit.** A quarantined constructor is still skipped, because any deploy must end a quarantine.
+**Limit.** A quarantined constructor has [its own entry](bug-quarantined-constructor-skips-lookup.md).
 
 **Tests.** `RetryAcrossVersionsTest`: `reportsUnknownOutcomeWhileTheFirstAttemptsConstructorTimesOut`,
 `executesNoJavaRetryWhileTheFirstAttemptsConstructorTimesOut`.

@@ -37,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  * @param previousRevision the further homes that a jar declares for the requests of earlier versions
  * @param isUnannounced whether catalog is a configured jar that some node may not know. Such a node would execute a
  *     request without a lookup, so catalog then executes only those for which all versions select the same home.
+ * @param activationTimeMs when this node began to run catalog. An older request ID does not execute while the selector of
+ *     another version is quarantined. A newer one does, because a deploy must end a quarantine.
  */
 record HomeLookups(
         VersionCache cache,
@@ -45,7 +47,8 @@ record HomeLookups(
         @Nullable Catalog previousRevision,
         FunctionCaller caller,
         long getJarId,
-        BooleanSupplier isUnannounced)
+        BooleanSupplier isUnannounced,
+        long activationTimeMs)
         implements VersionComparator {
     private static final int RETRY_DELAY_MS = 50;
 
@@ -78,14 +81,21 @@ record HomeLookups(
             Catalog other = otherSlot.findCatalog();
             arguments.wrap(arguments.getArray(), offset, length);
             if (other == null
-                    || hasOtherHome(other, functionId, partitionHash, arguments, endExecution, requiresHome)) {
+                    || hasOtherHome(
+                            other,
+                            functionId,
+                            partitionHash,
+                            arguments,
+                            endExecution,
+                            requiresHome,
+                            idTimestampMs >= activationTimeMs)) {
                 return false;
             }
         }
         arguments.wrap(arguments.getArray(), offset, length);
         return previousRevision == null
                 || idTimestampMs > getLastIdMs()
-                || !hasOtherHome(previousRevision, functionId, partitionHash, arguments, endExecution, false);
+                || !hasOtherHome(previousRevision, functionId, partitionHash, arguments, endExecution, false, true);
     }
 
     @Override
@@ -95,8 +105,10 @@ record HomeLookups(
         Set<Long> homes = new LinkedHashSet<>();
         Set<Boolean> acceptances = new HashSet<>();
         Consumer<Catalog> addHome = version -> {
+            boolean skipsQuarantined =
+                    version == catalog || version == previousRevision || requestId.getTimestampMs() >= activationTimeMs;
             Long home = HomeSelector.findHome(
-                    version, functionId, new ByteReader(arguments), FunctionMonitor::endExecution);
+                    version, functionId, new ByteReader(arguments), FunctionMonitor::endExecution, skipsQuarantined);
             if (home != null && home != partitionHash) {
                 homes.add(home);
             }
@@ -141,9 +153,10 @@ record HomeLookups(
             long partitionHash,
             ByteReader arguments,
             Consumer<FunctionMonitor> endExecution,
-            boolean requiresHome) {
+            boolean requiresHome,
+            boolean skipsQuarantined) {
         try {
-            Long home = HomeSelector.findHome(version, functionId, arguments, endExecution);
+            Long home = HomeSelector.findHome(version, functionId, arguments, endExecution, skipsQuarantined);
             return home == null ? requiresHome : home != partitionHash;
         } catch (HotshardException _) {
             return true;

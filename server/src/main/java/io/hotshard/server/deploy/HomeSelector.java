@@ -15,10 +15,20 @@ final class HomeSelector {
     /** Returns null if the version has no such function or refuses arguments. See {@link ArgumentRunner} for failures. */
     static @Nullable Long findHome(
             Catalog catalog, int functionId, ByteReader arguments, Consumer<FunctionMonitor> endExecution) {
+        return findHome(catalog, functionId, arguments, endExecution, true);
+    }
+
+    static @Nullable Long findHome(
+            Catalog catalog,
+            int functionId,
+            ByteReader arguments,
+            Consumer<FunctionMonitor> endExecution,
+            boolean skipsQuarantined) {
         TransactionFunction<?, ?> function = catalog.findFunction(functionId);
         return function == null
                 ? null
-                : ArgumentRunner.tryRun(catalog, function, () -> hashHome(function, arguments), endExecution);
+                : ArgumentRunner.tryRun(
+                        catalog, function, () -> hashHome(function, arguments), endExecution, skipsQuarantined);
     }
 
     private static <A extends Record> long hashHome(TransactionFunction<A, ?> function, ByteReader arguments) {

@@ -96,6 +96,10 @@ final class VersionRegistry implements AutoCloseable {
     /** Whether the configured application may start the history, if no peer has one. */
     private volatile boolean mayStartHistory;
 
+    // The version that the shards of this node run, and since when.
+    private long engineVersion = Long.MIN_VALUE;
+    private long engineActivationTimeMs;
+
     /** ownsData is false for a node that must get the cluster's data, and so its history, from other nodes. */
     VersionRegistry(
             ApplicationCode configured,
@@ -227,7 +231,11 @@ final class VersionRegistry implements AutoCloseable {
     }
 
     /** Returns the catalog of application, which runs as the active release, with its comparator. */
-    Catalog createEngineCatalog(Release release, LoadedApplication application, FunctionCaller caller) {
+    synchronized Catalog createEngineCatalog(Release release, LoadedApplication application, FunctionCaller caller) {
+        if (release.version() != engineVersion) {
+            engineVersion = release.version();
+            engineActivationTimeMs = System.currentTimeMillis();
+        }
         Catalog catalog = application.catalog();
         Version version = identifyVersion(release);
         // A bundled application's earlier revisions are retained versions of their own.
@@ -239,7 +247,8 @@ final class VersionRegistry implements AutoCloseable {
                 previousRevision,
                 caller,
                 version.computeJarId(),
-                () -> release.jar() == null && isUnannounced);
+                () -> release.jar() == null && isUnannounced,
+                engineActivationTimeMs);
         return new Catalog(application.application(), catalog.getVersion(), catalog.getMonitor(), lookups);
     }
 

@@ -22,19 +22,26 @@ public final class ArgumentRunner {
 
     /**
      * Returns the value of code, or null if the version refuses the arguments. Throws OVERLOADED if code failed for a
-     * reason that the first attempt need not have had, such as a limit. A quarantined constructor counts as a refusal, since it would
-     * otherwise keep the deploy of its fix from taking effect.
+     * reason that the first attempt need not have had, such as a limit. A quarantined constructor counts as a refusal
+     * if skipsQuarantined is set, and otherwise causes OVERLOADED too.
      */
     public static <T> @Nullable T tryRun(
             Catalog catalog,
             TransactionFunction<?, ?> function,
             Supplier<T> code,
-            Consumer<FunctionMonitor> endExecution) {
+            Consumer<FunctionMonitor> endExecution,
+            boolean skipsQuarantined) {
         FunctionMonitor monitor = catalog.getMonitor();
         try {
             monitor.beginExecution(function, Phase.ARGUMENTS);
             return code.get();
         } catch (RuntimeException | Error failure) {
+            if (!skipsQuarantined && failure instanceof FunctionRefusedException) {
+                throw new HotshardException(
+                        ErrorCode.OVERLOADED,
+                        Outcome.UNKNOWN,
+                        "an earlier version may have executed the request, and " + failure.getMessage());
+            }
             requireRefusal(monitor, function, failure);
             return null;
         } finally {

@@ -96,7 +96,8 @@ final class JsonCall {
                 catalog,
                 function,
                 () -> encodeArguments(function, arguments, catalog.getMonitor()),
-                FunctionMonitor::endExecution);
+                FunctionMonitor::endExecution,
+                true);
     }
 
     /** Returns null for a read. */

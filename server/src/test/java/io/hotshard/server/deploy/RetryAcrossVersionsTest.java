@@ -17,6 +17,7 @@ import io.hotshard.client.HotshardClient;
 import io.hotshard.server.TestCluster;
 import io.hotshard.server.admin.NodeHttpClient;
 import io.hotshard.server.application.CounterJar;
+import io.hotshard.server.application.InjectedQuarantine;
 import io.hotshard.server.config.ConfigurationException;
 import io.hotshard.server.config.NodeDirectory;
 import io.hotshard.server.config.Transport;
@@ -236,6 +237,45 @@ final class RetryAcrossVersionsTest {
         try (HotshardClient client = cluster.connectClient()) {
             assertEquals(1, pay(client, PAY_AT_RECIPIENT, PAYMENT, requestIds.getFirst()));
         }
+    }
+
+    @Test
+    void executesNoRetryWhileTheFirstAttemptsConstructorIsQuarantined() throws IOException {
+        deployAfterQuarantine(0, AT_RECIPIENT);
+
+        assertRetryDoesNotExecute();
+        assertEquals("{\"status\":\"OK\",\"count\":2}", postPayment(RequestId.generate()));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the ID cannot be told from one that was created after the deploy, which must execute",
+            withExceptions = AssertionFailedError.class)
+    void executesNoRetryWithFutureIdWhileTheFirstAttemptsConstructorIsQuarantined() throws IOException {
+        deployAfterQuarantine(55_000, AT_RECIPIENT);
+
+        assertRetryDoesNotExecute();
+    }
+
+    @Test
+    void returnsFirstResultFromTheSameHomeAfterADeployEndsAQuarantine() throws IOException {
+        deployAfterQuarantine(0, AT_SENDER.insertCode("check", "amount = Math.abs(amount);"));
+
+        assertFirstHttpResults();
+    }
+
+    /** Executes one request whose ID is idOffsetMs ahead, quarantines its constructor, and deploys nextJar. */
+    private void deployAfterQuarantine(long idOffsetMs, CounterJar nextJar) throws IOException {
+        Path firstJarFile = AT_SENDER.buildJar(directory);
+        startCluster(1, firstJarFile);
+        executeRequest(PAY_AT_SENDER, idOffsetMs);
+        InjectedQuarantine.quarantineArguments(firstJarFile, "pay");
+        deployJar(nextJar.buildJar(directory));
+    }
+
+    private void assertRetryDoesNotExecute() throws IOException {
+        String response = postPayment(requestIds.getFirst());
+        assertTrue(response.contains("\"count\":1") || response.contains("\"outcome\":\"UNKNOWN\""), response);
     }
 
     private boolean hasClosedVersion() throws IOException {

@@ -1,0 +1,24 @@
+# A retry executed twice after a deploy that ended a quarantine
+
+**Found by** a review of the code, by a model.
+
+**Symptom.** A request succeeded, its function's argument constructor was quarantined, and the deploy of the fix changed the home
+partition. The retry executed again.
+
+**Cause.** `ArgumentRunner` took the quarantine for a refusal of the arguments, so the old home partition was not asked.
+
+**Fix (partial).** If the request ID is older than the running version on the shard's leader, and its current home has no result, the
+call gets `OVERLOADED` with `UNKNOWN`. A newer ID executes.
+
+**Cost.** An ID from before the deploy that never executed stays refused while the quarantine lasts, so the call needs a new ID.
+A restart of the leader extends that to the IDs of up to about a minute after the deploy.
+
+**Failed attempts.** Refusing every ID within the old version's bound prevents all double executions. But the bound is at least 60 s
+after the deploy, so new calls were refused too: `UninterruptibleFunctionTest` failed, and a deploy no longer ended a quarantine.
+A shard cannot look an ID up without its partition, because memory and files hash the two together. That would need a scan or a new format.
+
+**Still open.** An ID whose timestamp is after the deploy by the leader's clock, although it executed before, can execute twice. And if the new
+version refuses the arguments or encodes them differently, an HTTP front end does not look up the quarantined version's encoding.
+
+**Tests.** `RetryAcrossVersionsTest`: `executesNoRetryWhileTheFirstAttemptsConstructorIsQuarantined` executed twice before.
+`executesNoRetryWithFutureIdWhileTheFirstAttemptsConstructorIsQuarantined` is expected to fail.
