@@ -18,6 +18,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.engine.loan.LoanMessage.Acquire;
 import io.hotshard.testkit.CounterApplication.Command;
 import io.hotshard.testkit.CounterApplication.CounterId;
 import io.hotshard.testkit.CounterApplication.Counts;
@@ -79,6 +80,24 @@ final class TimeAnomalyTest {
         assertEquals(0, executeCall(READ, HOME, counter), "executionCount before the stored time");
         scenario.cluster.runFor(200);
         assertEquals(1, executeCall(READ, HOME, counter), "executionCount after the stored time");
+    }
+
+    @Test
+    void runsParkedCallNoEarlierThanItsStoredTimeAfterCorrection() {
+        int clockErrorMs = 70_000;
+        CounterId counter = scenario.getCounterId(OWNER, 0);
+        setWallOffsetMs(0, 2, clockErrorMs);
+        scenario.sendCall(INCREMENT_LATER, HOME, counter).awaitResult();
+        ScriptedNetwork.HeldFrames acquires = scenario.network.holdMessages(Acquire.class);
+        acquires.waitForFrames(1);
+        scenario.setWallOffsetMs(0);
+        scenario.cluster.runFor(2000);
+        acquires.releaseFrames();
+
+        scenario.cluster.runFor(clockErrorMs - 3000);
+        assertEquals(0, executeCall(READ, OWNER, counter), "executionCount before the stored time");
+        scenario.cluster.runFor(2000);
+        assertEquals(1, executeCall(READ, OWNER, counter), "executionCount after the stored time");
     }
 
     @Test

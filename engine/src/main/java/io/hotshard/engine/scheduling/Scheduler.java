@@ -235,9 +235,9 @@ public final class Scheduler implements ScheduledCallEncoder {
         rewind();
     }
 
-    /** Returns whether call must end without an execution, because its row is handed out again. */
+    /** Returns whether call must end without an execution, because its row is handed out again or the time went back. */
     public boolean isWithdrawn(DueCall call) {
-        return startedCalls.get(call.key) != call;
+        return startedCalls.get(call.key) != call || call.key.timeMs() > metadata.getTimeMs();
     }
 
     public void recordFailure(ScheduledCall key, String message) {
