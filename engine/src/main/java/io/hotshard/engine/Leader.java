@@ -46,6 +46,11 @@ final class Leader {
     /** Bounds a slice where time stands still, as it does in a simulation. */
     private static final int MAX_ROUNDS_PER_SLICE = 64;
 
+    /** Ends a round of slow calls well before the election timeout, also if the application has no monitor. */
+    private static final long MAX_ROUND_NS = 20_000_000;
+    /** Reading the clock costs a noticeable part of a fast call. */
+    private static final int CALLS_PER_CLOCK_READ = 8;
+
     private static final int CALLS_PER_QUANTUM = 32;
     /** This many calls are decoded before the first executes, so that their cache misses overlap. */
     private static final int GROUP_SIZE = 64;
@@ -381,7 +386,7 @@ final class Leader {
         executor.prepareAwakenedCalls(2 * GROUP_SIZE);
         for (int count = 0; count < 2 * GROUP_SIZE && executor.canResumeCall(); count++) {
             executor.resumeCall(nowNs);
-            if (!canStartCall()) {
+            if (!canStartCall() || isRoundOverdue(count + 1, nowNs)) {
                 return;
             }
         }
@@ -396,9 +401,16 @@ final class Leader {
         if (executor.countDecodedCalls() == 0) {
             decodeGroup(nowNs);
         }
-        while (executor.countDecodedCalls() > 0 && canStartCall()) {
+        for (int count = 0; executor.countDecodedCalls() > 0 && canStartCall(); count++) {
             executor.startDecodedCall();
+            if (isRoundOverdue(count + 1, nowNs)) {
+                return;
+            }
         }
+    }
+
+    private boolean isRoundOverdue(int callCount, long roundStartNs) {
+        return callCount % CALLS_PER_CLOCK_READ == 0 && clock.getMonotonicNs() - roundStartNs >= MAX_ROUND_NS;
     }
 
     private void decodeGroup(long nowNs) {
