@@ -1,0 +1,26 @@
+# Large HTTP results cause elections (open)
+
+**Found by** independent testing of the clients, by a model.
+
+**Symptom.** Readers fetched a list of 150,000 records, which is 11 MB of JSON, from one of three nodes on four cores. Formatting
+one result takes about 45 ms of CPU time. The replicas' loops waited for a CPU for under a tenth of the time in the default runs.
+
+| Node | Elections with 1, 16 and 200 readers | Longest collection |
+|---|---|---|
+| Default, two loops; two runs | 0, 6, 3 and 0, 4, 4 | 223 ms in the second run |
+| `-Xms1g`, two loops | 0, 0, 0 | 79 ms |
+| `-Xms1g`, one loop | 0, 1, 0 | 110 ms, but under 10 ms around the election |
+
+**Causes.**
+
+1. Responses survive a young collection, so the heap grows from 512 MiB to 1 GiB in steps of about 50 MB. Each step touches its
+   new pages within the pause, which took 0.1 to 0.2 s of system time on the virtual machine of these runs. The node lost
+   its leadership at the pauses of about 200 ms. They end when the heap has its full size.
+2. A front end formats a result in the callback of its reply, and does not yield between replies. From two loops on, that loop
+   runs no replica. With one loop, which is the default on one core, it delays the heartbeats.
+
+**Not fixed.** `-Xms1g` removed the first cause, but adds 512 MiB to every node, also in local clusters, so it is left to the
+operator. A task or a thread for each large result would remove the second. It was not tried: formatting in the callback is what
+stops the node from reading replies faster than it formats them, so a queue would need its own memory limit.
+
+**Tests.** `LargeResultTest` has one for each cause, both expected to fail. They check the causes, not the elections.
