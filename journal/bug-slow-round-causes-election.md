@@ -3,14 +3,14 @@
 **Found by** independent testing of the clients, by a model.
 
 **Symptom.** A `purchaseSeats` with `maxPriceCents` takes 1 to 2 ms on an event with 13,000 sections, so a batch of 64 took
-65 to 115 ms of the loop's CPU time. With such batches on 12 events of 9 shards on three nodes, 2 of 6 trials had three
-elections each. In those, each loop ran for 480 to 600 ms and waited for a CPU for at most 130 ms.
+65 to 115 ms of the loop's CPU time. With such batches on 12 events of 9 shards on three nodes, 4 of 20 trials had
+elections. In those, each loop ran for 330 to 710 ms and waited for a CPU for at most 130 ms.
 
 **Cause.** A leader read the clock only between rounds, and a round has up to 192 executions. Only the monitor of an
 application's jar ended a round earlier, and the bundled application has none. Leaders that share a loop add up their rounds.
 
-**Fix.** `Leader.runRound` reads the clock after every eighth call, and ends the round, and so the slice, after 20 ms. The
-same trials then had no election.
+**Fix.** `Leader.runRound` reads the clock after every eighth call, and ends the round, and so the slice, after 20 ms. None of
+20 trials then had an election.
 
 **Cost.** One read of the clock for eight calls. It was not benchmarked.
 
