@@ -17,8 +17,10 @@ A restart of the leader extends that to the IDs of up to about a minute after th
 after the deploy, so new calls were refused too: `UninterruptibleFunctionTest` failed, and a deploy no longer ended a quarantine.
 A shard cannot look an ID up without its partition, because memory and files hash the two together. That would need a scan or a new format.
 
-**Still open.** An ID whose timestamp is after the deploy by the leader's clock, although it executed before, can execute twice. And if the new
-version refuses the arguments or encodes them differently, an HTTP front end does not look up the quarantined version's encoding.
+**Still open.** An ID whose timestamp is after the deploy by the leader's clock, although it executed before, can execute twice.
+
+**The same mistake in the HTTP front end.** It cannot look up the quarantined version's encoding. If the new version refused the arguments, the
+retry of an applied request got `NOT_APPLIED`. That outcome is now `UNKNOWN` (`reportsUnknownOutcomeIfTheDeployThatEndsAQuarantineRefusesTheArguments`).
 
 **Tests.** `RetryAcrossVersionsTest`: `executesNoRetryWhileTheFirstAttemptsConstructorIsQuarantined` executed twice before.
 `executesNoRetryWithFutureIdWhileTheFirstAttemptsConstructorIsQuarantined` is expected to fail.

@@ -31,7 +31,9 @@ record ForwardedWrite(
             call = json.encodeCall(catalogs.current());
         } catch (RuntimeException | Error refusal) {
             return lookUpOtherCalls(
-                    null, requestId.getTimestampMs(), _ -> catalogs.confirmRefusal(json, describeRefusal(refusal)));
+                    null,
+                    requestId.getTimestampMs(),
+                    isUncertain -> catalogs.confirmRefusal(json, describeRefusal(refusal, isUncertain)));
         }
         // The lookups come first, because a result in another home partition would cause no conflict.
         return catalogs.mayPredateDeploy(requestId)
@@ -73,7 +75,9 @@ record ForwardedWrite(
         return caller.forwardCall(limitedCall, requestId)
                 .exceptionallyCompose(failure -> hasCode(failure, ErrorCode.REQUEST_ID_CONFLICT)
                         ? lookUpOtherCalls(
-                                call, Long.MIN_VALUE, _ -> CompletableFuture.failedFuture(describeRefusal(failure)))
+                                call,
+                                Long.MIN_VALUE,
+                                _ -> CompletableFuture.failedFuture(describeRefusal(failure, false)))
                         : CompletableFuture.failedFuture(FrontEndCatalogs.translateShardFailure(failure)));
     }
 
@@ -90,7 +94,8 @@ record ForwardedWrite(
 
     /**
      * Looks up the distinct encodings of the other versions that can have executed minIdTimestampMs, except currentCall.
-     * onAbsent receives whether any of those versions makes currentCall {@link #isAmbiguous ambiguous}.
+     * onAbsent receives whether any of those versions makes currentCall {@link #isAmbiguous ambiguous}. Without
+     * currentCall, it receives whether a quarantine has prevented a lookup.
      */
     private CompletableFuture<byte[]> lookUpOtherCalls(
             @Nullable EncodedCall currentCall,
@@ -101,7 +106,9 @@ record ForwardedWrite(
         CompletableFuture<byte[]> result = catalogs.others()
                 .visitCatalogs(minIdTimestampMs, catalog -> {
                     EncodedCall call = json.tryEncodeWrite(catalog);
-                    if (currentCall != null && isAmbiguous(currentCall, call)) {
+                    if (currentCall == null
+                            ? call == null && json.isQuarantinedIn(catalog)
+                            : isAmbiguous(currentCall, call)) {
                         isAmbiguous.set(true);
                     }
                     if (call != null
@@ -129,8 +136,8 @@ record ForwardedWrite(
         });
     }
 
-    private Throwable describeRefusal(Throwable refusal) {
-        if (requestId.getTimestampMs() <= catalogs.others().getLastUnknownIdMs()
+    private Throwable describeRefusal(Throwable refusal, boolean hasSkippedLookup) {
+        if ((hasSkippedLookup || requestId.getTimestampMs() <= catalogs.others().getLastUnknownIdMs())
                 && refusal instanceof HotshardException error) {
             String message =
                     error.getMessage() + "; an earlier version of the application may have executed the request";

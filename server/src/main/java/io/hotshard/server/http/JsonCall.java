@@ -4,6 +4,7 @@ import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
 import io.hotshard.api.FunctionMonitor;
 import io.hotshard.api.FunctionMonitor.Phase;
+import io.hotshard.api.FunctionRefusedException;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.PartitionKind;
@@ -75,6 +76,22 @@ final class JsonCall {
             return true;
         } catch (HotshardException _) {
             return false;
+        }
+    }
+
+    /** Returns whether catalog has the function, and may not run its constructor. */
+    boolean isQuarantinedIn(Catalog catalog) {
+        TransactionFunction<?, ?> function = catalog.findFunction(getFunctionName());
+        if (function == null) {
+            return false;
+        }
+        try {
+            catalog.getMonitor().beginExecution(function, Phase.ARGUMENTS);
+            return false;
+        } catch (FunctionRefusedException _) {
+            return true;
+        } finally {
+            catalog.getMonitor().endExecution();
         }
     }
 

@@ -264,6 +264,16 @@ final class RetryAcrossVersionsTest {
         assertFirstHttpResults();
     }
 
+    @Test
+    void reportsUnknownOutcomeIfTheDeployThatEndsAQuarantineRefusesTheArguments() throws IOException {
+        deployAfterQuarantine(
+                0,
+                AT_SENDER.insertCode(
+                        "check", "if (amount == " + PAYMENT.amount() + ") throw new IllegalArgumentException();"));
+
+        assertRetryDoesNotExecute();
+    }
+
     /** Executes one request whose ID is idOffsetMs ahead, quarantines its constructor, and deploys nextJar. */
     private void deployAfterQuarantine(long idOffsetMs, CounterJar nextJar) throws IOException {
         Path firstJarFile = AT_SENDER.buildJar(directory);
