@@ -11,6 +11,10 @@ borrower's `SendBuffer`, or among the owner's deferred messages.
 **Fix.** An abandoned call stays parked while a link keeps one of its acquires. An owner charges deferred acquires like deferred returns, drops
 them without capacity, and has the borrower repeat the pending ones after the wait.
 
+**A regression of this fix,** found by independent testing of it, by a model. A call counts against the owner of one missing row, which could be a healthy
+one whose row the failed shard had borrowed. The kept calls then blocked all loans from that owner. An abandoned call now keeps only the claims with
+unacknowledged acquires (`borrowsFromHealthyOwnerWhileAbandonedCallsStayForUnresponsiveOne`).
+
 **Rejected.** Counting withdrawn acquires until the owner answers needs a probe, since an acquire of a busy row gets no answer. It would also bound the
 owner's heap only for each borrower.
 

@@ -221,6 +221,33 @@ final class LinkMemoryTest {
         }
     }
 
+    /** Each call also waits for a row of THIRD that the unresponsive OWNER has borrowed. */
+    @Test
+    void borrowsFromHealthyOwnerWhileAbandonedCallsStayForUnresponsiveOne() {
+        try (Scenario scenario = Scenario.startWithHeap(SMALL_HEAP_BYTES)) {
+            CounterId lentId = scenario.getCounterId(THIRD, 0);
+            HeldFrames frames = scenario.network.holdFrames(frame -> frame.isFromShardToShard(HOME, OWNER)
+                    || (frame.isFromShardToShard(THIRD, OWNER)
+                            && !frame.messages().isEmpty()));
+            scenario.sendCall(INCREMENT, OWNER, lentId);
+            frames.waitForFrames(1);
+            for (int callIndex = 0; callIndex < 100; callIndex++) {
+                long firstKey = 100L * callIndex;
+                List<CounterId> counterIds = new ArrayList<>();
+                IntStream.range(0, 60).forEach(index -> counterIds.add(scenario.getCounterId(OWNER, firstKey + index)));
+                counterIds.add(lentId);
+                scenario.sendPaddedCall(READ, HOME, counterIds, 0);
+            }
+            scenario.cluster.runFor(3 * Scenario.TIMEOUT_MS);
+
+            assertTrue(scenario.getStatistics(HOME).parkedCallCount() > 0);
+            assertEquals(
+                    1,
+                    scenario.sendCall(INCREMENT, HOME, scenario.getCounterId(THIRD, 1))
+                            .awaitCount());
+        }
+    }
+
     @Test
     void dropsAcquiresThatPrecedeFenceReplyAndRequestsThePendingOnesAgain() {
         try (Scenario scenario = Scenario.startWithHotBorrowers(SMALL_HEAP_BYTES)) {

@@ -153,27 +153,21 @@ final class Reservation {
     /**
      * Wakes an abandoned call that waits for another shard's row, so that the executor refuses it. It counts against the
      * owner's limit, although the row may be at a third shard. A waiter of an owned row counts against its borrower's.
-     * A call also stays while a link keeps one of its acquires, since only the calls' limit bounds those.
+     * The call keeps the claims whose acquires are still in a link, since only its owner's limit of calls bounds those.
      */
     void checkExpiry(long nowNs) {
-        if (isWaitingForRows()
-                && call.isAbandoned(nowNs)
-                && !(findMissingRow() instanceof OwnedRow)
-                && !hasUnacknowledgedAcquire()) {
-            deferClaims(_ -> true);
-            endWait();
+        if (isWaitingForRows() && call.isAbandoned(nowNs) && !(findMissingRow() instanceof OwnedRow)) {
+            deferClaims(row -> !hasUnacknowledgedAcquire(row));
+            if (!isWaitingForRows()) {
+                endWait();
+            }
         }
     }
 
-    private boolean hasUnacknowledgedAcquire() {
-        for (RowClaim claim = firstClaim; claim != null; claim = claim.nextOfCall) {
-            if (claim.row instanceof BorrowedRow row
-                    && !row.isPresent()
-                    && row.getGroup().owner.isUnacknowledged(row.getGroup())) {
-                return true;
-            }
-        }
-        return false;
+    private static boolean hasUnacknowledgedAcquire(TrackedRow row) {
+        return row instanceof BorrowedRow borrowedRow
+                && !borrowedRow.isPresent()
+                && borrowedRow.getGroup().owner.isUnacknowledged(borrowedRow.getGroup());
     }
 
     /** Releases the claims on the rows that match condition, and keeps their keys. */
