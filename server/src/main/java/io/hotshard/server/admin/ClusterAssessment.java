@@ -125,8 +125,8 @@ final class ClusterAssessment {
     private List<String> describeOperations() {
         List<String> operations = new ArrayList<>();
         Deployer.findUnfinishedVersion(state)
-                .ifPresent(version ->
-                        operations.add("deploying version " + version + "; repeat the deploy if it was interrupted"));
+                .ifPresent(version -> operations.add(
+                        "deploying version " + version + "; repeat the deploy or restore if it was interrupted"));
         state.getNodes().stream()
                 .filter(node -> node.state() == NodeRecord.State.LEAVING)
                 .forEach(node -> operations.add("removing node " + node.nodeId()));

@@ -121,7 +121,7 @@ final class DeployRemnantTest {
         interruptDeploy("added", interruptedStep);
 
         assertEquals(
-                List.of("deploying version 1; repeat the deploy if it was interrupted"),
+                List.of("deploying version 1; repeat the deploy or restore if it was interrupted"),
                 cluster.admin.getClusterStatus().operations());
         deployFunction("added");
         assertEquals(List.of(), cluster.admin.getClusterStatus().operations());
