@@ -26,6 +26,8 @@ final class ApplicationPeers {
 
     private final PeerNodes nodes;
     private final NodeHttpClient http;
+    /** Has the timeout of a command, since the response to an upload waits for an fsync. */
+    private final NodeHttpClient uploadHttp;
 
     @FunctionalInterface
     private interface Request<T> {
@@ -39,8 +41,10 @@ final class ApplicationPeers {
 
     ApplicationPeers(ClusterFile cluster, PeerNodes nodes, Duration timeout) {
         this.nodes = nodes;
-        this.http =
-                new NodeHttpClient(cluster, Objects.requireNonNullElse(cluster.adminToken(), cluster.token()), timeout);
+        String token = Objects.requireNonNullElse(cluster.adminToken(), cluster.token());
+        this.http = new NodeHttpClient(cluster, token, timeout);
+        this.uploadHttp =
+                timeout.compareTo(COMMAND_TIMEOUT) >= 0 ? http : new NodeHttpClient(cluster, token, COMMAND_TIMEOUT);
     }
 
     /** Creates the client of a command, which asks the cluster's current nodes. */
@@ -136,6 +140,23 @@ final class ApplicationPeers {
 
     void uploadPart(byte[] part) throws IOException {
         postToSample(SAMPLE_SIZE, ApplicationRoutes.UPLOAD_PATH, part);
+    }
+
+    /** Sends parts to a sample of the nodes, and throws unless one of them has stored all. */
+    void uploadParts(List<byte[]> parts) throws IOException {
+        askSample(node -> {
+            for (byte[] part : parts) {
+                uploadHttp
+                        .sendPost(
+                                node,
+                                ApplicationRoutes.UPLOAD_PATH,
+                                Map.of(),
+                                ApplicationRoutes.PART_CONTENT_TYPE,
+                                part)
+                        .requireOk();
+            }
+            return node.id();
+        });
     }
 
     private Deployment fetchNodeDeployment(ClusterFile.Node node) throws IOException {

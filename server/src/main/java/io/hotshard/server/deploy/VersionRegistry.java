@@ -86,6 +86,9 @@ final class VersionRegistry implements AutoCloseable {
     /** Whether the configured application is in use beside another, and some node may not know it. */
     private volatile boolean isUnannounced;
 
+    /** Whether the configured application is new, and no other node has confirmed its upload. */
+    private boolean isUploadDue;
+
     private RetainedVersions retained = RetainedVersions.EMPTY;
     private volatile boolean hasAllFiles = true;
     private volatile VersionHistory history;
@@ -165,7 +168,10 @@ final class VersionRegistry implements AutoCloseable {
         mayStartHistory = true;
     }
 
-    /** Merges peerHistory, and adds the configured application if deployment uses it. A refusal stores no history. */
+    /**
+     * Merges peerHistory, and adds the configured application if deployment uses it. A refusal stores no history. Throws
+     * IOException if that application is new, peerHistory has entries, and no peer accepts the upload.
+     */
     synchronized void admitConfiguredApplication(Deployment deployment, VersionHistory peerHistory)
             throws IOException, IncompatibleApplicationException {
         VersionHistory merged = history.mergeEntries(peerHistory.entries());
@@ -184,6 +190,14 @@ final class VersionRegistry implements AutoCloseable {
             boolean isNewToPeers = !peerHistory.entries().isEmpty() && !peerHistory.containsVersion(configuredVersion);
             if (previous == null || isReplaced || isNewToPeers) {
                 checkConfiguredApplication(deployment, merged, peerHistory);
+            }
+            isUploadDue |= isReplaced || isNewToPeers;
+            if (isUploadDue && !peerHistory.entries().isEmpty()) {
+                // A node that learns of this version loads it for every write, also after this node has crashed.
+                List<byte[]> parts = new ArrayList<>();
+                configured.writeVersion(configured.countRevisions(), parts::add);
+                peers.uploadParts(parts);
+                isUploadDue = false;
             }
             merged = recordUse(
                             merged, List.of(configuredVersion, Objects.requireNonNullElse(previous, configuredVersion)))
@@ -304,7 +318,7 @@ final class VersionRegistry implements AutoCloseable {
         cache.close();
     }
 
-    /** Tells running nodes of a replaced application. They fetch it, so this node must be serving HTTP. */
+    /** Tells running nodes of a replaced application. They can fetch it, so this node must be serving HTTP. */
     void announceReplacement() throws IOException {
         informedNodeIds.addAll(peers.announceVersions(getHistory(), informedNodeIds));
         announcementDue = false;
