@@ -8,4 +8,7 @@
 
 **Fix.** A woken call whose time is in the future again ends without an execution. Its row is handed out when it is due.
 
-**Test.** `TimeAnomalyTest.runsParkedCallNoEarlierThanItsStoredTimeAfterCorrection`.
+**A regression of this fix,** found by independent testing of it, by a model. The scheduler noticed the step only while it could start calls. If the parked
+ones were at their limit until the time had caught up, the withdrawn call stayed pending until a failover. Its end now rewinds the cursor.
+
+**Tests.** `TimeAnomalyTest`: `runsParkedCallNoEarlierThanItsStoredTimeAfterCorrection` and `runsWithdrawnCallAlthoughOtherParkedCallsFilledTheirLimit`.

@@ -100,6 +100,33 @@ final class TimeAnomalyTest {
         assertEquals(1, executeCall(READ, OWNER, counter), "executionCount after the stored time");
     }
 
+    /** While the calls for THIRD fill their limit, the scheduler is not asked for due calls, and so misses the step. */
+    @Test
+    void runsWithdrawnCallAlthoughOtherParkedCallsFilledTheirLimit() {
+        int clockErrorMs = 70_000;
+        try (Scenario smallScenario = Scenario.startWithHeap(16 << 20)) {
+            CounterId counter = smallScenario.getCounterId(OWNER, 0);
+            smallScenario.setWallOffsetMs(clockErrorMs);
+            smallScenario.sendCall(INCREMENT_LATER, HOME, counter).awaitResult();
+            for (int key = 0; key < 20; key++) {
+                smallScenario
+                        .sendPaddedCall(INCREMENT_LATER, HOME, List.of(smallScenario.getCounterId(THIRD, key)), 60_000)
+                        .awaitResult();
+            }
+            var ownerFrames = smallScenario.network.holdFrames(frame -> frame.isFromShardToShard(HOME, OWNER));
+            var thirdFrames = smallScenario.network.holdFrames(frame -> frame.isFromShardToShard(HOME, THIRD));
+            smallScenario.cluster.runFor(2 * DELAY_MS);
+            smallScenario.setWallOffsetMs(0);
+            smallScenario.cluster.runFor(2000);
+            ownerFrames.dropFrames();
+            smallScenario.cluster.runFor(clockErrorMs + 10 * DELAY_MS);
+            thirdFrames.dropFrames();
+            smallScenario.cluster.runFor(10_000);
+
+            assertEquals(1, smallScenario.sendCall(READ, OWNER, counter).awaitCount());
+        }
+    }
+
     @Test
     void showsCorrectTimeOnRowThatWasLentToShardWithWrongClocks() {
         CounterId counter = scenario.getCounterId(OWNER, 0);

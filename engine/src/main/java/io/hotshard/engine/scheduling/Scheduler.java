@@ -216,6 +216,10 @@ public final class Scheduler implements ScheduledCallEncoder {
 
     public void endCall(DueCall call) {
         startedCalls.remove(call.key, call);
+        if (call.key.timeMs() > metadata.getTimeMs()) {
+            // The cursor has passed its row, and getNextStartNs may not run before the time has caught up.
+            rewind();
+        }
     }
 
     /** Keeps call pending until {@link #resumeDeferredCalls}. The caller must defer its partition's later calls too. */
