@@ -14,4 +14,7 @@ are guarded, with a check before each constructor. Both callers ask `permitsRetr
 **Cost.** An HTTP call allocates one more array for each record, and copies each list. If a request has both a type error and a
 value that a constructor refuses, the message now always names the type error.
 
+**A gap,** found by independent testing of this fix, by a model: the decoder thread used up those three retries, although it discards an invalid call
+(`LookaheadDecoderTest.usesUpNoRetryOfInvalidCall`).
+
 **Tests.** `JsonCallTest`, and `InterruptedExecutionTest.clientRetriesCallWithInterruptedSelector`.

@@ -29,10 +29,14 @@ final class CallDecoder {
     private final FunctionRunner runner;
     private final BiConsumer<Caller, CallError> onInvalidCall;
     private final Consumer<FunctionMonitor> endExecution;
+    /** Whether invalid calls are decoded again, so that they must not use up a function's retries here. */
+    private final boolean isSpeculative;
+
     private final ByteReader argumentReader = new ByteReader();
     private final Fingerprinter fingerprinter = new Fingerprinter();
 
-    CallDecoder(FunctionRunner runner, BiConsumer<Caller, CallError> onInvalidCall) {
+    CallDecoder(FunctionRunner runner, BiConsumer<Caller, CallError> onInvalidCall, boolean isSpeculative) {
+        this.isSpeculative = isSpeculative;
         this.runner = runner;
         this.onInvalidCall = onInvalidCall;
         this.endExecution = runner::endExecution;
@@ -124,7 +128,7 @@ final class CallDecoder {
                 return false;
             }
             CallError error = FunctionRunner.describeFailure(function, thrown, ErrorCode.INVALID_ARGUMENT);
-            if (catalog.getMonitor().permitsRetry(function)) {
+            if (!isSpeculative && catalog.getMonitor().permitsRetry(function)) {
                 error = new CallError(ErrorCode.OVERLOADED, Outcome.NOT_APPLIED, error.message());
             }
             return refuseArguments(catalog, call, frame, function, error);

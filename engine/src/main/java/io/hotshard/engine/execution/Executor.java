@@ -112,7 +112,7 @@ public final class Executor {
         this.directory = directory;
         this.requests = new Requests(context, pipeline, metadata, statistics, this::tryRestoreArguments);
         this.prefetcher = new CallPrefetcher(rows, context.store().getResults(), requests, ownership);
-        this.decoder = new CallDecoder(runner, requests::failCaller);
+        this.decoder = new CallDecoder(runner, requests::failCaller, false);
         this.lookaheadDecoder = new LookaheadDecoder(context.decoderThread(), context.clock());
         this.scheduler =
                 new Scheduler(context.shardId(), context.clock(), runner, pipeline.getEffects(), metadata, statistics);

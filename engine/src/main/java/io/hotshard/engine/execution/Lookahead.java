@@ -37,7 +37,7 @@ final class Lookahead {
             return;
         }
         FunctionRunner runner = new FunctionRunner(clock);
-        CallDecoder decoder = new CallDecoder(runner, (_, _) -> {});
+        CallDecoder decoder = new CallDecoder(runner, (_, _) -> {}, true);
         CallFrame cursor = new CallFrame(frame, firstCallIndex);
         while (cursor.hasNextCall() && !runner.hasOverrun()) {
             cursor.readNextCall();

@@ -44,6 +44,7 @@ final class LookaheadDecoderTest {
     }
 
     private final AtomicLong updateCount = new AtomicLong();
+    private final AtomicLong retryRequestCount = new AtomicLong();
     private final Catalog catalog = createCatalog();
     private final List<Runnable> tasks = new ArrayList<>();
     private final LookaheadDecoder decoder = new LookaheadDecoder(tasks::add, null);
@@ -83,6 +84,16 @@ final class LookaheadDecoderTest {
         assertNull(findNextCall(catalog, offerFrame(1)));
 
         assertNull(findNextCall(catalog, frame));
+    }
+
+    /** The executor decodes an invalid call again, and only its answer may use up a retry. */
+    @Test
+    void usesUpNoRetryOfInvalidCall() {
+        CallFrame frame = offerFrame(LARGE_CALL_COUNT);
+        tasks.getFirst().run();
+
+        assertNextCall(0, frame);
+        assertEquals(0, retryRequestCount.get());
     }
 
     @Test
@@ -160,7 +171,14 @@ final class LookaheadDecoderTest {
                 return List.of(FUNCTION);
             }
         };
-        return new Catalog(application, 0, FunctionMonitor.NONE, new VersionComparator() {
+        FunctionMonitor monitor = new FunctionMonitor() {
+            @Override
+            public boolean permitsRetry(TransactionFunction<?, ?> function) {
+                retryRequestCount.incrementAndGet();
+                return false;
+            }
+        };
+        return new Catalog(application, 0, monitor, new VersionComparator() {
             @Override
             public long getUpdateCount() {
                 return updateCount.get();
