@@ -19,8 +19,9 @@ A shard cannot look an ID up without its partition, because memory and files has
 
 **Still open.** An ID whose timestamp is after the deploy by the leader's clock, although it executed before, can execute twice.
 
-**The same mistake in the HTTP front end.** It cannot look up the quarantined version's encoding. If the new version refused the arguments, the
-retry of an applied request got `NOT_APPLIED`. That outcome is now `UNKNOWN` (`reportsUnknownOutcomeIfTheDeployThatEndsAQuarantineRefusesTheArguments`).
+**The same mistake in the HTTP front end.** It cannot look up the quarantined version's encoding. If the new version refused or changed the arguments, the
+retry of an applied request got `NOT_APPLIED`, as independent testing showed. That outcome is now `UNKNOWN` (the two tests
+`reportsUnknownOutcomeIfTheDeployThatEndsAQuarantine…`).
 
 **Tests.** `RetryAcrossVersionsTest`: `executesNoRetryWhileTheFirstAttemptsConstructorIsQuarantined` executed twice before.
 `executesNoRetryWithFutureIdWhileTheFirstAttemptsConstructorIsQuarantined` is expected to fail.

@@ -24,6 +24,14 @@ record ForwardedWrite(
         FrontEndCatalogs catalogs,
         FunctionRoutes.FunctionCaller caller,
         ResponseDeadline deadline) {
+    /**
+     * What the other versions have shown, besides that no lookup found a result.
+     *
+     * @param isAmbiguous whether one of them makes the current call {@link ForwardedWrite#isAmbiguous ambiguous}
+     * @param hasSkippedLookup whether a quarantine has kept one of them from encoding the request
+     */
+    private record Absence(boolean isAmbiguous, boolean hasSkippedLookup) {}
+
     /** Returns the binary result. */
     CompletableFuture<byte[]> fetchResult() {
         EncodedCall call;
@@ -33,14 +41,14 @@ record ForwardedWrite(
             return lookUpOtherCalls(
                     null,
                     requestId.getTimestampMs(),
-                    isUncertain -> catalogs.confirmRefusal(json, describeRefusal(refusal, isUncertain)));
+                    absence -> catalogs.confirmRefusal(json, describeRefusal(refusal, absence)));
         }
         // The lookups come first, because a result in another home partition would cause no conflict.
         return catalogs.mayPredateDeploy(requestId)
                 ? lookUpOtherCalls(
                         call,
                         requestId.getTimestampMs(),
-                        isAmbiguous -> isAmbiguous ? refuseAmbiguousCall(call) : executeCall(call))
+                        absence -> absence.isAmbiguous() ? refuseAmbiguousCall(call) : executeCall(call))
                 : executeCall(call);
     }
 
@@ -77,7 +85,7 @@ record ForwardedWrite(
                         ? lookUpOtherCalls(
                                 call,
                                 Long.MIN_VALUE,
-                                _ -> CompletableFuture.failedFuture(describeRefusal(failure, false)))
+                                absence -> CompletableFuture.failedFuture(describeRefusal(failure, absence)))
                         : CompletableFuture.failedFuture(FrontEndCatalogs.translateShardFailure(failure)));
     }
 
@@ -94,21 +102,21 @@ record ForwardedWrite(
 
     /**
      * Looks up the distinct encodings of the other versions that can have executed minIdTimestampMs, except currentCall.
-     * onAbsent receives whether any of those versions makes currentCall {@link #isAmbiguous ambiguous}. Without
-     * currentCall, it receives whether a quarantine has prevented a lookup.
      */
     private CompletableFuture<byte[]> lookUpOtherCalls(
             @Nullable EncodedCall currentCall,
             long minIdTimestampMs,
-            Function<Boolean, CompletableFuture<byte[]>> onAbsent) {
+            Function<Absence, CompletableFuture<byte[]>> onAbsent) {
         AtomicBoolean isAmbiguous = new AtomicBoolean();
+        AtomicBoolean hasSkippedLookup = new AtomicBoolean();
         List<EncodedCall> calls = new ArrayList<>();
         CompletableFuture<byte[]> result = catalogs.others()
                 .visitCatalogs(minIdTimestampMs, catalog -> {
                     EncodedCall call = json.tryEncodeWrite(catalog);
-                    if (currentCall == null
-                            ? call == null && json.isQuarantinedIn(catalog)
-                            : isAmbiguous(currentCall, call)) {
+                    if (call == null && json.isQuarantinedIn(catalog)) {
+                        hasSkippedLookup.set(true);
+                    }
+                    if (currentCall != null && isAmbiguous(currentCall, call)) {
                         isAmbiguous.set(true);
                     }
                     if (call != null
@@ -117,7 +125,8 @@ record ForwardedWrite(
                         calls.add(call);
                     }
                 })
-                .thenCompose(_ -> lookUpResult(calls, () -> onAbsent.apply(isAmbiguous.get())));
+                .thenCompose(_ -> lookUpResult(
+                        calls, () -> onAbsent.apply(new Absence(isAmbiguous.get(), hasSkippedLookup.get()))));
         return deadline.limitWait(result);
     }
 
@@ -136,8 +145,9 @@ record ForwardedWrite(
         });
     }
 
-    private Throwable describeRefusal(Throwable refusal, boolean hasSkippedLookup) {
-        if ((hasSkippedLookup || requestId.getTimestampMs() <= catalogs.others().getLastUnknownIdMs())
+    private Throwable describeRefusal(Throwable refusal, Absence absence) {
+        if ((absence.hasSkippedLookup()
+                        || requestId.getTimestampMs() <= catalogs.others().getLastUnknownIdMs())
                 && refusal instanceof HotshardException error) {
             String message =
                     error.getMessage() + "; an earlier version of the application may have executed the request";

@@ -274,6 +274,13 @@ final class RetryAcrossVersionsTest {
         assertRetryDoesNotExecute();
     }
 
+    @Test
+    void reportsUnknownOutcomeIfTheDeployThatEndsAQuarantineChangesTheArguments() throws IOException {
+        deployAfterQuarantine(0, AT_SENDER.insertCode("check", "if (amount == " + RARE_AMOUNT + ") amount = 1;"));
+
+        assertRetryDoesNotExecute();
+    }
+
     /** Executes one request whose ID is idOffsetMs ahead, quarantines its constructor, and deploys nextJar. */
     private void deployAfterQuarantine(long idOffsetMs, CounterJar nextJar) throws IOException {
         Path firstJarFile = AT_SENDER.buildJar(directory);
