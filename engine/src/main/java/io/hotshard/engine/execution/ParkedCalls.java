@@ -13,6 +13,7 @@ import io.hotshard.engine.loan.CallGate;
 import io.hotshard.engine.loan.Loans;
 import io.hotshard.engine.loan.RowKeys;
 import io.hotshard.engine.transaction.LendableAccesses;
+import io.hotshard.protocol.Frames;
 import java.util.LinkedHashSet;
 import java.util.OptionalInt;
 import java.util.Set;
@@ -71,6 +72,12 @@ final class ParkedCalls {
     /** Returns whether a call may wait although it need not. */
     boolean hasSpareCapacity() {
         return parkedBytes < computeSharedRowBytes(MAX_BYTES_PER_SHARD) && heap.hasCapacity();
+    }
+
+    /** Returns whether call may wait for the partition lock. Such calls have a share that no failed owner can use up. */
+    boolean hasCapacityForLockWait(Call call, RowKeys keys) {
+        return hasSpareCapacity()
+                || (parkedBytes < MAX_BYTES && !isShardFull(Frames.NO_SHARD, computeReservedShardBytes(call, keys)));
     }
 
     boolean hasCapacityForDueCalls() {
@@ -134,7 +141,7 @@ final class ParkedCalls {
     }
 
     /** Converts one shard's part of the reservation to the charged bytes of calls like call. */
-    private long computeReservedShardBytes(ClientCall call, RowKeys keys) {
+    private long computeReservedShardBytes(Call call, RowKeys keys) {
         long partBytes = heap.getReservedBytes() / RESERVATION_PART_COUNT;
         return Math.clamp(partBytes * call.getChargedBytes() / measureHeapBytes(call, keys), 1, MAX_BYTES_PER_SHARD);
     }

@@ -162,7 +162,8 @@ final class StarvingCalls {
                 || call.hasWaitedForLock
                 || call.function.isReadOnly()
                 || isPlanExempt(call.starvation)
-                || !parkedCalls.hasSpareCapacity();
+                || !parkedCalls.hasCapacityForLockWait(
+                        call, transaction.getLendableAccesses().getKeys());
         return isExempt
                 ? null
                 : lock.findGate(call, transaction.getLendableAccesses().getKeys());
