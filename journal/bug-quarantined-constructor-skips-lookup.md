@@ -23,5 +23,9 @@ A shard cannot look an ID up without its partition, because memory and files has
 retry of an applied request got `NOT_APPLIED`, as independent testing showed. That outcome is now `UNKNOWN` (the two tests
 `reportsUnknownOutcomeIfTheDeployThatEndsAQuarantine…`).
 
+**A second double execution,** found by independent testing of that change, by a model. a1e7bf5d has it too. The front end skipped its lookup and left
+the refusal to the shard, but retried that refusal until a 10 s quarantine had expired. The shard, which sees only the new constructor's values, then executed.
+For an ID that is older than its running version, the front end now only looks the call up (`executesNoRetryWhenTheQuarantineOfTheFirstAttemptsConstructorExpires`).
+
 **Tests.** `RetryAcrossVersionsTest`: `executesNoRetryWhileTheFirstAttemptsConstructorIsQuarantined` executed twice before.
 `executesNoRetryWithFutureIdWhileTheFirstAttemptsConstructorIsQuarantined` is expected to fail.

@@ -48,6 +48,7 @@ final class VersionRegistry implements AutoCloseable {
             VersionCache cache,
             VersionCache.Slot slot,
             long getLastUnknownIdMs,
+            long getActivationTimeMs,
             List<Long> getJarIds,
             boolean isUnannounced)
             implements FrontEndCatalogs.OtherVersions {
@@ -102,6 +103,10 @@ final class VersionRegistry implements AutoCloseable {
     // The version that the shards of this node run, and since when.
     private long engineVersion = Long.MIN_VALUE;
     private long engineActivationTimeMs;
+
+    // The same for its front end.
+    private long frontEndVersion = Long.MIN_VALUE;
+    private long frontEndActivationTimeMs;
 
     /** ownsData is false for a node that must get the cluster's data, and so its history, from other nodes. */
     VersionRegistry(
@@ -427,10 +432,15 @@ final class VersionRegistry implements AutoCloseable {
         cache.updateVersions(current, newUsage.applications());
         usage = newUsage;
         VersionCache.Slot frontEndSlot = cache.getSlot(identifyVersion(deployment.frontEnds()));
+        if (deployment.frontEnds().version() != frontEndVersion) {
+            frontEndVersion = deployment.frontEnds().version();
+            frontEndActivationTimeMs = System.currentTimeMillis();
+        }
         catalogs = new FrontEndCatalogs(
                 newUsage.frontEnd(),
                 newUsage.staged(),
-                new OtherCatalogs(cache, frontEndSlot, findLastUnknownIdMs(), jarIds, isUnannounced),
+                new OtherCatalogs(
+                        cache, frontEndSlot, findLastUnknownIdMs(), frontEndActivationTimeMs, jarIds, isUnannounced),
                 () -> probe.confirmVersion(deployment.engines().version()));
         storeFiles();
     }

@@ -45,11 +45,22 @@ record ForwardedWrite(
         }
         // The lookups come first, because a result in another home partition would cause no conflict.
         return catalogs.mayPredateDeploy(requestId)
-                ? lookUpOtherCalls(
-                        call,
-                        requestId.getTimestampMs(),
-                        absence -> absence.isAmbiguous() ? refuseAmbiguousCall(call) : executeCall(call))
+                ? lookUpOtherCalls(call, requestId.getTimestampMs(), absence -> continueAfterLookups(call, absence))
                 : executeCall(call);
+    }
+
+    /** A later ID executes despite a skipped lookup, because a deploy must end a quarantine. */
+    private CompletableFuture<byte[]> continueAfterLookups(EncodedCall call, Absence absence) {
+        if (absence.hasSkippedLookup()
+                && requestId.getTimestampMs() < catalogs.others().getActivationTimeMs()) {
+            String message =
+                    "an earlier version may have executed the request, and its constructor or selector is quarantined";
+            return lookUpResult(
+                    List.of(call),
+                    () -> CompletableFuture.failedFuture(
+                            new HotshardException(ErrorCode.OVERLOADED, Outcome.UNKNOWN, message)));
+        }
+        return absence.isAmbiguous() ? refuseAmbiguousCall(call) : executeCall(call);
     }
 
     /**
@@ -112,8 +123,10 @@ record ForwardedWrite(
         List<EncodedCall> calls = new ArrayList<>();
         CompletableFuture<byte[]> result = catalogs.others()
                 .visitCatalogs(minIdTimestampMs, catalog -> {
+                    // A quarantine can begin or expire during the encoding.
+                    boolean wasQuarantined = json.isQuarantinedIn(catalog);
                     EncodedCall call = json.tryEncodeWrite(catalog);
-                    if (call == null && json.isQuarantinedIn(catalog)) {
+                    if (call == null && (wasQuarantined || json.isQuarantinedIn(catalog))) {
                         hasSkippedLookup.set(true);
                     }
                     if (currentCall != null && isAmbiguous(currentCall, call)) {

@@ -37,6 +37,11 @@ public record FrontEndCatalogs(
             return Long.MIN_VALUE;
         }
 
+        /** Returns when this node's front end began to run current. */
+        default long getActivationTimeMs() {
+            return Long.MIN_VALUE;
+        }
+
         /** Returns the IDs of the configured jars that nodes can be running, or none if current was deployed. */
         default List<Long> getJarIds() {
             return List.of();

@@ -14,12 +14,21 @@ public final class InjectedQuarantine {
 
     /** Quarantines the argument constructor and selectors of functionName in the configured jarFile until a deploy. */
     public static void quarantineArguments(Path jarFile, String functionName) throws IOException {
+        Objects.requireNonNull(Watchdog.getQuarantines())
+                .quarantineUntilDeploy(createEntryPoint(jarFile, functionName), "a test");
+    }
+
+    /** Like {@link #quarantineArguments}, but for less time than a front end retries a call. */
+    public static void quarantineArgumentsBriefly(Path jarFile, String functionName) throws IOException {
+        Objects.requireNonNull(Watchdog.getQuarantines())
+                .addQuarantine(new Quarantine(createEntryPoint(jarFile, functionName), 0, "a test", 2));
+    }
+
+    private static EntryPoint createEntryPoint(Path jarFile, String functionName) throws IOException {
         CRC32C checksum = new CRC32C();
         new TreeMap<>(JarEntries.readEntries(Files.readAllBytes(jarFile)))
                 .values()
                 .forEach(checksum::update);
-        long releaseId = EntryPoint.createReleaseId(0, (int) checksum.getValue());
-        Objects.requireNonNull(Watchdog.getQuarantines())
-                .quarantineUntilDeploy(new EntryPoint(releaseId, functionName, Phase.ARGUMENTS), "a test");
+        return new EntryPoint(EntryPoint.createReleaseId(0, (int) checksum.getValue()), functionName, Phase.ARGUMENTS);
     }
 }

@@ -281,6 +281,22 @@ final class RetryAcrossVersionsTest {
         assertRetryDoesNotExecute();
     }
 
+    /** Only the front end can find the first home, since the shards see the new constructor's values. */
+    @Test
+    void executesNoRetryWhenTheQuarantineOfTheFirstAttemptsConstructorExpires() throws IOException {
+        Path firstJarFile = AT_SENDER.buildJar(directory);
+        startCluster(1, firstJarFile);
+        executeRequest(PAY_AT_SENDER, 0);
+        deployJar(AT_SENDER
+                .insertCode("check", "if (amount == " + RARE_AMOUNT + ") senderId = recipientId;")
+                .buildJar(directory));
+        assertRetryDoesNotExecute();
+        InjectedQuarantine.quarantineArgumentsBriefly(firstJarFile, "pay");
+
+        assertRetryDoesNotExecute();
+        assertEquals("{\"status\":\"OK\",\"count\":2}", postPayment(RequestId.generate()));
+    }
+
     /** Executes one request whose ID is idOffsetMs ahead, quarantines its constructor, and deploys nextJar. */
     private void deployAfterQuarantine(long idOffsetMs, CounterJar nextJar) throws IOException {
         Path firstJarFile = AT_SENDER.buildJar(directory);
