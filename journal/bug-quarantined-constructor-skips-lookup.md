@@ -27,5 +27,9 @@ retry of an applied request got `NOT_APPLIED`, as independent testing showed. Th
 the refusal to the shard, but retried that refusal until a 10 s quarantine had expired. The shard, which sees only the new constructor's values, then executed.
 For an ID that is older than its running version, the front end now only looks the call up (`executesNoRetryWhenTheQuarantineOfTheFirstAttemptsConstructorExpires`).
 
+**A third,** found by independent testing of that fix, by a model. In a rolling replacement of `application.jar`, the other jar keeps executing after a node
+has started, so the start separates no IDs. A configured jar now skips a quarantined version for no ID within that version's bound
+(`executesNoRetryWhileTheConstructorOfAReplacedJarIsQuarantined`). New calls of that function are refused until the bound has passed.
+
 **Tests.** `RetryAcrossVersionsTest`: `executesNoRetryWhileTheFirstAttemptsConstructorIsQuarantined` executed twice before.
 `executesNoRetryWithFutureIdWhileTheFirstAttemptsConstructorIsQuarantined` is expected to fail.

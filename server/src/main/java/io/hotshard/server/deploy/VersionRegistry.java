@@ -253,7 +253,7 @@ final class VersionRegistry implements AutoCloseable {
     synchronized Catalog createEngineCatalog(Release release, LoadedApplication application, FunctionCaller caller) {
         if (release.version() != engineVersion) {
             engineVersion = release.version();
-            engineActivationTimeMs = System.currentTimeMillis();
+            engineActivationTimeMs = readActivationTimeMs(release);
         }
         Catalog catalog = application.catalog();
         Version version = identifyVersion(release);
@@ -434,7 +434,7 @@ final class VersionRegistry implements AutoCloseable {
         VersionCache.Slot frontEndSlot = cache.getSlot(identifyVersion(deployment.frontEnds()));
         if (deployment.frontEnds().version() != frontEndVersion) {
             frontEndVersion = deployment.frontEnds().version();
-            frontEndActivationTimeMs = System.currentTimeMillis();
+            frontEndActivationTimeMs = readActivationTimeMs(deployment.frontEnds());
         }
         catalogs = new FrontEndCatalogs(
                 newUsage.frontEnd(),
@@ -443,6 +443,11 @@ final class VersionRegistry implements AutoCloseable {
                         cache, frontEndSlot, findLastUnknownIdMs(), frontEndActivationTimeMs, jarIds, isUnannounced),
                 () -> probe.confirmVersion(deployment.engines().version()));
         storeFiles();
+    }
+
+    /** Other nodes can run another configured jar long after this one has started, so no ID is later than all of theirs. */
+    private static long readActivationTimeMs(Release release) {
+        return release.jar() == null ? Long.MAX_VALUE : System.currentTimeMillis();
     }
 
     /** Returns the IDs of the configured applications that some node can be running, this node's first. */

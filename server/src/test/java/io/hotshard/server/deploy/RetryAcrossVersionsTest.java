@@ -297,6 +297,36 @@ final class RetryAcrossVersionsTest {
         assertEquals("{\"status\":\"OK\",\"count\":2}", postPayment(RequestId.generate()));
     }
 
+    /** The ID stands for one that another node's old jar has executed after this node's start. */
+    @ParameterizedTest(name = "usesHttp={0}")
+    @ValueSource(booleans = {true, false})
+    void executesNoRetryWhileTheConstructorOfAReplacedJarIsQuarantined(boolean usesHttp) throws IOException {
+        Path firstJarFile = AT_SENDER.buildJar(directory);
+        startCluster(1, firstJarFile);
+        executeRequest(PAY_AT_SENDER, 55_000);
+        cluster.stopNode(0);
+        CounterJar nextJar = usesHttp
+                ? AT_SENDER.insertCode("check", "if (amount == " + RARE_AMOUNT + ") senderId = recipientId;")
+                : AT_RECIPIENT;
+        Files.copy(
+                nextJar.buildJar(directory),
+                cluster.getNodeDirectory(0).path().resolve("application.jar"),
+                StandardCopyOption.REPLACE_EXISTING);
+        cluster.startAllNodes();
+        cluster.waitForStatus(_ ->
+                assertDoesNotThrow(() -> postPayment(requestIds.getFirst())).contains("\"count\":1"));
+        InjectedQuarantine.quarantineArgumentsBriefly(firstJarFile, "pay");
+
+        if (usesHttp) {
+            assertRetryDoesNotExecute();
+        } else {
+            // The client retries until the quarantine has expired.
+            try (HotshardClient client = cluster.connectClient()) {
+                assertEquals(1, pay(client, PAY_AT_RECIPIENT, PAYMENT, requestIds.getFirst()));
+            }
+        }
+    }
+
     /** Executes one request whose ID is idOffsetMs ahead, quarantines its constructor, and deploys nextJar. */
     private void deployAfterQuarantine(long idOffsetMs, CounterJar nextJar) throws IOException {
         Path firstJarFile = AT_SENDER.buildJar(directory);
