@@ -7,17 +7,20 @@ partition. The retry executed again.
 
 **Cause.** `ArgumentRunner` took the quarantine for a refusal of the arguments, so the old home partition was not asked.
 
-**Fix (partial).** If the request ID is older than the running version on the shard's leader, and its current home has no result, the
-call gets `OVERLOADED` with `UNKNOWN`. A newer ID executes.
+**Fix.** When `VersionCloser` closes a version, all shards have left it. It now also stores the greatest timestamp of their results.
+Up to that timestamp, or while the version is open, a call without a result in its current home gets `OVERLOADED` with `UNKNOWN`.
+A newer ID executes. No clock takes part. `deploy` waits for the closing, so that it still ends a quarantine.
 
 **Cost.** An ID from before the deploy that never executed stays refused while the quarantine lasts, so the call needs a new ID.
-A restart of the leader extends that to the IDs of up to about a minute after the deploy.
+New IDs are refused until all shards have answered, and for the lead of the fastest clock whose IDs have executed. A deploy takes about
+1 s longer, or 10 s while a shard is down.
 
 **Failed attempts.** Refusing every ID within the old version's bound prevents all double executions. But the bound is at least 60 s
 after the deploy, so new calls were refused too: `UninterruptibleFunctionTest` failed, and a deploy no longer ended a quarantine.
 A shard cannot look an ID up without its partition, because memory and files hash the two together. That would need a scan or a new format.
 
-**Still open.** An ID whose timestamp is after the deploy by the leader's clock, although it executed before, can execute twice.
+The first fix compared the ID with the time at which the node began to run the new version. An ID from a fast clock still executed twice,
+and so could one that a late shard had executed under the old version. We wrongly thought that such an ID cannot be told from a new one.
 
 **The same mistake in the HTTP front end.** It cannot look up the quarantined version's encoding. If the new version refused or changed the arguments, the
 retry of an applied request got `NOT_APPLIED`, as independent testing showed. That outcome is now `UNKNOWN` (the two tests
@@ -25,11 +28,14 @@ retry of an applied request got `NOT_APPLIED`, as independent testing showed. Th
 
 **A second double execution,** found by independent testing of that change, by a model. a1e7bf5d has it too. The front end skipped its lookup and left
 the refusal to the shard, but retried that refusal until a 10 s quarantine had expired. The shard, which sees only the new constructor's values, then executed.
-For an ID that is older than its running version, the front end now only looks the call up (`executesNoRetryWhenTheQuarantineOfTheFirstAttemptsConstructorExpires`).
+For an ID that the old version may have executed, the front end now only looks the call up (`executesNoRetryWhenTheQuarantineOfTheFirstAttemptsConstructorExpires`).
 
 **A third,** found by independent testing of that fix, by a model. In a rolling replacement of `application.jar`, the other jar keeps executing after a node
-has started, so the start separates no IDs. A configured jar now skips a quarantined version for no ID within that version's bound
-(`executesNoRetryWhileTheConstructorOfAReplacedJarIsQuarantined`). New calls of that function are refused until the bound has passed.
+has started, so the start separates no IDs (`executesNoRetryWhileTheConstructorOfAReplacedJarIsQuarantined`).
 
-**Tests.** `RetryAcrossVersionsTest`: `executesNoRetryWhileTheFirstAttemptsConstructorIsQuarantined` executed twice before.
-`executesNoRetryWithFutureIdWhileTheFirstAttemptsConstructorIsQuarantined` is expected to fail.
+**Two more of the kind,** found by a review of the code, by a model. A stack overflow in the old constructor counted as a refusal, although it depends on
+the thread and the compiler (`executesNoRetryWhileTheFirstAttemptsConstructorOverflowsTheStack`). A quarantined staged version counted as selecting no
+other home (`FunctionRoutesTest.permitsTheStagedVersionOnlyIfItHasEncodedTheCall`).
+
+**Tests.** `RetryAcrossVersionsTest`: `executesNoRetryWhileTheFirstAttemptsConstructorIsQuarantined` and
+`executesNoRetryWithFutureIdWhileTheFirstAttemptsConstructorIsQuarantined` executed twice before.

@@ -29,6 +29,8 @@ public final class Deployer {
     private static final Duration STEP_TIMEOUT = Duration.ofSeconds(60);
     private static final int MAX_CONFLICT_COUNT = 5;
     private static final Duration CONFLICT_DELAY = Duration.ofMillis(500);
+    private static final Duration CLOSING_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration CLOSING_POLL_INTERVAL = Duration.ofMillis(100);
 
     @FunctionalInterface
     private interface Step {
@@ -98,13 +100,47 @@ public final class Deployer {
         if (!history.contains(schema)) {
             history.add(schema);
         }
-        return switchRelease(
+        long version = switchRelease(
                 deployment,
                 uploadContent(jar),
                 history,
                 history.indexOf(schema),
                 current -> RetainedVersions.readVersions(current, versions, nodes::fetchPart)
                         .openVersions(runningVersions));
+        waitForClosedVersions();
+        return version;
+    }
+
+    /**
+     * Waits for {@link VersionCloser}, since a replaced version's quarantine refuses new requests until then. The deploy is
+     * complete either way, and the nodes continue after the timeout.
+     */
+    private void waitForClosedVersions() {
+        long deadlineNs = System.nanoTime() + CLOSING_TIMEOUT.toNanos();
+        while (!hasClosedVersions()) {
+            if (System.nanoTime() - deadlineNs > 0) {
+                progress.accept("Not every shard has confirmed the new version yet. Until all have, a quarantine of the"
+                        + " replaced constructors and selectors still applies.");
+                return;
+            }
+            LockSupport.parkNanos(CLOSING_POLL_INTERVAL.toNanos());
+        }
+    }
+
+    /** Returns whether the live nodes know that only the running version is open; false if they cannot be asked. */
+    private boolean hasClosedVersions() {
+        try {
+            SettingRecord setting = admin.findSetting(ApplicationHost.SETTING_NAME);
+            if (setting == null || !setting.applied()) {
+                return false;
+            }
+            Deployment deployment = Deployment.decodeJson(setting.value());
+            Version running = deployment.engines().toVersion();
+            return RetainedVersions.readVersions(deployment, VersionHistory.EMPTY, nodes::fetchPart).entries().stream()
+                    .allMatch(entry -> entry.closed() || entry.version().equals(running));
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     /** Deploys an uploaded jar without any check, and replaces both histories. The cluster must have no data. */

@@ -32,13 +32,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds, for the shards that run catalog, a request's result in the home partitions of the retained versions. A shard
  * answers a lookup only once it runs at least catalog's version, so no earlier version executes the request there later.
+ * Because a deploy must end a quarantine, a quarantined selector is skipped for the IDs that no other version has executed.
  *
  * @param slot that of catalog
  * @param previousRevision the further homes that a jar declares for the requests of earlier versions
  * @param isUnannounced whether catalog is a configured jar that some node may not know. Such a node would execute a
  *     request without a lookup, so catalog then executes only those for which all versions select the same home.
- * @param activationTimeMs when this node began to run catalog. An older request ID does not execute while the selector of
- *     another version is quarantined. A newer one does, because a deploy must end a quarantine.
  */
 record HomeLookups(
         VersionCache cache,
@@ -47,8 +46,7 @@ record HomeLookups(
         @Nullable Catalog previousRevision,
         FunctionCaller caller,
         long getJarId,
-        BooleanSupplier isUnannounced,
-        long activationTimeMs)
+        BooleanSupplier isUnannounced)
         implements VersionComparator {
     private static final int RETRY_DELAY_MS = 50;
 
@@ -72,6 +70,7 @@ record HomeLookups(
         int offset = arguments.getPosition();
         int length = arguments.getRemainingBytes();
         boolean requiresHome = isUnannounced.getAsBoolean();
+        boolean skipsQuarantined = !cache.mayHaveExecuted(slot, idTimestampMs);
         List<Bound> bounds = cache.getBounds();
         for (int index = 0; index < bounds.size() && bounds.get(index).lastIdMs() >= idTimestampMs; index++) {
             Slot otherSlot = bounds.get(index).slot();
@@ -88,7 +87,7 @@ record HomeLookups(
                             arguments,
                             endExecution,
                             requiresHome,
-                            idTimestampMs >= activationTimeMs)) {
+                            skipsQuarantined)) {
                 return false;
             }
         }
@@ -105,8 +104,9 @@ record HomeLookups(
         Set<Long> homes = new LinkedHashSet<>();
         Set<Boolean> acceptances = new HashSet<>();
         Consumer<Catalog> addHome = version -> {
-            boolean skipsQuarantined =
-                    version == catalog || version == previousRevision || requestId.getTimestampMs() >= activationTimeMs;
+            boolean skipsQuarantined = version == catalog
+                    || version == previousRevision
+                    || !cache.mayHaveExecuted(slot, requestId.getTimestampMs());
             Long home = HomeSelector.findHome(
                     version, functionId, new ByteReader(arguments), FunctionMonitor::endExecution, skipsQuarantined);
             if (home != null && home != partitionHash) {

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The versions whose requests can still be retried, with the request IDs that each can have executed. The
@@ -25,8 +26,17 @@ record RetainedVersions(List<Entry> entries, long lastExpiredIdMs) {
      *
      * @param lastIdMs the greatest request ID timestamp that the version can have executed
      * @param closed whether lastIdMs comes from the shards, after all had stopped running the version
+     * @param lastExecutedIdMs the greatest timestamp of any shard's result after the closing, or null before it
      */
-    record Entry(Version version, long lastIdMs, boolean closed) {
+    record Entry(
+            Version version,
+            long lastIdMs,
+            boolean closed,
+            @Nullable Long lastExecutedIdMs) {
+        Entry(Version version, long lastIdMs, boolean closed) {
+            this(version, lastIdMs, closed, null);
+        }
+
         boolean hasExpired() {
             return lastIdMs == EXPIRED;
         }
@@ -134,6 +144,17 @@ record RetainedVersions(List<Entry> entries, long lastExpiredIdMs) {
             entriesByVersion.put(version, new Entry(version, EXPIRED, true));
         }
         return new RetainedVersions(List.copyOf(entriesByVersion.values()), newLastExpiredIdMs);
+    }
+
+    /** Sets lastExecutedIdMs in the closed entries that have none. */
+    RetainedVersions recordLastExecutedId(long lastExecutedIdMs) {
+        return new RetainedVersions(
+                entries.stream()
+                        .map(entry -> entry.closed() && !entry.hasExpired() && entry.lastExecutedIdMs() == null
+                                ? new Entry(entry.version(), entry.lastIdMs(), true, lastExecutedIdMs)
+                                : entry)
+                        .toList(),
+                lastExpiredIdMs);
     }
 
     private RetainedVersions addAbsent(Collection<Version> versions, long lastIdMs, boolean closed) {

@@ -62,8 +62,13 @@ final class VersionCache implements AutoCloseable {
         }
     }
 
-    /** lastIdMs is the greatest request ID timestamp that the slot's version can have executed. */
-    record Bound(Slot slot, long lastIdMs) {}
+    /**
+     * The request IDs that concern the slot's version.
+     *
+     * @param lastIdMs the greatest request ID timestamp that the version can have admitted
+     * @param lastExecutedIdMs the greatest that it can have executed
+     */
+    record Bound(Slot slot, long lastIdMs, long lastExecutedIdMs) {}
 
     private record Visit(
             long idTimestampMs, Set<Slot> remainingSlots, Consumer<Catalog> visitor, CompletableFuture<Void> future) {}
@@ -90,11 +95,16 @@ final class VersionCache implements AutoCloseable {
     /** Replaces the versions. The caller holds those of loadedVersions, so they do not count towards the limit. */
     synchronized void updateVersions(RetainedVersions retained, Map<Version, LoadedApplication> loadedVersions) {
         Map<Version, Long> lastIdsByKey = new HashMap<>();
+        Map<Version, Long> lastExecutedIdsByKey = new HashMap<>();
         Map<Version, LoadedApplication> loadedByKey = new HashMap<>();
         loadedVersions.forEach((version, application) -> loadedByKey.put(createKey(version), application));
         loadedByKey.keySet().forEach(key -> lastIdsByKey.put(key, Long.MIN_VALUE));
         for (RetainedVersions.Entry entry : retained.listUnexpiredEntries()) {
             lastIdsByKey.merge(createKey(entry.version()), entry.lastIdMs(), Math::max);
+            lastExecutedIdsByKey.merge(
+                    createKey(entry.version()),
+                    Objects.requireNonNullElse(entry.lastExecutedIdMs(), entry.lastIdMs()),
+                    Math::max);
         }
         Map<Version, Slot> newSlots = new HashMap<>();
         List<Bound> newBounds = new ArrayList<>();
@@ -108,7 +118,7 @@ final class VersionCache implements AutoCloseable {
                 retainApplication(slot, previous);
             }
             newSlots.put(key, slot);
-            newBounds.add(new Bound(slot, lastIdMs));
+            newBounds.add(new Bound(slot, lastIdMs, lastExecutedIdsByKey.getOrDefault(key, lastIdMs)));
         });
         newBounds.sort(Comparator.comparingLong(Bound::lastIdMs).reversed());
         slotsByKey = newSlots;
@@ -137,6 +147,17 @@ final class VersionCache implements AutoCloseable {
         List<Bound> current = bounds;
         int index = !current.isEmpty() && current.getFirst().slot() == excluded ? 1 : 0;
         return index < current.size() ? current.get(index).lastIdMs() : Long.MIN_VALUE;
+    }
+
+    /** Returns false if the shards have confirmed that no version other than excluded has executed idTimestampMs. */
+    boolean mayHaveExecuted(Slot excluded, long idTimestampMs) {
+        List<Bound> current = bounds;
+        for (int index = 0; index < current.size() && current.get(index).lastIdMs() >= idTimestampMs; index++) {
+            if (current.get(index).slot() != excluded && current.get(index).lastExecutedIdMs() >= idTimestampMs) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /**

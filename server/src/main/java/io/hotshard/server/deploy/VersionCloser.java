@@ -138,7 +138,9 @@ record VersionCloser(
             lastExecutedIdMs = Math.max(lastExecutedIdMs, progress.lastExecutedIdMs());
             expiryFloorMs = Math.min(expiryFloorMs, progress.expiryFloorMs());
         }
-        return retained.limitConvertedEntries(lastExecutedIdMs).closeEntries(used, lastIdMs, expiryFloorMs);
+        return retained.limitConvertedEntries(lastExecutedIdMs)
+                .closeEntries(used, lastIdMs, expiryFloorMs)
+                .recordLastExecutedId(lastExecutedIdMs);
     }
 
     private void storePart(byte[] part) throws IOException {

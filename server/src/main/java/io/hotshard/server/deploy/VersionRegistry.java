@@ -48,13 +48,17 @@ final class VersionRegistry implements AutoCloseable {
             VersionCache cache,
             VersionCache.Slot slot,
             long getLastUnknownIdMs,
-            long getActivationTimeMs,
             List<Long> getJarIds,
             boolean isUnannounced)
             implements FrontEndCatalogs.OtherVersions {
         @Override
         public long getLastIdMs() {
             return cache.getLastIdMs(slot);
+        }
+
+        @Override
+        public boolean mayHaveExecuted(long idTimestampMs) {
+            return cache.mayHaveExecuted(slot, idTimestampMs);
         }
 
         @Override
@@ -99,14 +103,6 @@ final class VersionRegistry implements AutoCloseable {
 
     /** Whether the configured application may start the history, if no peer has one. */
     private volatile boolean mayStartHistory;
-
-    // The version that the shards of this node run, and since when.
-    private long engineVersion = Long.MIN_VALUE;
-    private long engineActivationTimeMs;
-
-    // The same for its front end.
-    private long frontEndVersion = Long.MIN_VALUE;
-    private long frontEndActivationTimeMs;
 
     /** ownsData is false for a node that must get the cluster's data, and so its history, from other nodes. */
     VersionRegistry(
@@ -251,10 +247,6 @@ final class VersionRegistry implements AutoCloseable {
 
     /** Returns the catalog of application, which runs as the active release, with its comparator. */
     synchronized Catalog createEngineCatalog(Release release, LoadedApplication application, FunctionCaller caller) {
-        if (release.version() != engineVersion) {
-            engineVersion = release.version();
-            engineActivationTimeMs = readActivationTimeMs(release);
-        }
         Catalog catalog = application.catalog();
         Version version = identifyVersion(release);
         // A bundled application's earlier revisions are retained versions of their own.
@@ -266,8 +258,7 @@ final class VersionRegistry implements AutoCloseable {
                 previousRevision,
                 caller,
                 version.computeJarId(),
-                () -> release.jar() == null && isUnannounced,
-                engineActivationTimeMs);
+                () -> release.jar() == null && isUnannounced);
         return new Catalog(application.application(), catalog.getVersion(), catalog.getMonitor(), lookups);
     }
 
@@ -432,22 +423,12 @@ final class VersionRegistry implements AutoCloseable {
         cache.updateVersions(current, newUsage.applications());
         usage = newUsage;
         VersionCache.Slot frontEndSlot = cache.getSlot(identifyVersion(deployment.frontEnds()));
-        if (deployment.frontEnds().version() != frontEndVersion) {
-            frontEndVersion = deployment.frontEnds().version();
-            frontEndActivationTimeMs = readActivationTimeMs(deployment.frontEnds());
-        }
         catalogs = new FrontEndCatalogs(
                 newUsage.frontEnd(),
                 newUsage.staged(),
-                new OtherCatalogs(
-                        cache, frontEndSlot, findLastUnknownIdMs(), frontEndActivationTimeMs, jarIds, isUnannounced),
+                new OtherCatalogs(cache, frontEndSlot, findLastUnknownIdMs(), jarIds, isUnannounced),
                 () -> probe.confirmVersion(deployment.engines().version()));
         storeFiles();
-    }
-
-    /** Other nodes can run another configured jar long after this one has started, so no ID is later than all of theirs. */
-    private static long readActivationTimeMs(Release release) {
-        return release.jar() == null ? Long.MAX_VALUE : System.currentTimeMillis();
     }
 
     /** Returns the IDs of the configured applications that some node can be running, this node's first. */

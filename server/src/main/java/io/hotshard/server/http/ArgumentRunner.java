@@ -22,7 +22,7 @@ public final class ArgumentRunner {
 
     /**
      * Returns the value of code, or null if the version refuses the arguments. Throws OVERLOADED if code failed for a
-     * reason that the first attempt need not have had, such as a limit. A quarantined constructor counts as a refusal
+     * reason that the first attempt need not have had, such as a limit or a stack overflow. A quarantined constructor counts as a refusal
      * if skipsQuarantined is set, and otherwise causes OVERLOADED too.
      */
     public static <T> @Nullable T tryRun(
@@ -53,7 +53,7 @@ public final class ArgumentRunner {
     static void requireRefusal(FunctionMonitor monitor, TransactionFunction<?, ?> function, Throwable failure) {
         boolean isTransient = failure instanceof FunctionRefusedException refusal
                 ? refusal.getErrorCode().isRetryable()
-                : isOutOfMemory(failure) || findLimitError(monitor) != null;
+                : hasCause(failure, VirtualMachineError.class) || findLimitError(monitor) != null;
         if (isTransient) {
             throw new HotshardException(
                     ErrorCode.OVERLOADED,
@@ -71,7 +71,7 @@ public final class ArgumentRunner {
         // An earlier attempt can have stayed within the limit, and its result cannot be looked up without the
         // arguments.
         Outcome outcome = limitError == null || function.isReadOnly() ? Outcome.NOT_APPLIED : Outcome.UNKNOWN;
-        boolean isRetryable = isOutOfMemory(failure) || monitor.permitsRetry(function);
+        boolean isRetryable = hasCause(failure, OutOfMemoryError.class) || monitor.permitsRetry(function);
         return new HotshardException(isRetryable ? ErrorCode.OVERLOADED : error.code(), outcome, error.message());
     }
 
@@ -86,9 +86,9 @@ public final class ArgumentRunner {
     }
 
     /** A constructor that is called by reflection has its Error wrapped twice. */
-    private static boolean isOutOfMemory(Throwable failure) {
+    private static boolean hasCause(Throwable failure, Class<? extends Error> errorType) {
         return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
                 .limit(3)
-                .anyMatch(OutOfMemoryError.class::isInstance);
+                .anyMatch(errorType::isInstance);
     }
 }

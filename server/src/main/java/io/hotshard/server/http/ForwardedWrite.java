@@ -49,10 +49,9 @@ record ForwardedWrite(
                 : executeCall(call);
     }
 
-    /** A later ID executes despite a skipped lookup, because a deploy must end a quarantine. */
+    /** An ID that no other version has executed executes despite a skipped lookup, because a deploy must end a quarantine. */
     private CompletableFuture<byte[]> continueAfterLookups(EncodedCall call, Absence absence) {
-        if (absence.hasSkippedLookup()
-                && requestId.getTimestampMs() < catalogs.others().getActivationTimeMs()) {
+        if (absence.hasSkippedLookup() && catalogs.others().mayHaveExecuted(requestId.getTimestampMs())) {
             String message =
                     "an earlier version may have executed the request, and its constructor or selector is quarantined";
             return lookUpResult(
@@ -106,9 +105,25 @@ record ForwardedWrite(
      */
     private long findMaxCatalogVersion(EncodedCall call) {
         Catalog staged = catalogs.staged();
-        EncodedCall stagedCall = staged == catalogs.current() ? null : json.tryEncodeWrite(staged);
-        boolean hasOtherHome = stagedCall != null && stagedCall.getPartitionHash() != call.getPartitionHash();
-        return (hasOtherHome ? catalogs.current() : staged).getVersion();
+        if (staged == catalogs.current()) {
+            return staged.getVersion();
+        }
+        AtomicBoolean isQuarantined = new AtomicBoolean();
+        EncodedCall stagedCall = tryEncodeWrite(staged, isQuarantined);
+        boolean mayHaveOtherHome =
+                stagedCall == null ? isQuarantined.get() : stagedCall.getPartitionHash() != call.getPartitionHash();
+        return (mayHaveOtherHome ? catalogs.current() : staged).getVersion();
+    }
+
+    /** Returns null if catalog refuses the request, or if it is quarantined, in which case it sets isQuarantined. */
+    private @Nullable EncodedCall tryEncodeWrite(Catalog catalog, AtomicBoolean isQuarantined) {
+        // A quarantine can begin or expire during the encoding.
+        boolean wasQuarantined = json.isQuarantinedIn(catalog);
+        EncodedCall call = json.tryEncodeWrite(catalog);
+        if (call == null && (wasQuarantined || json.isQuarantinedIn(catalog))) {
+            isQuarantined.set(true);
+        }
+        return call;
     }
 
     /**
@@ -123,12 +138,7 @@ record ForwardedWrite(
         List<EncodedCall> calls = new ArrayList<>();
         CompletableFuture<byte[]> result = catalogs.others()
                 .visitCatalogs(minIdTimestampMs, catalog -> {
-                    // A quarantine can begin or expire during the encoding.
-                    boolean wasQuarantined = json.isQuarantinedIn(catalog);
-                    EncodedCall call = json.tryEncodeWrite(catalog);
-                    if (call == null && (wasQuarantined || json.isQuarantinedIn(catalog))) {
-                        hasSkippedLookup.set(true);
-                    }
+                    EncodedCall call = tryEncodeWrite(catalog, hasSkippedLookup);
                     if (currentCall != null && isAmbiguous(currentCall, call)) {
                         isAmbiguous.set(true);
                     }

@@ -37,9 +37,9 @@ public record FrontEndCatalogs(
             return Long.MIN_VALUE;
         }
 
-        /** Returns when this node's front end began to run current. */
-        default long getActivationTimeMs() {
-            return Long.MIN_VALUE;
+        /** Returns false if the shards have confirmed that none of the versions has executed idTimestampMs. */
+        default boolean mayHaveExecuted(long idTimestampMs) {
+            return false;
         }
 
         /** Returns the IDs of the configured jars that nodes can be running, or none if current was deployed. */

@@ -76,6 +76,8 @@ final class RetryAcrossVersionsTest {
     /** While it is set, the constructor of TIMING_OUT exceeds its CPU time, as a costly one can on a busier processor. */
     private static final String TIMEOUT_PROPERTY = "test.constructorTimesOut";
 
+    private static final String OVERFLOW_PROPERTY = "test.constructorOverflowsStack";
+
     private static final CounterJar TIMING_OUT =
             AT_SENDER.insertCode("check", "if (Boolean.getBoolean(\"" + TIMEOUT_PROPERTY + "\")) while (true) {}");
 
@@ -248,13 +250,54 @@ final class RetryAcrossVersionsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "the ID cannot be told from one that was created after the deploy, which must execute",
-            withExceptions = AssertionFailedError.class)
     void executesNoRetryWithFutureIdWhileTheFirstAttemptsConstructorIsQuarantined() throws IOException {
         deployAfterQuarantine(55_000, AT_RECIPIENT);
 
         assertRetryDoesNotExecute();
+    }
+
+    /** Only the front end can find the first home, since the shards see the new constructor's values. */
+    @Test
+    void executesNoRetryWithFutureIdThatTheNewConstructorMoves() throws IOException {
+        Path firstJarFile = AT_SENDER.buildJar(directory);
+        startCluster(1, firstJarFile);
+        executeRequest(PAY_AT_SENDER, 55_000);
+        deployJar(AT_SENDER
+                .insertCode("check", "if (amount == " + RARE_AMOUNT + ") senderId = recipientId;")
+                .buildJar(directory));
+        InjectedQuarantine.quarantineArgumentsBriefly(firstJarFile, "pay");
+
+        assertRetryDoesNotExecute();
+    }
+
+    @Test
+    void executesNewRequestsAfterARestartThatFollowsTheDeployThatEndsAQuarantine() throws IOException {
+        deployAfterQuarantine(0, AT_RECIPIENT);
+        RequestId newId = RequestId.generate();
+        cluster.stopNode(0);
+        cluster.startAllNodes();
+
+        assertEquals("{\"status\":\"OK\",\"count\":2}", postPayment(newId));
+        assertRetryDoesNotExecute();
+    }
+
+    /** The depth of a stack depends on the thread, and on whether the code has been compiled. */
+    @Test
+    void executesNoRetryWhileTheFirstAttemptsConstructorOverflowsTheStack() throws IOException {
+        String check =
+                "if (Boolean.getBoolean(\"" + OVERFLOW_PROPERTY + "\")) new Payment(senderId, recipientId, amount);";
+        startCluster(1, AT_SENDER.insertCode("check", check).buildJar(directory));
+        executeRequest(PAY_AT_SENDER, 0);
+        deployJar(AT_RECIPIENT.buildJar(directory));
+
+        System.setProperty(OVERFLOW_PROPERTY, "true");
+        try {
+            assertRetryDoesNotExecute();
+        } finally {
+            System.clearProperty(OVERFLOW_PROPERTY);
+        }
+
+        assertFirstHttpResults();
     }
 
     @Test

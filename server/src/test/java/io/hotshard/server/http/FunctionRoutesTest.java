@@ -12,6 +12,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.hotshard.api.Application;
 import io.hotshard.api.Catalog;
 import io.hotshard.api.ErrorCode;
+import io.hotshard.api.FunctionMonitor;
+import io.hotshard.api.FunctionRefusedException;
 import io.hotshard.api.HotshardException;
 import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.api.OpaqueId;
@@ -74,6 +76,7 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
 
     private final HttpPeer peer = new HttpPeer();
     private final List<RequestId> calledRequestIds = new ArrayList<>();
+    private final List<Long> maxCatalogVersions = new ArrayList<>();
     private CallException scriptedError;
     /** If set, the next call's result waits for it. */
     private CompletableFuture<Void> delay;
@@ -108,6 +111,7 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
         call.writeAttempt(writer, 0, requestId);
         CallFrame frame = new CallFrame(writer.toByteArray());
         frame.readNextCall();
+        maxCatalogVersions.add(frame.getMaxCatalogVersion());
         CompletableFuture<Void> start = delay == null ? completedFuture(null) : delay;
         delay = null;
         return scriptedError == null
@@ -130,6 +134,32 @@ class FunctionRoutesTest implements Application, FunctionRoutes.FunctionCaller {
         Response response = postFunction("pay", ARGUMENTS, headerValue);
         assertEquals("{\"status\":\"OK\",\"orderId\":\"0000000000000001\",\"totalCents\":5}", response.body());
         assertEquals(List.of(RequestId.parse(REQUEST_ID)), calledRequestIds);
+    }
+
+    /** The staged version can select another home, where a later front end executes the request too. */
+    @ParameterizedTest
+    @CsvSource({"false, 2", "true, 1"})
+    void permitsTheStagedVersionOnlyIfItHasEncodedTheCall(boolean isQuarantined, long expectedVersion) {
+        FunctionMonitor monitor = new FunctionMonitor() {
+            @Override
+            public void beginExecution(TransactionFunction<?, ?> function, Phase phase) {
+                if (isQuarantined) {
+                    throw new FunctionRefusedException(ErrorCode.FUNCTION_FAILED, Outcome.NOT_APPLIED, "quarantined");
+                }
+            }
+        };
+        FrontEndCatalogs catalogs = new FrontEndCatalogs(
+                new Catalog(this, 1, FunctionMonitor.NONE),
+                new Catalog(this, 2, monitor),
+                new FrontEndCatalogs.OtherVersions() {},
+                () -> completedFuture(null));
+        JsonCall call = new JsonCall("pay", List.of(REQUEST_ID), ARGUMENTS.getBytes(StandardCharsets.UTF_8));
+
+        new ForwardedWrite(call, call.parseRequestId(), catalogs, this, new ResponseDeadline(System.nanoTime()))
+                .fetchResult()
+                .join();
+
+        assertEquals(List.of(expectedVersion), maxCatalogVersions);
     }
 
     @Test
