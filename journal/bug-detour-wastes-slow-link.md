@@ -3,7 +3,7 @@
 **Found by** independent testing of the fix for slow links, by a model.
 
 **Symptom.** With 40 threads that read 15 KB each over 1 Mbit/s, about half of the calls time out, although each needs only 4.8 s
-of its 10 s. With an admin token, which takes no detour, none does.
+of its 10 s. With an admin token, which [then took no detour](bug-export-has-no-detour.md), none does.
 
 **Cause.** Inferred, not traced: the link's queue delays the leader's bytes for longer than a detour waits. The client then abandons
 and resends all calls, and discards the replies to the first attempts, so the link carries each reply twice.

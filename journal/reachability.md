@@ -20,6 +20,7 @@ handshakes a second. A budget at the sender alone would let 800 owners dial a ne
 receiver alone would do the same when that leader writes to them.
 
 **From a client.** A follower already holds a client's probe for 250 ms. If it still has a leader then, it offers to relay.
+An administrator's client [takes that detour too](bug-export-has-no-detour.md), with the rights of its token.
 
 **A transfer** deposed the leader as soon as its target raised the term. The target now first hears from a majority. With
 three voters the leader completes one, so their transfers take no longer.
@@ -53,4 +54,3 @@ The closing of idle connections has no test.
   Between nodes that are not connected, a loan takes twice the packets.
 - A starting node opens its up to 62 neighbors' connections at once, and each neighbor probes its address.
 - Replication and relayed calls take no detour; [leadership moves](bug-cut-follower-stays-behind.md) instead. A relay's first call to a leader that is not its neighbor waits for a handshake.
-- An administrator's client takes no detour, since a relayed call has only an application's rights.
