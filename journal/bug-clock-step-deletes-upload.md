@@ -11,6 +11,8 @@ deployment had changed since without naming it. A restore is exposed between sta
 
 **Cost.** One map entry for each part of the last hour.
 
-**What remains.** A restart loses the monotonic times. A node that both restarts and steps ahead during an upload can still delete its copy.
+**Limit.** A restart loses the monotonic times, and a step during a restart looks exactly like an hour of downtime. Such a node can still
+delete its copy. It fetches the part from a peer once a deployment names it: in `DeletedUploadTest`, which deletes the file itself, the deploy
+completes. The part is lost only if every node that stored it restarts and steps ahead during one command. That case was not tested.
 
 **Test.** `UploadRetentionTest`, which fails without the fix.

@@ -9,6 +9,8 @@ optional argument, each execution failed with `TOO_LARGE`.
 
 **Fix.** `Scheduler.encodeCall` omits them too. The decoder already takes missing optional arguments for null, so no format changes.
 
-**Limit.** A constructor that replaces the null with a default still makes the arguments too large.
+**Limit.** If a constructor replaces the null with a default, the function passes more than 256 KiB of values, so `TOO_LARGE` is the
+documented answer. The call stays pending, counts as failing, and runs after a deploy without the default
+(`keepsCallPendingWhileDefaultValueExceedsLimit`).
 
 **Test.** `ScheduledArgumentLimitTest`.

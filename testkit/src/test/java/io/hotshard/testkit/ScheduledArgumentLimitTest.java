@@ -29,6 +29,12 @@ final class ScheduledArgumentLimitTest {
             @Nullable String note,
             @Nullable Long fee) {}
 
+    record JobWithDefault(long id, String text, @Nullable String note) {
+        JobWithDefault {
+            note = note == null ? "none" : note;
+        }
+    }
+
     private static final int INTERVAL_MS = 2_000;
     private static final int EXECUTION_COUNT = 3;
     private static final PartitionKind KIND = PartitionKind.define("counter");
@@ -43,6 +49,11 @@ final class ScheduledArgumentLimitTest {
             .homeIn(KIND, NewJob::id)
             .writes((context, job) -> runJob(context, this.newFunction, job));
 
+    private final TransactionFunction<JobWithDefault, Empty> functionWithDefault = TransactionFunction.define(
+                    "runJob", JobWithDefault.class, Empty.class)
+            .homeIn(KIND, JobWithDefault::id)
+            .writes((context, job) -> runJob(context, this.functionWithDefault, job));
+
     @Test
     void reschedulesLargestCallAfterArgumentsAreAppended() {
         try (SimulatedCluster cluster =
@@ -54,6 +65,28 @@ final class ScheduledArgumentLimitTest {
                     .getFirst()
                     .findLeader()
                     .deliverInput(replica -> replica.updateCatalog(createCatalog(newFunction, 1)));
+            cluster.runFor(EXECUTION_COUNT * INTERVAL_MS);
+
+            assertEquals(
+                    List.of(new Counter(1, EXECUTION_COUNT)),
+                    cluster.getRequests().exportTable(COUNTERS));
+        }
+    }
+
+    @Test
+    void keepsCallPendingWhileDefaultValueExceedsLimit() {
+        try (SimulatedCluster cluster =
+                new SimulatedCluster(1, createCatalog(oldFunction, 0), ClusterOptions.createUnreplicated(1))) {
+            cluster.getRequests().executeRequest(oldFunction, new OldJob(1, "x".repeat(Limits.MAX_ARGUMENT_BYTES - 4)));
+            ReplicaHost leader = cluster.getShards().getFirst().findLeader();
+
+            leader.deliverInput(replica -> replica.updateCatalog(createCatalog(functionWithDefault, 1)));
+            cluster.runFor(EXECUTION_COUNT * INTERVAL_MS);
+
+            assertEquals(List.of(new Counter(1, 1)), cluster.getRequests().exportTable(COUNTERS));
+            assertEquals(1, leader.findStatus().engine().failingScheduledCalls().callCount());
+
+            leader.deliverInput(replica -> replica.updateCatalog(createCatalog(newFunction, 2)));
             cluster.runFor(EXECUTION_COUNT * INTERVAL_MS);
 
             assertEquals(
