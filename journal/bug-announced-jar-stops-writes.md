@@ -17,8 +17,12 @@ the jar, the node executes nothing and retries every second. The rules for openi
 **Rejected.** A peer could refuse an announcement until it has fetched the parts. That covers only one of the three paths, and
 the peer would go on executing without knowing the jar.
 
-**Limit.** A node that finds no peer up at its start runs its jar, and uploads it at most a second after a peer has reported a history.
-A peer that starts meanwhile reads the version and then fetches it. From the code, a crash between those two steps still
-stops writes until the node returns. No test has reproduced that.
+**Still open.** A node that finds no peer up at its start runs its jar, and uploads it at most a second after a peer has reported a history.
+A peer that starts meanwhile reads the version and then fetches it. After a crash between those two steps, that peer refuses writes until
+the node returns, also for shards with no replica on it. `UnuploadedJarTest` shows that with three servers and a mock of the crashed node,
+and is expected to fail.
+
+No fix was attempted. By reasoning, withholding the history until the upload would deadlock nodes that all start with a new jar, and a
+peer that ignored a history without its parts would go on executing without knowing the jar.
 
 **Test.** `ReplacedJarUploadTest`. All three cases failed without the fix.

@@ -15,9 +15,10 @@ requests the lock. If this execution misses a row that the other did not access,
 
 **Cost.** One more discarded execution for each lock request of a call whose keys seem to depend on the time.
 
-**Limit.** A key from `System.currentTimeMillis()` or other external state can be equal in consecutive executions, and then looks like one from
-a row that scheduled calls change. Only the backoff limits such calls, so a stream of them can still keep the lock held. A backoff shared between calls was
-rejected, because it would keep the lock from correct calls too.
+**Still open.** A key from `System.currentTimeMillis()` or other external state can be equal in consecutive executions, and then looks like one from
+a row that scheduled calls change. Only the backoff limits such calls, so a stream of them can still keep the lock held. In
+`SystemClockKeyTest.servesHomePartitionBesideStreamOfCalls`, which is expected to fail, ten such calls a second reduce the local calls from 574
+to 86. No fix was attempted. A backoff shared between calls was rejected, because it would keep the lock from correct calls too.
 
 **Tests.** `UnstableRowKeyTest.servesHomePartitionBesideStreamOfCallsThatCannotCommit` committed 96 of 1,421 local calls without the fix.
 `commitsBesideLocalCallsIfOnlyHomeKeyIsNondeterministic` checks that the fix leaves the lock to a call that needs it.

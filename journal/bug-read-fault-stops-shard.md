@@ -16,8 +16,12 @@ sending heartbeats, on which an unreadable follower deletes its files.
 
 **Cost.** One change of leader. The former leader keeps its unreadable file until its next checkpoint or restart.
 
-**Limits.** A failed read that the leader needs itself, such as a result for a retry, still restarts it, and so does a wrong checksum. While
-a follower is empty, that is a lost disk plus a restart, which needs `recover`.
+**Still open.** A failed read that the leader needs itself, such as a result for a retry, still restarts it. While a follower is empty,
+that is a lost disk plus a restart, which needs `recover`, even if the fault lasted a second.
+`LeaderReadFaultTest.servesAfterReadFaultIfOneFollowerIsEmpty` is expected to fail. No fix was attempted: the lookup of a result has no error
+path, and replication would have to decide whether the leader continues.
+
+**Limit.** A wrong checksum restarts the leader too. With an empty follower, a majority is then damaged, which the fault model excludes.
 
 **Tests.** `DamagedReplicaTest`: `servesAfterLongReadFaultOfAllReplicas` and `rebuildsEmptiedFollowerIfFilesOfLeaderStayUnreadable`.
 On three real processes with a read fault of 75 s, the shard stayed without a leader before the fix, and answered every call with it, in one run each.

@@ -19,6 +19,9 @@ Adding shards for every backup: general shards are never removed, so a small bac
 
 **Cost.** One more command of the controller, `AddShard`. A cluster with fewer shards than a large backup, but enough nodes, gets more.
 
-**What remains.** The replicas need not be on the same nodes as before, so a cluster with nearly full nodes can still fail to fit.
+**Still open.** The replicas need not be on the same nodes as before, and a listed isolation gets its nodes without regard to its size.
+So the backup of nearly full nodes can fail to fit in an equal cluster, until `rowMemoryBytes` is raised.
+`RestorePlacementTest.restoresBackupOfNearlyFullNodes` is expected to fail. No fix was attempted: a greedy placement by size can fail too, and
+repeating the old placement needs it in the manifest, which is a stored format.
 
 **Test.** `UnlistedIsolationRestoreTest`.

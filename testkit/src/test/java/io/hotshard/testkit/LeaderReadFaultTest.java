@@ -1,0 +1,82 @@
+package io.hotshard.testkit;
+
+import static io.hotshard.testkit.CounterApplication.INCREMENT;
+import static io.hotshard.testkit.Preconditions.requireState;
+import static io.hotshard.testkit.Scenario.HOME;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.cluster.ShardReplica;
+import java.io.IOException;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+
+/** For one second, a leader cannot read the stored result that a retry needs. Its files are intact. */
+final class LeaderReadFaultTest {
+    /** The results of this many writes exceed the result memory of a Scenario. */
+    private static final int WRITE_COUNT = 1_000;
+
+    @AutoClose
+    private final Scenario scenario = Scenario.startWithRetention(Scenario.HOUR_MS, 16 * 1024);
+
+    private final DirectCall firstRequest = createIncrement();
+
+    @BeforeEach
+    void writeResultFiles() {
+        firstRequest.sendTo(scenario.getLeader(HOME)).awaitCount();
+        for (int count = 1; count < WRITE_COUNT; count++) {
+            createIncrement().sendTo(scenario.getLeader(HOME)).awaitCount();
+        }
+        scenario.cluster.runFor(5_000);
+    }
+
+    @Test
+    void servesAfterReadFaultIfFollowersAreIntact() throws IOException {
+        retryDuringReadFault();
+
+        assertShardServes();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the failed read reopens the leader's replica, which is then unverified",
+            withExceptions = AssertionFailedError.class)
+    void servesAfterReadFaultIfOneFollowerIsEmpty() throws IOException {
+        ReplicaHost follower = scenario.getHosts(HOME).getLast();
+        requireState(follower != scenario.getLeader(HOME), "the last replica is the leader");
+        follower.closeReplica();
+        ShardReplica.deleteFiles(follower.getFiles());
+
+        retryDuringReadFault();
+        follower.openReplica();
+
+        assertShardServes();
+    }
+
+    private void retryDuringReadFault() throws IOException {
+        ReplicaHost leader = scenario.getLeader(HOME);
+        for (String name : leader.getFiles().listFiles()) {
+            if (name.startsWith("results-")) {
+                leader.getFiles().failReads(name);
+            }
+        }
+        DirectCall retry = firstRequest.sendTo(leader);
+        scenario.cluster.runFor(1_000);
+        requireState(!retry.hasResult(), "the retry has read no result file");
+        leader.getFiles().cancelReadFailures();
+    }
+
+    private void assertShardServes() {
+        scenario.cluster.runFor(60_000);
+        assertTrue(scenario.isServing(HOME), scenario.cluster::describeShards);
+        requireState(firstRequest.sendTo(scenario.getLeader(HOME)).awaitCount() == 1, "the retry has another result");
+        long count = createIncrement().sendTo(scenario.getLeader(HOME)).awaitCount();
+        requireState(count == WRITE_COUNT + 1, "count=" + count + " after WRITE_COUNT + 1 writes");
+    }
+
+    private DirectCall createIncrement() {
+        return scenario.createCall(INCREMENT, HOME, scenario.getCounterId(HOME, 0));
+    }
+}

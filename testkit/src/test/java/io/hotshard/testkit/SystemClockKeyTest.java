@@ -1,0 +1,91 @@
+package io.hotshard.testkit;
+
+import static io.hotshard.testkit.CounterApplication.COUNTERS;
+import static io.hotshard.testkit.CounterApplication.INCREMENT;
+import static io.hotshard.testkit.CounterApplication.PARTITION;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.Result;
+import io.hotshard.api.TransactionFunction;
+import io.hotshard.testkit.CounterApplication.Command;
+import io.hotshard.testkit.CounterApplication.Counter;
+import io.hotshard.testkit.CounterApplication.CounterId;
+import io.hotshard.testkit.CounterApplication.Counts;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+
+/** The key of a borrowed row comes from the system clock, so the call cannot commit. Times are simulated. */
+final class SystemClockKeyTest {
+    private static final int DURATION_MS = 5_000;
+
+    private final TransactionFunction<Command, Counts> appendWithClockKey = CounterApplication.defineFunction(
+                    "appendWithClockKey")
+            .writes((context, command) -> {
+                long systemTimeMs = this.cluster.getEvents().getWallTimeMs();
+                context.put(COUNTERS, new Counter(command.buyerId(), systemTimeMs, 1, ""));
+                return Result.ok(new Counts(List.of()));
+            });
+
+    @AutoClose
+    private final SimulatedCluster cluster = new SimulatedCluster(
+            1,
+            new CatalogUpdateTest.Version(List.of(COUNTERS), List.of(INCREMENT, appendWithClockKey)),
+            new ClusterOptions(
+                    3, 2, 3, 1, 2, 4, ClusterOptions.createUnreplicated(1).shardOptions()));
+
+    private final Requests requests = cluster.getRequests();
+    private final long homeId = findPartitionId(Scenario.HOME);
+    private final Command arguments =
+            new Command(homeId, List.of(new CounterId(homeId, 0)), "", findPartitionId(Scenario.OWNER));
+
+    @Test
+    void servesHomePartitionBesideOneCall() {
+        assertLocalCallsContinue(DURATION_MS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "each new call takes the partition lock before its own backoff begins",
+            withExceptions = AssertionFailedError.class)
+    void servesHomePartitionBesideStreamOfCalls() {
+        assertLocalCallsContinue(100);
+    }
+
+    private void assertLocalCallsContinue(int remoteCallIntervalMs) {
+        cluster.waitUntilHealthy(Scenario.TIMEOUT_MS);
+        int baselineCallCount = countSequentialCalls();
+        for (int delayMs = 0; delayMs < DURATION_MS; delayMs += remoteCallIntervalMs) {
+            cluster.getEvents().schedule(delayMs * EventQueue.MS, () -> {
+                var _ = requests.submitCall(
+                        appendWithClockKey, arguments, requests.createRequestId(appendWithClockKey));
+            });
+        }
+
+        int callCount = countSequentialCalls();
+
+        assertTrue(
+                callCount > baselineCallCount * 3 / 4,
+                "callCount=" + callCount + ", baselineCallCount=" + baselineCallCount);
+    }
+
+    /** Returns how many local calls commit in DURATION_MS. */
+    private int countSequentialCalls() {
+        long endMs = cluster.getEvents().getWallTimeMs() + DURATION_MS;
+        int callCount = 0;
+        for (; cluster.getEvents().getWallTimeMs() < endMs; callCount++) {
+            requests.executeRequest(INCREMENT, arguments);
+        }
+        return callCount;
+    }
+
+    private long findPartitionId(int shardId) {
+        return LongStream.iterate(0, id -> id + 1)
+                .filter(id -> cluster.getDirectory().findShardId(PARTITION.hashPartition(id)) == shardId)
+                .findFirst()
+                .orElseThrow();
+    }
+}
