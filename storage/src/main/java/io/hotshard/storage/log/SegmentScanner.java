@@ -1,6 +1,7 @@
 package io.hotshard.storage.log;
 
 import io.hotshard.storage.disk.FileSystem.OpenFile;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.function.LongPredicate;
@@ -33,6 +34,9 @@ final class SegmentScanner {
         long lastStart = file.getSize() - LogRecord.HEADER_BYTES;
         for (int start = offset + 1; start <= lastStart; start = getBufferEndOffset() - LogRecord.HEADER_BYTES + 1) {
             fillBuffer(file, start, LogRecord.HEADER_BYTES);
+            if (getBufferEndOffset() - start < LogRecord.HEADER_BYTES) {
+                throw new EOFException("the segment was truncated during its scan at offset=" + start);
+            }
             if (LogRecord.hasGroupFrom(buffer, bufferOffset, start, isExpectedSequence)) {
                 return true;
             }
