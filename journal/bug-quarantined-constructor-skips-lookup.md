@@ -20,7 +20,8 @@ after the deploy, so new calls were refused too: `UninterruptibleFunctionTest` f
 A shard cannot look an ID up without its partition, because memory and files hash the two together. That would need a scan or a new format.
 
 The first fix compared the ID with the time at which the node began to run the new version. An ID from a fast clock still executed twice,
-and so could one that a late shard had executed under the old version. We wrongly thought that such an ID cannot be told from a new one.
+and we wrongly thought that it cannot be told from a new one. Independent testing, by a model, then showed the same with correct clocks:
+after a deploy during which a shard was cut off, and after a restore into a cluster that had deployed the jar earlier.
 
 **The same mistake in the HTTP front end.** It cannot look up the quarantined version's encoding. If the new version refused or changed the arguments, the
 retry of an applied request got `NOT_APPLIED`, as independent testing showed. That outcome is now `UNKNOWN` (the two tests
@@ -33,9 +34,9 @@ For an ID that the old version may have executed, the front end now only looks t
 **A third,** found by independent testing of that fix, by a model. In a rolling replacement of `application.jar`, the other jar keeps executing after a node
 has started, so the start separates no IDs (`executesNoRetryWhileTheConstructorOfAReplacedJarIsQuarantined`).
 
-**Two more of the kind,** found by a review of the code, by a model. A stack overflow in the old constructor counted as a refusal, although it depends on
-the thread and the compiler (`executesNoRetryWhileTheFirstAttemptsConstructorOverflowsTheStack`). A quarantined staged version counted as selecting no
-other home (`FunctionRoutesTest.permitsTheStagedVersionOnlyIfItHasEncodedTheCall`).
+**A staged version.** A review of the code, by a model, found that a quarantined one counted as selecting no other home
+(`FunctionRoutesTest.permitsTheStagedVersionOnlyIfItHasEncodedTheCall`). Independent testing found that these fixes let its quarantine refuse all new calls
+after an interrupted deploy. It now keeps the timestamp of its earlier runs (`executesOnlyNewRequestsWhileAStagedConstructorIsQuarantined`).
 
 **Tests.** `RetryAcrossVersionsTest`: `executesNoRetryWhileTheFirstAttemptsConstructorIsQuarantined` and
 `executesNoRetryWithFutureIdWhileTheFirstAttemptsConstructorIsQuarantined` executed twice before.

@@ -10,8 +10,10 @@ import io.hotshard.protocol.CallError;
 /**
  * Replaces the arguments of a call that this version of the application cannot execute. Another version may have
  * executed the request, so the call is routed and looked up like any write, and is refused only if it has no result.
+ *
+ * @param outcome UNKNOWN if the result can be in a partition that this version has failed to compute
  */
-public record InvalidCall(long partitionHash, ErrorCode code, String message, boolean isLookup) {
+public record InvalidCall(long partitionHash, ErrorCode code, Outcome outcome, String message, boolean isLookup) {
     private static final PartitionKind KIND = PartitionKind.define("unknown");
 
     public static final TransactionFunction<InvalidCall, Empty> FUNCTION = TransactionFunction.define(
@@ -26,10 +28,13 @@ public record InvalidCall(long partitionHash, ErrorCode code, String message, bo
      * attempts has an effect, so a delayed attempt must not execute under another version.
      */
     public boolean isFinal() {
+        if (outcome == Outcome.UNKNOWN) {
+            return false;
+        }
         return code == ErrorCode.INVALID_ARGUMENT || code == ErrorCode.TOO_LARGE || code == ErrorCode.FUNCTION_FAILED;
     }
 
     public CallError createError() {
-        return new CallError(code, Outcome.NOT_APPLIED, message);
+        return new CallError(code, outcome, message);
     }
 }

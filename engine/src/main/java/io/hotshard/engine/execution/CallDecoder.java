@@ -17,6 +17,7 @@ import io.hotshard.engine.call.ClientCall.Comparison;
 import io.hotshard.engine.call.InvalidCall;
 import io.hotshard.engine.context.ClientConnection;
 import io.hotshard.engine.transaction.FunctionRunner;
+import io.hotshard.engine.transaction.TransientFailures;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.CallFrame;
 import io.hotshard.protocol.Fingerprinter;
@@ -104,7 +105,7 @@ final class CallDecoder {
         try {
             catalog.getMonitor().beginExecution(function, Phase.ARGUMENTS);
         } catch (FunctionRefusedException refusal) {
-            return refuseArguments(catalog, call, frame, function, FunctionRunner.describeRefusal(refusal));
+            return refuseArguments(catalog, call, frame, function, FunctionRunner.describeRefusal(refusal), true);
         }
         try {
             argumentReader.wrap(frame.getArray(), frame.getArgumentOffset(), frame.getArgumentLength());
@@ -131,7 +132,8 @@ final class CallDecoder {
             if (!isSpeculative && catalog.getMonitor().permitsRetry(function)) {
                 error = new CallError(ErrorCode.OVERLOADED, Outcome.NOT_APPLIED, error.message());
             }
-            return refuseArguments(catalog, call, frame, function, error);
+            boolean isTransient = TransientFailures.isTransient(catalog.getMonitor(), thrown);
+            return refuseArguments(catalog, call, frame, function, error, isTransient);
         } finally {
             runner.endExecution(catalog.getMonitor());
         }
@@ -153,15 +155,31 @@ final class CallDecoder {
         }
     }
 
+    /**
+     * After a transient failure, catalog's home partition is unknown. A client of another version can have sent the call
+     * elsewhere, where a stored refusal would hide the request's result.
+     */
     private boolean refuseArguments(
-            Catalog catalog, ClientCall call, CallFrame frame, TransactionFunction<?, ?> function, CallError error) {
+            Catalog catalog,
+            ClientCall call,
+            CallFrame frame,
+            TransactionFunction<?, ?> function,
+            CallError error,
+            boolean isTransient) {
+        boolean mayHaveOtherHome = isTransient && catalog.getComparator().getLastIdMs() != Long.MIN_VALUE;
+        Outcome outcome = mayHaveOtherHome && !error.code().isRetryable() ? Outcome.UNKNOWN : Outcome.NOT_APPLIED;
         return function.isReadOnly()
                 ? refuseCall(call, error.code(), error.message())
-                : deferRefusal(catalog, call, frame, error.code(), error.message());
+                : deferRefusal(catalog, call, frame, error.code(), outcome, error.message());
+    }
+
+    private boolean deferRefusal(Catalog catalog, ClientCall call, CallFrame frame, ErrorCode code, String message) {
+        return deferRefusal(catalog, call, frame, code, Outcome.NOT_APPLIED, message);
     }
 
     /** Makes call an {@link InvalidCall}, or refuses a call without a request ID at once. */
-    private boolean deferRefusal(Catalog catalog, ClientCall call, CallFrame frame, ErrorCode code, String message) {
+    private boolean deferRefusal(
+            Catalog catalog, ClientCall call, CallFrame frame, ErrorCode code, Outcome outcome, String message) {
         if (!hasRequestId(frame)) {
             return refuseCall(call, code, message);
         }
@@ -173,7 +191,7 @@ final class CallDecoder {
             // This version could execute the request after the lookup has found no result.
             return refuseCall(call, ErrorCode.OVERLOADED, "the shard still runs version=" + catalog.getVersion());
         }
-        InvalidCall arguments = new InvalidCall(frame.getPartitionHash(), code, message, isLookup);
+        InvalidCall arguments = new InvalidCall(frame.getPartitionHash(), code, outcome, message, isLookup);
         call.bindArguments(catalog, InvalidCall.FUNCTION, arguments, frame.getArgumentLength());
         return true;
     }

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,7 @@ record RetainedVersions(List<Entry> entries, long lastExpiredIdMs) {
      *
      * @param lastIdMs the greatest request ID timestamp that the version can have executed
      * @param closed whether lastIdMs comes from the shards, after all had stopped running the version
-     * @param lastExecutedIdMs the greatest timestamp of any shard's result after the closing, or null before it
+     * @param lastExecutedIdMs the greatest timestamp of any shard's result after the closing; null from when the version can run until then
      */
     record Entry(
             Version version,
@@ -52,11 +53,14 @@ record RetainedVersions(List<Entry> entries, long lastExpiredIdMs) {
         RetainedVersions stored = blob == null
                 ? convertHistory(history)
                 : Deployment.MAPPER.readValue(blob.readContent(parts), RetainedVersions.class);
-        return stored.addAbsent(history.listVersions(), Long.MAX_VALUE, false)
-                .openVersions(deployment.listReleases().stream()
+        RetainedVersions running = stored.addAbsent(history.listVersions(), Long.MAX_VALUE, false)
+                .openVersions(Stream.of(deployment.engines(), deployment.frontEnds())
                         .filter(release -> release.jar() != null)
                         .map(Release::toVersion)
                         .toList());
+        return deployment.staged().jar() == null
+                ? running
+                : running.openStagedVersion(deployment.staged().toVersion());
     }
 
     /**
@@ -80,7 +84,9 @@ record RetainedVersions(List<Entry> entries, long lastExpiredIdMs) {
 
     /** Returns whether version can execute any request ID. */
     boolean isOpen(Version version) {
-        return entries.contains(new Entry(version, Long.MAX_VALUE, false));
+        return entries.stream()
+                .anyMatch(entry ->
+                        entry.version().equals(version) && entry.lastIdMs() == Long.MAX_VALUE && !entry.closed());
     }
 
     List<Entry> listUnexpiredEntries() {
@@ -155,6 +161,19 @@ record RetainedVersions(List<Entry> entries, long lastExpiredIdMs) {
                                 : entry)
                         .toList(),
                 lastExpiredIdMs);
+    }
+
+    /**
+     * Keeps the lastExecutedIdMs of version's earlier runs. Its next run looks a request up in the running version's home,
+     * which stops that version from executing it there.
+     */
+    private RetainedVersions openStagedVersion(Version version) {
+        Map<Version, Entry> entriesByVersion = indexEntries();
+        Entry previous = entriesByVersion.get(version);
+        Long lastExecutedIdMs =
+                previous == null || previous.hasExpired() ? Long.valueOf(EXPIRED) : previous.lastExecutedIdMs();
+        entriesByVersion.put(version, new Entry(version, Long.MAX_VALUE, false, lastExecutedIdMs));
+        return new RetainedVersions(List.copyOf(entriesByVersion.values()), lastExpiredIdMs);
     }
 
     private RetainedVersions addAbsent(Collection<Version> versions, long lastIdMs, boolean closed) {

@@ -18,6 +18,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -74,7 +75,8 @@ record VersionCloser(
             versions.mergeHistory(peers.fetchVersionHistory());
             retained = RetainedVersions.readVersions(deployment, versions.getHistory(), versions::readPart);
         }
-        RetainedVersions next = retained.openVersions(used);
+        RetainedVersions next = retained.openVersions(
+                used.stream().filter(Predicate.not(retained::isOpen)).toList());
         if (deployment.usesConfiguredApplication()) {
             used.addAll(listVersionsOfPeers(retained, versions.identifyVersion(deployment.frontEnds())));
         }

@@ -9,11 +9,10 @@ import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.TransactionFunction;
 import io.hotshard.engine.transaction.FunctionRunner;
+import io.hotshard.engine.transaction.TransientFailures;
 import io.hotshard.protocol.CallError;
-import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the argument constructor and home selector of a version, and interprets their failures. */
@@ -53,7 +52,7 @@ public final class ArgumentRunner {
     static void requireRefusal(FunctionMonitor monitor, TransactionFunction<?, ?> function, Throwable failure) {
         boolean isTransient = failure instanceof FunctionRefusedException refusal
                 ? refusal.getErrorCode().isRetryable()
-                : hasCause(failure, VirtualMachineError.class) || findLimitError(monitor) != null;
+                : TransientFailures.isTransient(monitor, failure);
         if (isTransient) {
             throw new HotshardException(
                     ErrorCode.OVERLOADED,
@@ -65,30 +64,15 @@ public final class ArgumentRunner {
     /** Converts what a constructor or a selector threw, as a shard does. It must precede the end of the execution. */
     static HotshardException describeFailure(
             FunctionMonitor monitor, TransactionFunction<?, ?> function, Throwable failure) {
-        Throwable limitError = findLimitError(monitor);
+        Throwable limitError = TransientFailures.findLimitError(monitor);
         CallError error = FunctionRunner.describeFailure(
                 function, limitError == null ? failure : limitError, ErrorCode.INVALID_ARGUMENT);
-        // An earlier attempt can have stayed within the limit, and its result cannot be looked up without the
-        // arguments.
-        Outcome outcome = limitError == null || function.isReadOnly() ? Outcome.NOT_APPLIED : Outcome.UNKNOWN;
-        boolean isRetryable = hasCause(failure, OutOfMemoryError.class) || monitor.permitsRetry(function);
+        boolean isOutOfMemory = TransientFailures.hasCause(failure, OutOfMemoryError.class);
+        // An earlier attempt can have succeeded, and its result cannot be looked up without the arguments.
+        boolean mayHaveResult =
+                limitError != null || (!isOutOfMemory && TransientFailures.isTransient(monitor, failure));
+        Outcome outcome = mayHaveResult && !function.isReadOnly() ? Outcome.UNKNOWN : Outcome.NOT_APPLIED;
+        boolean isRetryable = isOutOfMemory || monitor.permitsRetry(function);
         return new HotshardException(isRetryable ? ErrorCode.OVERLOADED : error.code(), outcome, error.message());
-    }
-
-    /** Returns null unless the current execution has exceeded its CPU time or allocation. Both vary between executions. */
-    private static @Nullable Throwable findLimitError(FunctionMonitor monitor) {
-        try {
-            monitor.checkLimits();
-            return null;
-        } catch (RuntimeException | Error limitError) {
-            return limitError;
-        }
-    }
-
-    /** A constructor that is called by reflection has its Error wrapped twice. */
-    private static boolean hasCause(Throwable failure, Class<? extends Error> errorType) {
-        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause)
-                .limit(3)
-                .anyMatch(errorType::isInstance);
     }
 }

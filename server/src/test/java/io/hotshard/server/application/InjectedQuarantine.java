@@ -14,21 +14,27 @@ public final class InjectedQuarantine {
 
     /** Quarantines the argument constructor and selectors of functionName in the configured jarFile until a deploy. */
     public static void quarantineArguments(Path jarFile, String functionName) throws IOException {
+        quarantineArguments(jarFile, 0, functionName);
+    }
+
+    /** Does the same for jarFile as it was deployed with version. */
+    public static void quarantineArguments(Path jarFile, long version, String functionName) throws IOException {
         Objects.requireNonNull(Watchdog.getQuarantines())
-                .quarantineUntilDeploy(createEntryPoint(jarFile, functionName), "a test");
+                .quarantineUntilDeploy(createEntryPoint(jarFile, version, functionName), "a test");
     }
 
     /** Like {@link #quarantineArguments}, but for less time than a front end retries a call. */
     public static void quarantineArgumentsBriefly(Path jarFile, String functionName) throws IOException {
         Objects.requireNonNull(Watchdog.getQuarantines())
-                .addQuarantine(new Quarantine(createEntryPoint(jarFile, functionName), 0, "a test", 2));
+                .addQuarantine(new Quarantine(createEntryPoint(jarFile, 0, functionName), 0, "a test", 2));
     }
 
-    private static EntryPoint createEntryPoint(Path jarFile, String functionName) throws IOException {
+    private static EntryPoint createEntryPoint(Path jarFile, long version, String functionName) throws IOException {
         CRC32C checksum = new CRC32C();
         new TreeMap<>(JarEntries.readEntries(Files.readAllBytes(jarFile)))
                 .values()
                 .forEach(checksum::update);
-        return new EntryPoint(EntryPoint.createReleaseId(0, (int) checksum.getValue()), functionName, Phase.ARGUMENTS);
+        return new EntryPoint(
+                EntryPoint.createReleaseId(version, (int) checksum.getValue()), functionName, Phase.ARGUMENTS);
     }
 }

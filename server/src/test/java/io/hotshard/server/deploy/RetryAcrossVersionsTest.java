@@ -40,6 +40,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
@@ -76,7 +77,7 @@ final class RetryAcrossVersionsTest {
     /** While it is set, the constructor of TIMING_OUT exceeds its CPU time, as a costly one can on a busier processor. */
     private static final String TIMEOUT_PROPERTY = "test.constructorTimesOut";
 
-    private static final String OVERFLOW_PROPERTY = "test.constructorOverflowsStack";
+    private static final String FAILURE_PROPERTY = "test.constructorFails";
 
     private static final CounterJar TIMING_OUT =
             AT_SENDER.insertCode("check", "if (Boolean.getBoolean(\"" + TIMEOUT_PROPERTY + "\")) while (true) {}");
@@ -281,23 +282,85 @@ final class RetryAcrossVersionsTest {
         assertRetryDoesNotExecute();
     }
 
-    /** The depth of a stack depends on the thread, and on whether the code has been compiled. */
-    @Test
-    void executesNoRetryWhileTheFirstAttemptsConstructorOverflowsTheStack() throws IOException {
-        String check =
-                "if (Boolean.getBoolean(\"" + OVERFLOW_PROPERTY + "\")) new Payment(senderId, recipientId, amount);";
+    /** The old client sends its retry to the old home, and the running version cannot compute the new one. */
+    @ParameterizedTest(name = "isQuarantined={0}")
+    @ValueSource(booleans = {true, false})
+    void storesNoRefusalInTheOldHomeWhileTheRunningConstructorFails(boolean isQuarantined) throws IOException {
+        startCluster(1, AT_SENDER.buildJar(directory));
+        Path nextJarFile = TIMING_OUT
+                .insertCode("home", "payment.amount() == " + RARE_AMOUNT + " ? payment.recipientId() : ")
+                .buildJar(directory);
+        deployJar(nextJarFile);
+        executeRequest(PAY_AT_RECIPIENT, 0);
+
+        if (isQuarantined) {
+            InjectedQuarantine.quarantineArguments(nextJarFile, 1, "pay");
+        } else {
+            System.setProperty(TIMEOUT_PROPERTY, "true");
+        }
+        try (HotshardClient client = cluster.connectClient()) {
+            CompletableFuture<?> retry =
+                    client.callAsync(PAY_AT_SENDER, PAYMENT, requestIds.getFirst(), TestCluster.TIMEOUT);
+            HotshardException error = (HotshardException)
+                    assertThrows(CompletionException.class, retry::join).getCause();
+            assertEquals(isQuarantined ? ErrorCode.FUNCTION_FAILED : ErrorCode.INVALID_ARGUMENT, error.getErrorCode());
+            assertEquals(Outcome.UNKNOWN, error.getOutcome());
+        } finally {
+            System.clearProperty(TIMEOUT_PROPERTY);
+        }
+
+        deployJar(nextJarFile);
+        assertFirstResults();
+    }
+
+    /** The depth of a stack depends on whether the code has been compiled, and the loading of a class on the disk. */
+    @ParameterizedTest(name = "statement={0} isDeployed={1}")
+    @CsvSource({
+        "'new Payment(senderId, recipientId, amount)', true",
+        "'new Payment(senderId, recipientId, amount)', false",
+        "throw new NoClassDefFoundError(), true"
+    })
+    void executesNoRetryWhileTheFirstAttemptsConstructorFailsTransiently(String statement, boolean isDeployed)
+            throws IOException {
+        String check = "if (Boolean.getBoolean(\"" + FAILURE_PROPERTY + "\")) " + statement + ";";
         startCluster(1, AT_SENDER.insertCode("check", check).buildJar(directory));
         executeRequest(PAY_AT_SENDER, 0);
-        deployJar(AT_RECIPIENT.buildJar(directory));
+        if (isDeployed) {
+            deployJar(AT_RECIPIENT.buildJar(directory));
+        }
 
-        System.setProperty(OVERFLOW_PROPERTY, "true");
+        System.setProperty(FAILURE_PROPERTY, "true");
         try {
             assertRetryDoesNotExecute();
         } finally {
-            System.clearProperty(OVERFLOW_PROPERTY);
+            System.clearProperty(FAILURE_PROPERTY);
         }
 
         assertFirstHttpResults();
+    }
+
+    /** If the staged jar has run before, its quarantine still concerns the IDs of that time. */
+    @ParameterizedTest(name = "isRollback={0}")
+    @ValueSource(booleans = {true, false})
+    void executesOnlyNewRequestsWhileAStagedConstructorIsQuarantined(boolean isRollback) throws IOException {
+        Path runningJarFile = AT_RECIPIENT.buildJar(directory);
+        Path stagedJarFile = AT_SENDER.buildJar(directory);
+        startCluster(1, runningJarFile);
+        if (isRollback) {
+            deployJar(stagedJarFile);
+        }
+        executeRequest(isRollback ? PAY_AT_SENDER : PAY_AT_RECIPIENT, 0);
+        deployJar(runningJarFile);
+        Deployer interrupted = new Deployer(cluster.file, step -> {
+            if (step.startsWith("Switching the shards")) {
+                throw new IllegalStateException("interrupted");
+            }
+        });
+        assertThrows(IllegalStateException.class, () -> interrupted.deployJar(Files.readAllBytes(stagedJarFile), true));
+        InjectedQuarantine.quarantineArguments(stagedJarFile, 3, "pay");
+
+        assertRetryDoesNotExecute();
+        assertEquals("{\"status\":\"OK\",\"count\":2}", postPayment(RequestId.generate()));
     }
 
     @Test
