@@ -17,8 +17,6 @@ A term starts above the IDs that the clocks allow. If the clocks of a lost term 
 lost position, and a leader skips its IDs, but a recovered leader executed calls before their replies. It now waits for them, up
 to 2 s if one is down.
 
-IDs can still repeat if the clocks have gone back and no running witness or other shard knows them. Nothing else records them.
-
 Two gaps remained, and were closed later:
 
 - Only the first leader waited, so its successor allocated lower IDs than the lost ones. The successor in a shard that markers had created
@@ -28,6 +26,19 @@ Two gaps remained, and were closed later:
 
 The floor was suspected of the first gap too. A crash of the first leader 0 to 20 ms after its start, at 11 times, executed no request again,
 so nothing was changed.
+
+## What remains
+IDs can still repeat, or be lower than lost ones, if the clocks have gone back and no running witness or other shard knows them.
+`LostIdTest.exceedsLostIdsIfClocksAreBehindDuringRecovery` and `exceedsLostIdsIfClocksOfLostTermWereAhead` are expected to fail.
+
+**No complete fix is possible** for a counter that follows from files and clocks. Recover twice from the same copy, with the clocks set back
+to the same readings. The second recovery has the inputs of the first, so it issues the same IDs. A random gap would make a repeat
+unlikely, but is as often lower than the first as higher.
+
+**A failed attempt.** Every recovery skipped 3 to 6 days' worth of IDs, as a restore does after wrong clocks. Both tests passed, since their
+error is an hour. But a later restore of an earlier backup then issued lower IDs than the recovered cluster
+(`exceedsIdsOfRecoveredClusterAfterRestore`). A recovery cannot tell whether a lost term's clocks were ahead, so that would also happen with
+clocks that were never wrong.
 
 ## Tests
 `LostLogRecoveryTest.executesNoRequestAgainWhoseResultWasDeleted`. In `WitnessCheckTest`:

@@ -18,12 +18,22 @@ negative, or if the counter had followed clocks that were ahead. Clocks 69 years
 - A counter that is ahead of the clock's ID, by up to a year, lowers the logged origin, so that the bound holds again.
 - If a backup is ahead of the restored cluster's clocks, they give no bound. The restore then skips 3 to 6 days' worth of IDs.
 - A clock's ID near 2^53 is ignored.
+- If the counter is over a year ahead, `recover` skips the IDs of the time since the last surviving batch, up to 37 hours. Before, it continued
+  in the middle of the lost IDs unless a witness knew them. The limit keeps a later restore above those IDs.
 
 **Cost.** A new cluster's IDs start near 2^48 and not at 0, so they take as many bytes as those of a cluster that is two years
 old. The bound lasts until 2090.
 
-**What remains.** After a counter has followed clocks that were over a year ahead, `recover` can repeat an ID that only a client
-has seen. A restore does not.
+**What remains.** After a counter has followed clocks that were over a year ahead, an ID that only a client has seen can repeat in two
+cases. A restore of a backup repeats none. Both tests of `LostIdTest` are expected to fail.
+
+| Case | Test |
+|---|---|
+| All nodes start from copies, without `recover` | `exceedsLostIdsAfterRestoreOfAllDisksIfClocksWereYearsAhead` |
+| Two recoveries use the same copy, which is over 37 hours old | `exceedsLostIdsAfterSecondRecoveryFromOldCopyIfClocksWereYearsAhead` |
+
+Skipping in every term and without the limit was not attempted: the shard would overtake the gap of a restore within six days.
 
 **Tests.** `WrongClockScenarioTest`: `repeatsNoIdAfterRestoreIntoOlderCluster`, `repeatsNoLostIdInClusterThatWasCreatedAhead`,
 `repeatsNoLostIdAfterElectionWithClocksAhead` and `keepsIdsExactInJsonAfterElectionWithClocksFarAhead`.
+`LostIdTest.exceedsLostIdsAfterRecoveryIfClocksWereAheadBeforeCopy` fails without the skip of `recover`.

@@ -19,4 +19,12 @@ Shifting only when the shard's time decreases was not built: it does not help if
 - After clocks were ahead by some error, on this shard or on the source of a move, `recover` from a copy that is older than that
   error can continue below IDs that a later, lost term issued, unless a witness knows them ([bug-recover-repeats-ids.md](bug-recover-repeats-ids.md)).
 
-**Test.** `WrongClockScenarioTest.repeatsNoIdAfterRestoreIfClocksWereBehindAfterBackup`.
+**Failed attempts.** Each broke a case that takes fewer faults.
+
+| A new term | Fixes | Breaks |
+|---|---|---|
+| Reduces the shift to what the counter needs | Both cases | Any recovery soon after clocks were ahead continues in the middle of the lost IDs (`LostIdTest.exceedsLostIdsAfterRecoveryIfClocksWereAheadBeforeCopy`) |
+| Never drops the shift | The second case | Two cases of this bug's own test |
+
+**Tests.** `WrongClockScenarioTest.repeatsNoIdAfterRestoreIfClocksWereBehindAfterBackup`. In `LostIdTest`,
+`exceedsSourceIdsAfterRestoreIfSlowClocksWerePartlyCorrectedDuringRestart` and `exceedsLostIdsIfCopyIsOlderThanEarlierClockError` are expected to fail.

@@ -26,6 +26,9 @@ final class IdCounter {
     /** What the clock's ID advances in about three days. */
     private static final long MIN_RESTORE_GAP = 1L << 40;
 
+    /** About 37 hours. Its IDs are fewer than MIN_RESTORE_GAP, so a restore continues above a recovered shard. */
+    private static final long MAX_RECOVERY_SKIP_MS = MIN_RESTORE_GAP / 2 / MAX_IDS_PER_MILLI;
+
     private long lastId;
     private long originMs;
     /** How far the origin is lowered because the counter was ahead of the clocks, which may have been behind. */
@@ -80,6 +83,16 @@ final class IdCounter {
         long clockId = computeClockId(quorumTimeMs);
         if (clockId <= MAX_CLOCK_ID) {
             raiseLastId(clockId);
+        }
+    }
+
+    /**
+     * Skips the IDs that lost entries can have allocated from loggedTimeMs to quorumTimeMs, if the counter is too far ahead
+     * for a shift of the origin. {@link #skipIds} then has no effect.
+     */
+    void continueAfterRecovery(long loggedTimeMs, long quorumTimeMs) {
+        if (computeLeadMs(quorumTimeMs) - shiftMs > MAX_ORIGIN_SHIFT_MS) {
+            lastId += Math.clamp(quorumTimeMs - loggedTimeMs, 0, MAX_RECOVERY_SKIP_MS) * MAX_IDS_PER_MILLI;
         }
     }
 

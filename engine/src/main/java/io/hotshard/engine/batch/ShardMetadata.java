@@ -133,6 +133,9 @@ public final class ShardMetadata {
         time.advanceTime(quorumTimeMs, monotonicMs);
         if (isFirstTime) {
             ids.skipIds(quorumTimeMs);
+            if (followsRecovery) {
+                ids.continueAfterRecovery(loggedTimeMs, quorumTimeMs);
+            }
             termStartId = ids.getLastId();
             expiry.startTerm(storedOriginMs, monotonicMs);
             if (followsRecovery) {

@@ -1,0 +1,238 @@
+package io.hotshard.testkit;
+
+import static io.hotshard.testkit.CounterApplication.INCREMENT_WITH_TIME;
+import static io.hotshard.testkit.Preconditions.callSetup;
+import static io.hotshard.testkit.Preconditions.runSetup;
+import static io.hotshard.testkit.Scenario.HOUR_MS;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.RequestId;
+import io.hotshard.testkit.CounterApplication.Command;
+import io.hotshard.testkit.CounterApplication.CounterId;
+import io.hotshard.testkit.ScriptedCommand.Interceptor;
+import java.io.IOException;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
+
+/** A cluster of three nodes has had wrong clocks, and loses transaction IDs that only a client has seen. */
+final class LostIdTest {
+    private static final int SHARD_ID = 0;
+    private static final int NODE_COUNT = 3;
+    private static final long YEAR_MS = 365 * 24 * HOUR_MS;
+
+    /** Exceeds an election, the timeout for a witness's reply, and the interval of its file's writes. */
+    private static final int SETTLING_MS = 5_000;
+
+    private static final int LOST_CALL_COUNT = 100;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+
+    @AutoClose
+    private RestorableCluster test = createCluster();
+
+    private long wallOffsetMs;
+    private long maxIssuedId;
+
+    @ParameterizedTest(name = "offsetMs={0}")
+    @ValueSource(longs = {0, HOUR_MS, 2 * YEAR_MS})
+    void exceedsLostIdsAfterRecoveryIfClocksWereAheadBeforeCopy(long offsetMs) {
+        electLeaderWithClocksAhead(offsetMs);
+        List<DiskImage> copies = copyDisks();
+
+        for (int recoveryCount = 0; recoveryCount < 2; recoveryCount++) {
+            issueIds(LOST_CALL_COUNT);
+            recoverFromFirstCopy(copies);
+            assertNextIdExceedsIssuedIds();
+        }
+    }
+
+    @ParameterizedTest(name = "earlierOffsetMs={0}, recoveryOffsetMs={1}")
+    @CsvSource({"0, -3600000", "63072000000, 0"})
+    void exceedsIdsOfRecoveredClusterAfterRestore(long earlierOffsetMs, long recoveryOffsetMs) throws IOException {
+        electLeaderWithClocksAhead(earlierOffsetMs);
+        SimulatedBackup backup = takeBackup();
+        List<DiskImage> copies = copyDisks();
+        setWallOffsetMs(recoveryOffsetMs);
+        recoverFromFirstCopy(copies);
+        issueIds(1);
+
+        restoreIntoNewCluster(backup);
+
+        assertNextIdExceedsIssuedIds();
+    }
+
+    @Test
+    @ExpectedToFail(value = "clocks that are behind give no bound", withExceptions = AssertionFailedError.class)
+    void exceedsLostIdsIfClocksAreBehindDuringRecovery() {
+        issueIds(1);
+        List<DiskImage> copies = copyDisks();
+        issueIds(LOST_CALL_COUNT);
+        setWallOffsetMs(-HOUR_MS);
+
+        recoverFromFirstCopy(copies);
+
+        assertNextIdExceedsIssuedIds();
+    }
+
+    @Test
+    @ExpectedToFail(value = "nothing records the clocks of the lost term", withExceptions = AssertionFailedError.class)
+    void exceedsLostIdsIfClocksOfLostTermWereAhead() {
+        List<DiskImage> copies = copyDisks();
+        electLeaderWithClocksAhead(HOUR_MS);
+
+        recoverFromFirstCopy(copies);
+
+        assertNextIdExceedsIssuedIds();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the recovered term drops the origin's shift, which the lost term had used",
+            withExceptions = AssertionFailedError.class)
+    void exceedsLostIdsIfCopyIsOlderThanEarlierClockError() {
+        long offsetMs = 120_000;
+        electLeaderWithClocksAhead(offsetMs);
+        List<DiskImage> copies = copyDisks();
+        test.cluster.runFor(offsetMs / 2);
+        restartNodes();
+        issueIds(1);
+        test.cluster.runFor(offsetMs / 2);
+
+        recoverFromFirstCopy(copies);
+
+        assertNextIdExceedsIssuedIds();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "without a recovery, a counter that is over a year ahead skips nothing by the clocks",
+            withExceptions = AssertionFailedError.class)
+    void exceedsLostIdsAfterRestoreOfAllDisksIfClocksWereYearsAhead() {
+        electLeaderWithClocksAhead(2 * YEAR_MS);
+        List<DiskImage> copies = copyDisks();
+        issueIds(LOST_CALL_COUNT);
+
+        restoreDisks(copies);
+
+        assertNextIdExceedsIssuedIds();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "both recoveries skip the maximum number of IDs",
+            withExceptions = AssertionFailedError.class)
+    void exceedsLostIdsAfterSecondRecoveryFromOldCopyIfClocksWereYearsAhead() {
+        electLeaderWithClocksAhead(2 * YEAR_MS);
+        List<DiskImage> copies = copyDisks();
+        setWallOffsetMs(48 * HOUR_MS);
+        recoverFromFirstCopy(copies);
+        issueIds(LOST_CALL_COUNT);
+
+        recoverFromFirstCopy(copies);
+
+        assertNextIdExceedsIssuedIds();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a new term cannot tell a partial correction from elapsed time",
+            withExceptions = AssertionFailedError.class)
+    void exceedsSourceIdsAfterRestoreIfSlowClocksWerePartlyCorrectedDuringRestart() throws IOException {
+        issueIds(1);
+        SimulatedBackup backup = takeBackup();
+        setWallOffsetMs(-HOUR_MS);
+        test.cluster.runFor(SETTLING_MS);
+        issueIds(1);
+        setWallOffsetMs(-HOUR_MS / 2);
+        restartNodes();
+        issueIds(1);
+
+        restoreIntoNewCluster(backup);
+
+        assertNextIdExceedsIssuedIds();
+    }
+
+    private static RestorableCluster createCluster() {
+        return callSetup(() -> new RestorableCluster(1, NODE_COUNT, 0, 1, false));
+    }
+
+    private void setWallOffsetMs(long offsetMs) {
+        wallOffsetMs = offsetMs;
+        test.cluster.getNodes().forEach(node -> node.setWallOffsetMs(offsetMs));
+    }
+
+    /** Issues one ID before the correction of the clocks, and one after it. */
+    private void electLeaderWithClocksAhead(long offsetMs) {
+        setWallOffsetMs(offsetMs);
+        restartNodes();
+        issueIds(1);
+        setWallOffsetMs(0);
+        test.cluster.runFor(SETTLING_MS);
+        issueIds(1);
+    }
+
+    private void restartNodes() {
+        test.cluster.getNodes().forEach(node -> node.crashProcess(true));
+        test.cluster.getNodes().forEach(SimulatedNode::startProcess);
+        test.cluster.runFor(SETTLING_MS);
+    }
+
+    private List<DiskImage> copyDisks() {
+        test.cluster.runFor(SETTLING_MS);
+        return test.copyDisks();
+    }
+
+    private void restoreDisks(List<DiskImage> copies) {
+        // A position report that is still in flight would reach a restarted witness.
+        test.cluster.runFor(SETTLING_MS);
+        for (int nodeId = 0; nodeId < NODE_COUNT; nodeId++) {
+            test.restoreNode(nodeId, copies.get(nodeId));
+        }
+        test.cluster.runFor(SETTLING_MS);
+    }
+
+    private void recoverFromFirstCopy(List<DiskImage> copies) {
+        restoreDisks(List.of(copies.getFirst(), DiskImage.EMPTY, DiskImage.EMPTY));
+        runSetup(test::recoverUntilSettled);
+    }
+
+    private SimulatedBackup takeBackup() throws IOException {
+        return new ScriptedCommand(test.cluster, Interceptor.NONE).takeBackup();
+    }
+
+    /** The new cluster's clocks continue from the correct time of the old one. */
+    private void restoreIntoNewCluster(SimulatedBackup backup) throws IOException {
+        long elapsedMs = test.cluster.getEvents().getWallTimeMs() - EventQueue.START_WALL_TIME_MS;
+        test.close();
+        test = createCluster();
+        setWallOffsetMs(elapsedMs);
+        test.cluster.runFor(SETTLING_MS);
+        new ScriptedCommand(test.cluster, Interceptor.NONE).restoreBackup(backup);
+    }
+
+    private void issueIds(int callCount) {
+        for (int index = 0; index < callCount; index++) {
+            maxIssuedId = Math.max(maxIssuedId, allocateId());
+        }
+    }
+
+    private long allocateId() {
+        Command command = new Command(1, List.of(new CounterId(1, 0)), "");
+        RequestId requestId = RequestId.create(test.cluster.getEvents().getWallTimeMs() + wallOffsetMs, random);
+        DirectCall call = new DirectCall(test.cluster, INCREMENT_WITH_TIME, command, requestId)
+                .sendTo(test.cluster.getShard(SHARD_ID).findLeader());
+        return callSetup(call::awaitCounts).getLast();
+    }
+
+    private void assertNextIdExceedsIssuedIds() {
+        long id = allocateId();
+        assertTrue(id > maxIssuedId, "id=" + id + " does not exceed maxIssuedId=" + maxIssuedId);
+    }
+}
