@@ -63,9 +63,12 @@ public record NodeConfig(
         return jar == null ? "bundled" : UUID.nameUUIDFromBytes(jar).toString();
     }
 
-    /** Returns false if jar, or null for the bundled application, has replaced the application that init got. */
+    /**
+     * Returns false if jar, or null for the bundled application, may have replaced the application that init got. Without
+     * initialApplication, only the bundled one counts as initial, so the result is never true for two applications.
+     */
     public boolean isInitialApplication(byte @Nullable [] jar) {
-        return initialApplication == null || initialApplication.equals(identifyApplication(jar));
+        return initialApplication == null ? jar == null : initialApplication.equals(identifyApplication(jar));
     }
 
     public NodeIdentity getIdentity() {
