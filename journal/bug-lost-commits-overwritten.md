@@ -31,7 +31,10 @@ put each returned row's key in the log a second time.
 
 ## What remains
 - A follower learns of a commit within one heartbeat interval, 40 ms, and records it within another. A replica that stops
-  earlier still cannot tell that entry from an uncommitted one.
+  earlier still cannot tell that entry from an uncommitted one. `UndetectedLossTest.reportsReturningFollowerThatStoppedRightAfterLostCommit`
+  is expected to fail. It also failed in an attempt that recorded every commit index at once, since the reply precedes the follower's
+  notice of the commit. Its log then equals that of a run in which the leader stopped before committing. Only the first two options above
+  would report it.
 - The purchase stays half applied while the recovered history serves. The shard that has its other half keeps no undo record,
   and the operator has accepted the loss. To get it back, empty the two recovered replicas and run `recover` again, which gives up
   what they have committed since. `leavesNoTransactionHalfAppliedAfterRecovery` is expected to fail.

@@ -57,4 +57,11 @@ which nothing was lost. The timeout chooses the first, since a power loss that d
 `status` is unhealthy meanwhile, and the first witness that returns stops the shard, also after writes and a failover
 (`stopsServingWhenWitnessReturnsAfterWritesAndFailover`). If the lost term's clocks were ahead, it can be only reported.
 
+The same two runs apply if all witnesses are restored, but then none returns, and `status` is healthy.
+
+**An attempt for the last 250 ms.** A leader that reported every commit passed the test of that case. It was not kept: it sends up to 8
+frames for each batch, and only narrows the interval. A reply can still arrive while its reports are lost, and the witnesses then have the records of
+the second run. Only a reply that waits for a witness closes the interval. That was not attempted.
+
 **Tests.** `RestoredNodesTest` (`servesNoMovedPartitionWhileItsNewOwnerIsStopped`, `reportsLossOfSingleShardTransaction`) and `WitnessCheckTest`.
+In `UndetectedLossTest`, `servesNoOldStateIfAllWitnessesAreRestored` and `servesNoOldStateIfBusyShardLosesUnreportedCommit` are expected to fail.

@@ -15,7 +15,9 @@ are still formatted and elect a leader, since only a leader asks. Once the volum
 passed its tests. It was dropped because the witnesses hold the same evidence.
 
 **What remains.** If no other witness runs, the empty shard serves until one starts. If every witness is one of the emptied nodes,
-as in a cluster of three, nothing can tell it from a new cluster.
+as in a cluster of three, nothing can tell it from a new cluster: the nodes have the same configuration, markers and empty directories as
+at a late first start, after which they must serve. So no fix is possible while a marker alone creates a cluster.
+`UndetectedLossTest.servesNoEmptyStateIfMarkersCreateAllNodesAgain` is expected to fail.
 
 **Cost.** A new shard serves up to 2 s later if a witness is down.
 
