@@ -16,8 +16,24 @@ constructor leaves them.
 **What remains.** A reused ID with other arguments gets the first result if a retained constructor makes them equal, as on a1e7bf5d; that cannot be told from a
 retry of that version's client. Once the Java client's version has expired, no node can produce its encoding from JSON.
 
+**Why no complete fix is possible.** A deploy has removed a constructor that limits `amount` to 100. Compare two histories after it:
+
+| | A | B |
+|---|---|---|
+| A Java client calls with ID `x` | The replaced version's, with 500 | The current version's, with 100 |
+| It sends | 100 | 100 |
+| `x` arrives over HTTP with 500 | A retry | A reused ID |
+| Promise | The first result | `REQUEST_ID_CONFLICT` |
+
+The constructor runs before the client gets the record, and a Java client's call names no version of the application. So the cluster receives the same
+bytes, and any server breaks one promise. A conflict in A would report `NOT_APPLIED` to a correct caller whose request was applied, while B needs a
+caller that reuses an ID. So the first result is returned.
+
+If both calls use HTTP, a fix is possible: each result would store the version that encoded its arguments. That changes a stored format, and was
+not attempted.
+
 **Rejected.** Storing the fingerprint of the constructed arguments: each call would be encoded again, and an identical retry would conflict after
 the next deploy that changes the constructor.
 
 **Test.** `RetryAcrossVersionsTest.sharesResultsBetweenOldJavaClientAndHttpAfterAnArgumentWithDefaultIsAppended`.
-Its test of a reused ID is expected to fail.
+Its test of a reused ID is expected to fail. `ReusedIdAcrossClientsTest` has history A, and B, which is expected to fail.

@@ -15,7 +15,8 @@ causes no outage. Beyond that, it takes the time that a majority's wall clocks h
 **Cost.** With one replica down and one clock behind, a step of the other clock by over 60 s backwards discards the confirmed
 time, until all voters report.
 
-**What remains.** With one replica down, correcting only one of two clocks that were ahead looks like a clock that falls behind.
-The time stays ahead until the other is corrected too.
+**A limit that breaks no promise.** With one replica down, correcting only one of two clocks that were ahead looks like a clock that falls behind.
+The time stays ahead until the other is corrected too. The [guarantees](../docs/guarantees.md#clocks) require that: the time decreases only
+if all running replicas' clocks are behind it. Otherwise one slow clock and one crash, which give the same readings, would set it back.
 
-**Test.** `WrongClockAndCrashTest.ignoresOneClockAfterConfirmedTimeWasAhead`.
+**Tests.** `WrongClockAndCrashTest.ignoresOneClockAfterConfirmedTimeWasAhead` and `correctsTimeOnlyAfterBothRunningClocksAreCorrected`.

@@ -36,9 +36,14 @@ a1e7bf5d keeps nothing of a deleted result, so the stored state, all clock readi
 the same answer, and breaks one promise. Nothing else separates them: the other shards and the files' times come from the same clocks,
 and an HTTP client chooses its own IDs, so no mark in new IDs can be required.
 
+The same holds if the clocks are corrected, and all fall behind again. Between the upgrade and `x`, let all clocks step 30 days ahead and
+back in both histories. In A that is a correction and a second fault, and in B a fault and its correction. The readings are still equal, and so
+is anything that the shard logs in between. In B every fault has ended again, so `x` must execute.
+
 The choice is between this bug and the [old one](bug-wrong-shard-time.md). Keeping the floor would refuse every write in B for the
 length of the error, which can be decades, also after a restore, although all clocks are right. A needs clocks that are still over
 a day wrong, and a retry of an ID that is over a day old. So the floor is lowered.
 
 **Tests.** `LegacyExpiryTest.keepsIdExpiredAfterCorrection` and `keepsIdExpiredIfRangeIsTransferredBeforeCorrection`.
 `keepsIdExpiredWhileClocksStayBehind` is history A, and is expected to fail. `ReleasedWrongTimeTest` requires the answer of B.
+With the two steps, `keepsIdExpiredIfAllClocksFallBehindAgain` is A, and is expected to fail; `admitsNewIdAfterCorrectionOfClockStepBelowWrongFloor` is B.

@@ -12,6 +12,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One of a shard's three replicas has a wrong clock, and another is down. Node 0 is the first leader. */
 final class WrongClockAndCrashTest {
@@ -59,6 +60,27 @@ final class WrongClockAndCrashTest {
         scenario.setWallOffsetMs(0);
         scenario.cluster.runFor(35_000);
         nodes.get(wrongNodeId).setWallOffsetMs(secondOffsetMs);
+        scenario.cluster.runFor(1000);
+
+        assertCorrectTime();
+    }
+
+    /** To the running replicas, the first correction equals one clock that falls behind, which must not lower the time. */
+    @ParameterizedTest(name = "firstCorrectedNodeId={0}")
+    @ValueSource(ints = {0, 1})
+    void correctsTimeOnlyAfterBothRunningClocksAreCorrected(int firstCorrectedNodeId) {
+        List<SimulatedNode> nodes = scenario.cluster.getNodes();
+        nodes.subList(0, 2).forEach(node -> node.setWallOffsetMs(HOUR_MS));
+        scenario.cluster.runFor(1000);
+        nodes.get(2).crashProcess(false);
+        scenario.cluster.runFor(1000);
+        long earlierTimeMs = scenario.sendCall(INCREMENT_WITH_TIME, HOME).awaitCount();
+        nodes.get(firstCorrectedNodeId).setWallOffsetMs(0);
+        scenario.cluster.runFor(15_000);
+        long elapsedMs = scenario.sendCall(INCREMENT_WITH_TIME, HOME).awaitCount() - earlierTimeMs;
+        assertTrue(Math.abs(elapsedMs - 15_000) <= TOLERANCE_MS, "elapsedMs=" + elapsedMs);
+
+        scenario.setWallOffsetMs(0);
         scenario.cluster.runFor(1000);
 
         assertCorrectTime();

@@ -136,6 +136,20 @@ final class LegacyExpiryTest {
         assertTrue(isExpiredTwoMinutesAfterClockStep());
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "clocks that all fall behind again look like the correction of a step ahead below a wrong floor",
+            withExceptions = AssertionFailedError.class)
+    void keepsIdExpiredIfAllClocksFallBehindAgain() {
+        assertTrue(isExpiredAfterAllClocksStepAheadAndBack());
+    }
+
+    /** The same readings as in the previous test, if LEGACY_FLOOR_MS is wrong and the ID is new. */
+    @Test
+    void admitsNewIdAfterCorrectionOfClockStepBelowWrongFloor() {
+        assertFalse(isExpiredAfterAllClocksStepAheadAndBack());
+    }
+
     /** A backup's barrier and a move both wait for the term's first quorum time, and for the batch that is open then. */
     @Test
     void logsLegacyFloorWithFirstQuorumTime() {
@@ -159,6 +173,18 @@ final class LegacyExpiryTest {
         clockOffsetMs = 0;
         advanceTime(120_000);
         return metadata.observeExpiry(PARTITION_HASH, getClockTimeMs() - HOUR_MS);
+    }
+
+    /** The ID arrives when the clocks read its timestamp, EXECUTED_TIMESTAMP_MS. */
+    private boolean isExpiredAfterAllClocksStepAheadAndBack() {
+        openLegacyData(false);
+        for (long offsetMs : new long[] {0, -HOUR_MS}) {
+            clockOffsetMs = offsetMs;
+            advanceTime(70_000);
+            metadata.writeRow(effects);
+        }
+        advanceTime(EXECUTED_TIMESTAMP_MS - getClockTimeMs());
+        return metadata.observeExpiry(PARTITION_HASH, EXECUTED_TIMESTAMP_MS);
     }
 
     private void openLegacyData(boolean isRestore) {
