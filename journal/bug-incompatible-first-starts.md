@@ -15,7 +15,7 @@ at once. A [second start](bug-second-start-trusts-jar.md) is checked too.
 
 **What remains.** A majority with a replaced jar that cannot reach the other nodes for 10 s starts without them, and those stop when they
 meet it. Both jars execute calls only if each side has all replicas of some shard, since a new shard waits for all of them. With three replicas,
-that takes seven nodes. No fix was attempted. A wait without a limit would be one, but a single dead node would then keep such a cluster from starting.
+that takes seven nodes, unless only their HTTP ports are unreachable. No fix was attempted. A wait without a limit would be one, but a single dead node would then keep such a cluster from starting.
 
 **Rejected.** Making every first start wait for a majority: each of 1,000 nodes would poll all others.
 
