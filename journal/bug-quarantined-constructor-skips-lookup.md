@@ -38,5 +38,8 @@ has started, so the start separates no IDs (`executesNoRetryWhileTheConstructorO
 (`FunctionRoutesTest.permitsTheStagedVersionOnlyIfItHasEncodedTheCall`). Independent testing found that these fixes let its quarantine refuse all new calls
 after an interrupted deploy. It now keeps the timestamp of its earlier runs (`executesOnlyNewRequestsWhileAStagedConstructorIsQuarantined`).
 
+**A regression,** found by independent testing of the fix, by a model. Each expiry check dropped the stored timestamp and stored a newer one, and so wrote a
+deployment every minute. A closed entry now stays as it is (`RetainedVersionsTest.keepsLastExecutedIdOfClosedVersionInLaterExpiryChecks`).
+
 **Tests.** `RetryAcrossVersionsTest`: `executesNoRetryWhileTheFirstAttemptsConstructorIsQuarantined` and
 `executesNoRetryWithFutureIdWhileTheFirstAttemptsConstructorIsQuarantined` executed twice before.

@@ -143,7 +143,7 @@ record RetainedVersions(List<Entry> entries, long lastExpiredIdMs) {
             }
             long boundMs = entry.closed() ? entry.lastIdMs() : Math.min(entry.lastIdMs(), lastIdMs);
             if (boundMs >= expiryFloorMs) {
-                entriesByVersion.put(version, new Entry(version, boundMs, true));
+                entriesByVersion.put(version, entry.closed() ? entry : new Entry(version, boundMs, true));
                 continue;
             }
             newLastExpiredIdMs = Math.max(newLastExpiredIdMs, boundMs);

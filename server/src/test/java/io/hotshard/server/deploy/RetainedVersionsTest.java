@@ -180,6 +180,18 @@ final class RetainedVersionsTest {
     }
 
     @Test
+    void keepsLastExecutedIdOfClosedVersionInLaterExpiryChecks() {
+        RetainedVersions closed = RetainedVersions.EMPTY
+                .openVersions(List.of(DEPLOYED))
+                .closeEntries(Set.of(), 500, 100)
+                .recordLastExecutedId(440);
+
+        RetainedVersions checked = closed.closeEntries(Set.of(), 900, 200).recordLastExecutedId(840);
+
+        assertEquals(List.of(new Entry(DEPLOYED, 500, true, 440L)), checked.entries());
+    }
+
+    @Test
     void closesReplacedVersionByTimeOfShards() throws IOException {
         try (TestCluster cluster = startCluster(3)) {
             long earliestMs = System.currentTimeMillis();
