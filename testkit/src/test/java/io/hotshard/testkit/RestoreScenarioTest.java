@@ -21,6 +21,7 @@ import io.hotshard.cluster.backup.BackupMessage.BeginRestore;
 import io.hotshard.cluster.backup.BackupMessage.FinishRestore;
 import io.hotshard.cluster.backup.BackupMessage.GetBarrier;
 import io.hotshard.cluster.backup.BackupMessage.LoadChunk;
+import io.hotshard.cluster.backup.BackupMessage.MoveRange;
 import io.hotshard.cluster.backup.Progress;
 import io.hotshard.engine.move.MoveMessage;
 import io.hotshard.protocol.ShardRange;
@@ -35,11 +36,14 @@ import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores a backup with two counters, a stored result, and a scheduled call that borrows a counter. */
 final class RestoreScenarioTest {
@@ -166,6 +170,42 @@ final class RestoreScenarioTest {
 
         assertRestored(target);
         assertRefused("already has the data of this backup", () -> restoreInto(target));
+    }
+
+    /** A concurrent command plans other ranges if the cluster has got another shard. */
+    @ParameterizedTest(name = "pauseMs={0}")
+    @ValueSource(ints = {0, 1000})
+    void losesNoRowIfAnotherRestoreMovesARangeBeforeAnyRequest(int pauseMs) throws IOException {
+        AtomicInteger requestCount = new AtomicInteger();
+        AtomicLong backupId = new AtomicLong();
+        new ScriptedCommand(target.cluster, (_, _, request) -> {
+                    requestCount.incrementAndGet();
+                    if (request instanceof BeginRestore begin) {
+                        backupId.set(begin.backupId());
+                    }
+                })
+                .restoreBackup(backup);
+        for (int sentCount = 1; sentCount < requestCount.get(); sentCount++) {
+            try (Scenario scenario = Scenario.startCluster()) {
+                AtomicInteger remainingCount = new AtomicInteger(sentCount);
+                ShardRange range =
+                        scenario.getLeader(HOME).findStatus().ranges().owned().getFirst();
+                ScriptedCommand other = new ScriptedCommand(scenario.cluster, Interceptor.NONE);
+                new ScriptedCommand(scenario.cluster, (_, _, _) -> {
+                            if (remainingCount.getAndDecrement() == 0) {
+                                for (int nodeId :
+                                        scenario.cluster.getDirectory().getReplicaNodeIds(HOME)) {
+                                    other.sendRequest(
+                                            nodeId, HOME, new MoveRange(backupId.get(), range.withShardId(THIRD)));
+                                }
+                                scenario.cluster.runFor(pauseMs);
+                            }
+                        })
+                        .restoreBackup(backup);
+                assertEquals(
+                        2, scenario.cluster.getRequests().exportTable(COUNTERS).size(), "sentCount=" + sentCount);
+            }
+        }
     }
 
     @Test

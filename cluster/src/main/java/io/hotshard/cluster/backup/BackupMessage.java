@@ -59,6 +59,9 @@ public sealed interface BackupMessage {
     /** Gives an empty range to range.shardId, before any chunk is loaded. */
     record MoveRange(long backupId, ShardRange range) implements LeaderRequest {}
 
+    /** Ends all moves of a restore, so that every command sends the same chunks to the same shards. */
+    record PinRanges(long backupId) implements LeaderRequest {}
+
     record LoadChunk(long backupId, int sourceShardId, long sequence, byte[] batch) implements LeaderRequest {}
 
     record FinishRestore(
@@ -99,7 +102,8 @@ public sealed interface BackupMessage {
             Done.class,
             Refusal.class,
             MoveRange.class,
-            MemoryRefusal.class));
+            MemoryRefusal.class,
+            PinRanges.class));
 
     default byte[] encodeMessage() {
         return Envelope.encodeValue(CODEC, this);

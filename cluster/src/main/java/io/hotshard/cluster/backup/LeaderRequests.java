@@ -10,6 +10,7 @@ import io.hotshard.cluster.backup.BackupMessage.LeaderRequest;
 import io.hotshard.cluster.backup.BackupMessage.LoadChunk;
 import io.hotshard.cluster.backup.BackupMessage.MemoryRefusal;
 import io.hotshard.cluster.backup.BackupMessage.MoveRange;
+import io.hotshard.cluster.backup.BackupMessage.PinRanges;
 import io.hotshard.cluster.backup.BackupMessage.Refusal;
 import io.hotshard.cluster.backup.BackupMessage.RestoreReply;
 import io.hotshard.engine.LeaderAccess;
@@ -85,6 +86,7 @@ final class LeaderRequests {
             case BeginRestore begin -> restore.beginRestore(begin.backupId());
             case CancelRestore cancel -> restore.cancelRestore(cancel.backupId());
             case MoveRange move -> restore.moveRange(move.backupId(), move.range(), leader.nowNs());
+            case PinRanges pin -> restore.pinRanges(pin.backupId());
             case FinishRestore finish ->
                 restore.finishRestore(finish.backupId(), finish.counters(), finish.timeBounds());
         }

@@ -6,6 +6,7 @@ import io.hotshard.cluster.backup.BackupMessage.FinishRestore;
 import io.hotshard.cluster.backup.BackupMessage.GetRestoreStatus;
 import io.hotshard.cluster.backup.BackupMessage.LeaderRequest;
 import io.hotshard.cluster.backup.BackupMessage.MoveRange;
+import io.hotshard.cluster.backup.BackupMessage.PinRanges;
 import io.hotshard.cluster.backup.BackupMessage.RestoreReply;
 import io.hotshard.engine.move.RestoreStatus;
 import io.hotshard.engine.move.RestoreStatus.Phase;
@@ -19,7 +20,6 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Loads a backup into an empty cluster in three phases: all shards stop serving, all load their ranges, and all resume.
@@ -83,11 +83,11 @@ public final class Restorer {
             throw new IOException("the cluster is not empty: it already has the data of this backup");
         }
         // A shard resumes only after all have been loaded.
-        RangeMap owners = hasShardInPhase(Phase.RESTORED) ? null : beginRestore();
+        boolean needsLoading = !hasShardInPhase(Phase.RESTORED) && beginRestore();
         try {
-            if (owners != null) {
+            if (needsLoading) {
                 preparation.run(backup);
-                loadShards(owners, progress);
+                loadShards(progress);
             }
             BackupManifest manifest = backup.getManifest();
             askAllShards(new FinishRestore(backupId, manifest.counters(), manifest.timeBounds()));
@@ -98,7 +98,11 @@ public final class Restorer {
         }
     }
 
-    private void loadShards(RangeMap owners, Progress progress) throws IOException {
+    private void loadShards(Progress progress) throws IOException {
+        RangeMap owners = pinRanges();
+        if (hasShardInPhase(Phase.RESTORED)) {
+            return;
+        }
         LongConsumer counter = progress.createCounter(
                 Progress.Step.LOADING, backup.getManifest().getSizeBytes());
         environment.runTasks(
@@ -106,10 +110,26 @@ public final class Restorer {
                 shard -> new RestoreStream(client, backup, shard, owners, options.chunkBytes()).loadShard(counter));
     }
 
-    /** Returns the ranges of the shards, which no longer move, or null if a concurrent restore has loaded all shards. */
-    private @Nullable RangeMap beginRestore() throws IOException {
+    /** Returns the ranges of the loading shards, once no concurrent restore can move them any more. */
+    private RangeMap pinRanges() throws IOException {
+        return client.retryUntilTimeout("the cluster", () -> {
+            client.refreshState();
+            askAllShards(new PinRanges(backupId));
+            RangeMap ranges = collectLoadingRanges();
+            boolean isPinned = ranges.getRangesOfShard(Frames.NO_SHARD).isEmpty()
+                    && statusesByShardId.values().stream()
+                            .allMatch(status -> status.hasChunks() || !isInPhase(status, Phase.LOADING));
+            if (!isPinned && !hasShardInPhase(Phase.RESTORED)) {
+                throw new IOException("another restore command is moving ranges");
+            }
+            return ranges;
+        });
+    }
+
+    /** Returns false if a concurrent restore has loaded all shards. */
+    private boolean beginRestore() throws IOException {
         requireEmptyCluster();
-        RangeMap owners = client.retryUntilTimeout("the cluster", () -> {
+        client.retryUntilTimeout("the cluster", () -> {
             askAllShards(new BeginRestore(backupId));
             RangeMap ranges = collectLoadingRanges();
             if (!findOccupiedShardIds().isEmpty()) {
@@ -126,10 +146,10 @@ public final class Restorer {
             return ranges;
         });
         if (hasShardInPhase(Phase.RESTORED)) {
-            return null;
+            return false;
         }
         requireEmptyCluster();
-        return owners;
+        return true;
     }
 
     /** Returns whether any range has yet to move. */

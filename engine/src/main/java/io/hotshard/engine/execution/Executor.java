@@ -404,7 +404,7 @@ public final class Executor {
                 ownership.isRestoring()
                         ? "the cluster is being restored from a backup"
                         : ownership.isSuspended()
-                                ? "the shard may have lost commits; see 'hotshard status'"
+                                ? "the shard has yet to rule out a loss of commits; see 'hotshard status'"
                                 : "the partition is moving or has moved",
                 REDIRECT_DELAY_MS,
                 Frames.NO_NODE,

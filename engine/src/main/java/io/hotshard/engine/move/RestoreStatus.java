@@ -7,7 +7,7 @@ import java.util.List;
  * A shard's part in a restore.
  *
  * @param backupId the backup of a LOADING or RESTORED shard, or else 0
- * @param hasChunks whether the shard has loaded any data, after which none of its ranges moves
+ * @param hasChunks whether the shard has pinned its ranges or loaded any data, after which none of them moves
  * @param isMoving whether the shard is giving a range away, or receiving one
  */
 public record RestoreStatus(

@@ -44,15 +44,17 @@ public final class ShardRestore {
 
     /** Stops serving, if the shard is empty. It has no effect until the moves and loans in progress have ended. */
     public void beginRestore(long backupId) {
-        if (getStatus().phase() != Phase.EMPTY) {
-            return;
-        }
-        source.abortCopy();
-        if (!isMoving()
-                && cleaner.isIdle()
-                && !context.ownership().isRecovering()
+        if (getStatus().phase() == Phase.EMPTY
+                && tryEndMoves()
                 && !context.hasLentRows().test(Ownership.ALL_HASHES)) {
             writeRestore(new Restore(backupId, false, false));
+        }
+    }
+
+    /** Prevents further moves, as a loaded chunk does. It has no effect until those in progress have ended. */
+    public void pinRanges(long backupId) {
+        if (new Restore(backupId, false, false).equals(readRestore()) && tryEndMoves()) {
+            context.table().writeRecord(Restore.class, new Restore(backupId, true, false));
         }
     }
 
@@ -100,6 +102,11 @@ public final class ShardRestore {
             context.metadata().inheritBackup(Ownership.ALL_HASHES, counters, timeBounds);
             writeRestore(new Restore(backupId, true, true));
         }
+    }
+
+    private boolean tryEndMoves() {
+        source.abortCopy();
+        return !isMoving() && cleaner.isIdle() && !context.ownership().isRecovering();
     }
 
     private boolean isMoving() {
