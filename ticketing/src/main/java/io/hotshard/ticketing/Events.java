@@ -62,8 +62,8 @@ final class Events {
         List<Section> sections = new ArrayList<>();
         int seatCount = event.seatCount();
         for (SectionSpec spec : specs) {
-            Section section = Section.create(event.eventId(), seatCount, spec);
-            if (context.get(SECTIONS, event.eventId(), section.nameHash(), section.nameChecksum()) != null) {
+            Section section = Section.create(context, event.eventId(), seatCount, spec);
+            if (section == null) {
                 return Rejection.SECTION_EXISTS.toResult();
             }
             context.put(SECTIONS, section);

@@ -9,7 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
-/** A section, keyed by two independent hashes of its name, since a key is a pair of integers. */
+/** A section, keyed by two hashes of its name with open addressing, since a key is a pair of integers. */
 public record Section(
         @PartitionId long eventId,
         @Key int nameHash,
@@ -17,15 +17,48 @@ public record Section(
         String name,
         int firstSeat,
         SeatLayout layout) {
-    static Section create(long eventId, int firstSeat, SectionSpec spec) {
+    private static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    /** Returns a section with an unused key, or null if the event has a section of that name. */
+    static @Nullable Section create(TransactionContext context, long eventId, int firstSeat, SectionSpec spec) {
         SeatLayout layout = new SeatLayout(firstSeat + spec.getSeatCount(), spec.seatsPerRow(), spec.priceCents());
-        return new Section(
-                eventId, spec.name().hashCode(), computeChecksum(spec.name()), spec.name(), firstSeat, layout);
+        for (int probeIndex = 0; ; probeIndex++) {
+            long key = computeKey(spec.name(), probeIndex);
+            Section section = context.get(SECTIONS, eventId, (int) (key >> 32), (int) key);
+            if (section == null) {
+                return new Section(eventId, (int) (key >> 32), (int) key, spec.name(), firstSeat, layout);
+            }
+            if (section.name.equals(spec.name())) {
+                return null;
+            }
+        }
     }
 
+    /** No section is ever deleted, so an unused key ends the probe sequence. */
     static @Nullable Section findByName(TransactionContext context, long eventId, String name) {
-        Section section = context.get(SECTIONS, eventId, name.hashCode(), computeChecksum(name));
-        return section != null && section.name.equals(name) ? section : null;
+        for (int probeIndex = 0; ; probeIndex++) {
+            long key = computeKey(name, probeIndex);
+            Section section = context.get(SECTIONS, eventId, (int) (key >> 32), (int) key);
+            if (section == null || section.name.equals(name)) {
+                return section;
+            }
+        }
+    }
+
+    /**
+     * Returns nameHash in the high half and nameChecksum in the low half. Stored keys depend on this function. Later
+     * probes hash name again, because linear probing would take quadratic time for many names with one first key.
+     */
+    private static long computeKey(String name, int probeIndex) {
+        if (probeIndex == 0) {
+            return ((long) name.hashCode() << 32) | Integer.toUnsignedLong(computeChecksum(name));
+        }
+        long hash = probeIndex * HASH_MULTIPLIER;
+        for (int index = 0; index < name.length(); index++) {
+            hash = (hash ^ name.charAt(index)) * HASH_MULTIPLIER;
+            hash ^= hash >>> 32;
+        }
+        return hash;
     }
 
     private static int computeChecksum(String name) {

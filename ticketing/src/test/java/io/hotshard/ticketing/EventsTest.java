@@ -69,6 +69,25 @@ class EventsTest extends TicketingFixture {
     }
 
     @Test
+    void distinguishesNamesWithTheSameHashCodeAndChecksum() {
+        String firstName = "Aa".repeat(33);
+        String secondName = "BBAaAaAaBBBBBBBBAaBBBBAaBBBBBBAaAaAaBBBBAaBBBBBBBBAaBBAaAaAaAaAaBB";
+        createEvent(1, 3);
+        assertEquals(Result.ok(new EventSize(8)), addSection(firstName, 1, 5));
+        assertRejected(Rejection.SECTION_NOT_FOUND, getSectionMap(secondName));
+        assertEquals(Result.ok(new EventSize(15)), addSection(secondName, 1, 7));
+
+        assertRejected(Rejection.SECTION_EXISTS, addSection(firstName, 1, 1));
+        assertRejected(Rejection.SECTION_EXISTS, addSection(secondName, 1, 1));
+        assertEquals(5, getSectionMap(firstName).getValue().seatCount());
+        assertEquals(7, getSectionMap(secondName).getValue().seatCount());
+    }
+
+    private Result<SeatMap> getSectionMap(String sectionName) {
+        return database.call(GET_SEAT_MAP, new SeatMapRequest(EVENT_ID, sectionName, null));
+    }
+
+    @Test
     void splitsLargeSeatMapIntoPages() {
         createEvent(1, SeatMaps.PAGE_SEAT_COUNT + 5);
         holdSeats(FAN_ID, SeatMaps.PAGE_SEAT_COUNT + 4);
