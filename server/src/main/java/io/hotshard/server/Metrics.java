@@ -230,7 +230,9 @@ final class Metrics {
         for (ShardStatus shard : shards) {
             if (shard.shardId() != DirectoryShard.SHARD_ID) {
                 catalog.getFunctions().forEach(function -> action.accept(shard, function));
-                action.accept(shard, InvalidCall.FUNCTION);
+                if (catalog.findFunction(InvalidCall.FUNCTION.getName()) == null) {
+                    action.accept(shard, InvalidCall.FUNCTION);
+                }
             }
         }
     }

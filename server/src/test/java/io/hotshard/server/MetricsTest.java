@@ -8,6 +8,7 @@ import io.hotshard.cluster.directory.ReplicaSet;
 import io.hotshard.cluster.directory.ShardRecord;
 import io.hotshard.cluster.directory.StateDelta;
 import io.hotshard.server.admin.NodeStatus;
+import io.hotshard.server.application.CounterJar;
 import io.hotshard.server.config.Transport;
 import io.hotshard.server.node.DroppedFrames;
 import io.hotshard.ticketing.TicketingApplication;
@@ -36,6 +37,28 @@ final class MetricsTest {
                     new StateDelta(state.getVersion(), state.getVersion() + 1, List.of(), List.of(newShard), List.of());
             assertEquals(
                     List.of(directoryLeader, "hotshard_shards 1.0"), listSamples(status, state.applyDelta(change)));
+        }
+    }
+
+    @Test
+    void servesApplicationWithFunctionNamedInvalidCall(@TempDir Path directory, @TempDir Path jarDirectory)
+            throws IOException {
+        Catalog catalog = CounterJar.BASE.addFunction("invalidCall", "").loadCatalog(jarDirectory);
+        try (TestCluster cluster = new TestCluster(directory, 1, Transport.LOOPBACK, Map.of()).startAllNodes()) {
+            byte[] text = Metrics.createResponse(
+                            cluster.admin.getNodeStatus(0),
+                            cluster.admin.getClusterState(),
+                            catalog,
+                            new DroppedFrames(),
+                            null)
+                    .body();
+            String expectedSample = "hotshard_replies_total{function=\"invalidCall\",shard=\"0\",status=\"OK\"} 0.0";
+            assertEquals(
+                    1,
+                    new String(text, StandardCharsets.UTF_8)
+                            .lines()
+                            .filter(expectedSample::equals)
+                            .count());
         }
     }
 

@@ -5,6 +5,7 @@ import io.hotshard.api.ErrorCode;
 import io.hotshard.api.Outcome;
 import io.hotshard.api.PartitionKind;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.engine.statistics.CallStatistics;
 import io.hotshard.protocol.CallError;
 
 /**
@@ -17,7 +18,7 @@ public record InvalidCall(long partitionHash, ErrorCode code, Outcome outcome, S
     private static final PartitionKind KIND = PartitionKind.define("unknown");
 
     public static final TransactionFunction<InvalidCall, Empty> FUNCTION = TransactionFunction.define(
-                    "invalidCall", InvalidCall.class, Empty.class)
+                    CallStatistics.INVALID_CALL_NAME, InvalidCall.class, Empty.class)
             .homeIn(KIND, call -> KIND.getPartitionId(call.partitionHash()))
             .writes((_, call) -> {
                 throw new IllegalStateException(call + " cannot be executed");

@@ -10,6 +10,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts a replica's replies by function and by hot partition. The counts continue across terms and deploys. */
 public final class CallStatistics {
+    /** The function under which refused arguments count. An application's function of this name shares the counter. */
+    public static final String INVALID_CALL_NAME = "invalidCall";
+
     private record CountedFunction(TransactionFunction<?, ?> function, ReplyCounter counter) {}
 
     private final Int2ObjectHashMap<CountedFunction> functionsById = new Int2ObjectHashMap<>();
@@ -94,7 +97,10 @@ public final class CallStatistics {
             CountedFunction counted = functionsById.get(function.getId());
             lastFunction = function;
             lastCounter = counted == null ? new ReplyCounter() : counted.counter();
-            if (counted == null || counted.function() != function) {
+            // The internal function must not replace the application's, which has the names of the rejections.
+            boolean mayBeInternal = function.getName().equals(INVALID_CALL_NAME)
+                    && function.getRejections().isEmpty();
+            if (counted == null || (counted.function() != function && !mayBeInternal)) {
                 functionsById.put(function.getId(), new CountedFunction(function, lastCounter));
             }
         }

@@ -58,7 +58,8 @@ public final class ReplyCounter {
         Map<String, Long> countsByStatus = new TreeMap<>();
         for (int index = 0; index < Math.min(names.size(), statusCounts.length); index++) {
             if (statusCounts[index] > 0) {
-                countsByStatus.put(names.get(index), statusCounts[index]);
+                // A rejection can have the name of an error code.
+                countsByStatus.merge(names.get(index), statusCounts[index], Long::sum);
             }
         }
         return countsByStatus;

@@ -8,6 +8,7 @@ import io.hotshard.api.Outcome;
 import io.hotshard.api.PartitionKind;
 import io.hotshard.api.Result;
 import io.hotshard.api.TransactionFunction;
+import io.hotshard.engine.call.InvalidCall;
 import io.hotshard.protocol.CallError;
 import io.hotshard.protocol.ReplyFrame;
 import java.util.List;
@@ -21,6 +22,7 @@ final class CallStatisticsTest {
     private static final TransactionFunction<Empty, Empty> REFUND = defineFunction("refund");
     private static final byte[] OK = {ReplyFrame.RESULT, 0};
     private static final byte[] REJECTION = {ReplyFrame.RESULT, 3};
+    private static final byte[] FIRST_REJECTION = {ReplyFrame.RESULT, 1};
     private static final byte[] ERROR = new CallError(ErrorCode.OVERLOADED, Outcome.NOT_APPLIED, "").encodeReply();
 
     private final CallStatistics statistics = new CallStatistics();
@@ -67,6 +69,37 @@ final class CallStatisticsTest {
 
         statistics.advanceTime(3_000 * MS, 236_000);
         assertEquals(List.of(), statistics.getHotPartitions());
+    }
+
+    @Test
+    void addsCountsOfRejectionAndErrorWithTheSameName() {
+        TransactionFunction<Empty, Empty> function = defineRejectingFunction("reserve");
+        addReply(batch, function, 1, 0, ERROR);
+        addReply(batch, function, 1, 0, ERROR);
+        addReply(batch, function, 1, 0, FIRST_REJECTION);
+        batch.recordRelease(MS);
+
+        assertEquals(Map.of("reserve", Map.of("OVERLOADED", 3L)), statistics.getReplyCounts());
+    }
+
+    @Test
+    void keepsRejectionsOfFunctionNamedInvalidCall() {
+        addReply(batch, defineRejectingFunction("invalidCall"), 1, 0, FIRST_REJECTION);
+        addReply(batch, InvalidCall.FUNCTION, 1, 0, OK);
+        batch.recordRelease(MS);
+
+        assertEquals(Map.of("invalidCall", Map.of("OK", 1L, "OVERLOADED", 1L)), statistics.getReplyCounts());
+    }
+
+    private enum Rejection {
+        OVERLOADED
+    }
+
+    private static TransactionFunction<Empty, Empty> defineRejectingFunction(String name) {
+        return TransactionFunction.define(name, Empty.class, Empty.class)
+                .rejectWith(Rejection.class)
+                .homeIn(EVENT, _ -> 0)
+                .writes((_, _) -> Result.ok());
     }
 
     private void addReply(
