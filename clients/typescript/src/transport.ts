@@ -8,6 +8,8 @@ import type { NodeSelector } from "./node-selector.js";
 /** Shorter than the server's, so that the client is the one that closes an idle connection. */
 const IDLE_TIMEOUT_MS = 20_000;
 const MAX_CONNECTIONS_PER_NODE = 256;
+/** A shard stores these errors like results, so they cover every delivery of a request. */
+const STORED_ERROR_CODES = new Set(["INVALID_ARGUMENT", "TOO_LARGE", "FUNCTION_FAILED"]);
 
 export interface Request {
   readonly requestId: string;
@@ -81,7 +83,9 @@ export class Transport {
     read: (response: http.IncomingMessage) => Promise<Attempt>,
     signal?: AbortSignal,
   ): Promise<Attempt> {
-    const url = new URL(path, nodeUrl);
+    const url = new URL(nodeUrl);
+    url.pathname = url.pathname.replace(/\/+$/, "") + path;
+    url.search = "";
     const usesTls = url.protocol === "https:";
     const outgoing = (usesTls ? https : http).request(url, {
       agent: usesTls ? this.#httpsAgent : this.#httpAgent,
@@ -168,22 +172,30 @@ function readText(response: http.IncomingMessage): Promise<string> {
   });
 }
 
+/** Returns whether the node's peer is another socket than the client's. response must still have its socket. */
+function isProxied(response: http.IncomingMessage): boolean {
+  const peerPort = response.headers["hotshard-peer-port"];
+  return peerPort !== undefined && Number(peerPort) !== response.socket.localPort;
+}
+
 /** Rejects if the response is not Hotshard's. A proxy's error page says nothing about the outcome. */
 async function readResponse(response: http.IncomingMessage): Promise<Attempt> {
+  const hasProxy = isProxied(response);
   const bodyText = await readText(response);
   const body = response.headers["content-type"]?.startsWith("application/json") ? parseJson(bodyText) : undefined;
   if (isObject(body) && response.statusCode === 200) {
     return { value: body };
   }
-  return parseFailure(body, Number(response.headers["retry-after"]), response);
+  return parseFailure(body, Number(response.headers["retry-after"]), response, hasProxy);
 }
 
 function readLines(response: http.IncomingMessage, onAnswer: AnswerListener): Promise<Failure> {
+  const hasProxy = isProxied(response);
   const readLine = (lineText: string) => {
     const { index, result, error, retryAfterSeconds } = parseJson(lineText) as Record<string, unknown>;
     onAnswer(
       Number(index),
-      isObject(result) ? { value: result } : parseFailure(error, Number(retryAfterSeconds), response),
+      isObject(result) ? { value: result } : parseFailure(error, Number(retryAfterSeconds), response, hasProxy),
     );
   };
   return new Promise((resolve, reject) => {
@@ -204,7 +216,12 @@ function readLines(response: http.IncomingMessage, onAnswer: AnswerListener): Pr
   });
 }
 
-function parseFailure(body: unknown, retryAfterSeconds: number, response: http.IncomingMessage): Failure {
+function parseFailure(
+  body: unknown,
+  retryAfterSeconds: number,
+  response: http.IncomingMessage,
+  hasProxy: boolean,
+): Failure {
   if (
     !isObject(body) ||
     typeof body.error !== "string" ||
@@ -215,7 +232,8 @@ function parseFailure(body: unknown, retryAfterSeconds: number, response: http.I
   const retryDelaySeconds = body.error === "OVERLOADED" ? retryAfterSeconds : 0;
   return {
     code: body.error as ErrorCode,
-    outcome: body.outcome,
+    // A refusal covers one delivery, and a proxy may have delivered the request to another node too.
+    outcome: hasProxy && !STORED_ERROR_CODES.has(body.error) ? "UNKNOWN" : body.outcome,
     detail: String(body.message),
     retryDelayMs: retryDelaySeconds > 0 ? retryDelaySeconds * 1000 : 0,
     httpStatus: response.statusCode,

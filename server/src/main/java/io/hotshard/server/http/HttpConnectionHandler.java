@@ -23,6 +23,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import io.netty.util.concurrent.Future;
+import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Date;
@@ -48,6 +49,8 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
     private static final int LINGER_SECONDS = 2;
     /** An estimate for the headers and futures of a request in progress. */
     private static final int REQUEST_OVERHEAD_BYTES = 1024;
+    /** The source port of the connection. A client with another local port is behind a proxy. */
+    private static final String PEER_PORT_HEADER = "hotshard-peer-port";
 
     private enum State {
         IDLE,
@@ -226,6 +229,10 @@ final class HttpConnectionHandler extends ChannelInboundHandlerAdapter {
                 .set(HttpHeaderNames.DATE, Date.from(Instant.now()))
                 .set("x-content-type-options", "nosniff");
         source.headers().forEach(response.headers()::set);
+        boolean mayHaveError = streamed || !source.status().equals(HttpResponseStatus.OK);
+        if (mayHaveError && context.channel().remoteAddress() instanceof InetSocketAddress peerAddress) {
+            response.headers().setInt(PEER_PORT_HEADER, peerAddress.getPort());
+        }
         // An HTTP/1.0 client must be told that the connection stays open, and an HTTP/1.1 client that it closes.
         HttpUtil.setKeepAlive(response.headers(), keepAlive ? requestVersion : HttpVersion.HTTP_1_1, keepAlive);
 
