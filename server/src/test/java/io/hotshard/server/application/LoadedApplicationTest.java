@@ -1,5 +1,6 @@
 package io.hotshard.server.application;
 
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -25,6 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.AssertionFailedError;
 
 final class LoadedApplicationTest {
     @TempDir
@@ -58,6 +61,29 @@ final class LoadedApplicationTest {
         Catalog catalog = LoadedApplication.loadFile(jarFile).catalog();
 
         assertEquals(Result.ok(), ExecutionGuard.runInitialization(() -> executeBody(catalog.findFunction("run"))));
+    }
+
+    /** The initializer exceeds the allocation limit of a call, but not that of an application's initialization. */
+    @Test
+    @ExpectedToFail(
+            value = "only reachable classes are initialized with the application",
+            withExceptions = AssertionFailedError.class)
+    void initializesReflectivelyLoadedClassOutsideTheLimitsOfACall() throws IOException {
+        Catalog catalog = CounterJar.BASE
+                .replaceCode(
+                        "public final class Counters",
+                        "class Prices { static int size = new byte[129 << 20].length; } public final class Counters")
+                .addFunction(
+                        "run",
+                        "try { Class.forName(\"Prices\"); } catch (ClassNotFoundException e) { throw new IllegalStateException(e); }")
+                .loadCatalog(directory);
+        try {
+            execute(catalog, "run", () -> {});
+        } catch (ResourceLimitError _) {
+            // The first call may exceed its limits, but the class must remain usable.
+        }
+
+        assertDoesNotThrow(() -> ExecutionGuard.runInitialization(() -> executeBody(catalog.findFunction("run"))));
     }
 
     @Test
