@@ -46,7 +46,7 @@ The same testing found two more:
 
 - If a rebuilt Java client's constructor changes the values, the original ones never reach the cluster. No server can tell.
 - For [IDs that no earlier version has executed](bug-quarantined-constructor-skips-lookup.md), a quarantined constructor counts as refusing the arguments. Otherwise the deploy of its fix would not take effect for a
-  minute. One that exceeds its CPU limit [no longer does](bug-constructor-timeout-skips-lookup.md).
+  minute. The same holds for one that [exceeds its CPU limit](bug-constructor-timeout-skips-lookup.md).
 - Entries that a1e7bf5d wrote have only the nodes' clocks. The latest of those counts, plus a whole retention period.
 - A release that changes a bundled home partition without declaring a revision is still not detected.
 

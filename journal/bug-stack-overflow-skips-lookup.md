@@ -9,6 +9,8 @@ that changed the home partition, the retry executed twice. Without a deploy, an 
 
 **Fix.** Every `VirtualMachineError` and `LinkageError` now does (`TransientFailures`). The first fix missed the running version's constructor.
 
-**Cost.** If the replaced constructor always throws such an error, its calls are refused for about a minute after the deploy of the fix.
+**A regression,** found by independent testing of the fix, by a model. A staged or replaced constructor that always overflowed made the running version
+refuse new calls. Like a quarantined one, it is now skipped for the IDs that no other version has executed
+(`executesNewRequestsWhileAnotherConstructorAlwaysOverflowsTheStack`).
 
 **Test.** `RetryAcrossVersionsTest.executesNoRetryWhileTheFirstAttemptsConstructorFailsTransiently`.

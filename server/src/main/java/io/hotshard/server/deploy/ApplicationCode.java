@@ -53,10 +53,11 @@ public final class ApplicationCode {
                 Blob.writeContent(schemaJson.getBytes(StandardCharsets.UTF_8), writer));
     }
 
-    /** Loads version. For one that another release bundled, this release's declaration of its revision stands in. */
-    static LoadedApplication loadVersion(Version version, Blob.PartReader parts) throws IOException {
+    /** Loads version's jar as releaseVersion. For one that another release bundled, this release's declaration of its revision stands in. */
+    static LoadedApplication loadVersion(Version version, long releaseVersion, Blob.PartReader parts)
+            throws IOException {
         if (version.jar() != null) {
-            return LoadedApplication.loadJar(version.jar().readContent(parts), 0);
+            return LoadedApplication.loadJar(version.jar().readContent(parts), releaseVersion);
         }
         String schemaJson =
                 new String(Objects.requireNonNull(version.schema()).readContent(parts), StandardCharsets.UTF_8);

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds, for the shards that run catalog, a request's result in the home partitions of the retained versions. A shard
  * answers a lookup only once it runs at least catalog's version, so no earlier version executes the request there later.
- * Because a deploy must end a quarantine, a quarantined selector is skipped for the IDs that no other version has executed.
+ * Because a deploy must end a quarantine, a quarantined or failing selector is skipped for the IDs that no other version has executed.
  *
  * @param slot that of catalog
  * @param previousRevision the further homes that a jar declares for the requests of earlier versions
@@ -70,7 +70,7 @@ record HomeLookups(
         int offset = arguments.getPosition();
         int length = arguments.getRemainingBytes();
         boolean requiresHome = isUnannounced.getAsBoolean();
-        boolean skipsQuarantined = !cache.mayHaveExecuted(slot, idTimestampMs);
+        boolean isSkippable = !cache.mayHaveExecuted(slot, idTimestampMs);
         List<Bound> bounds = cache.getBounds();
         for (int index = 0; index < bounds.size() && bounds.get(index).lastIdMs() >= idTimestampMs; index++) {
             Slot otherSlot = bounds.get(index).slot();
@@ -81,20 +81,15 @@ record HomeLookups(
             arguments.wrap(arguments.getArray(), offset, length);
             if (other == null
                     || hasOtherHome(
-                            other,
-                            functionId,
-                            partitionHash,
-                            arguments,
-                            endExecution,
-                            requiresHome,
-                            skipsQuarantined)) {
+                            other, functionId, partitionHash, arguments, endExecution, requiresHome, isSkippable)) {
                 return false;
             }
         }
         arguments.wrap(arguments.getArray(), offset, length);
         return previousRevision == null
                 || idTimestampMs > getLastIdMs()
-                || !hasOtherHome(previousRevision, functionId, partitionHash, arguments, endExecution, false, true);
+                || !hasOtherHome(
+                        previousRevision, functionId, partitionHash, arguments, endExecution, false, isSkippable);
     }
 
     @Override
@@ -104,11 +99,11 @@ record HomeLookups(
         Set<Long> homes = new LinkedHashSet<>();
         Set<Boolean> acceptances = new HashSet<>();
         Consumer<Catalog> addHome = version -> {
-            boolean skipsQuarantined = version == catalog
-                    || version == previousRevision
-                    || !cache.mayHaveExecuted(slot, requestId.getTimestampMs());
-            Long home = HomeSelector.findHome(
-                    version, functionId, new ByteReader(arguments), FunctionMonitor::endExecution, skipsQuarantined);
+            ByteReader reader = new ByteReader(arguments);
+            boolean isSkippable = !cache.mayHaveExecuted(slot, requestId.getTimestampMs());
+            Long home = version == catalog || version == previousRevision
+                    ? HomeSelector.findHome(version, functionId, reader, FunctionMonitor::endExecution)
+                    : findOtherHome(version, functionId, reader, FunctionMonitor::endExecution, isSkippable);
             if (home != null && home != partitionHash) {
                 homes.add(home);
             }
@@ -154,12 +149,29 @@ record HomeLookups(
             ByteReader arguments,
             Consumer<FunctionMonitor> endExecution,
             boolean requiresHome,
-            boolean skipsQuarantined) {
+            boolean isSkippable) {
         try {
-            Long home = HomeSelector.findHome(version, functionId, arguments, endExecution, skipsQuarantined);
+            Long home = findOtherHome(version, functionId, arguments, endExecution, isSkippable);
             return home == null ? requiresHome : home != partitionHash;
         } catch (HotshardException _) {
             return true;
+        }
+    }
+
+    /** If version cannot tell now, it returns null if isSkippable is set, and otherwise throws OVERLOADED. */
+    private static @Nullable Long findOtherHome(
+            Catalog version,
+            int functionId,
+            ByteReader arguments,
+            Consumer<FunctionMonitor> endExecution,
+            boolean isSkippable) {
+        try {
+            return HomeSelector.findHome(version, functionId, arguments, endExecution, false);
+        } catch (HotshardException e) {
+            if (isSkippable) {
+                return null;
+            }
+            throw e;
         }
     }
 

@@ -6,6 +6,7 @@ import io.hotshard.api.HotshardException;
 import io.hotshard.api.Outcome;
 import io.hotshard.server.application.LoadedApplication;
 import io.hotshard.server.config.ConfigurationException;
+import io.hotshard.server.deploy.Deployment.Release;
 import io.hotshard.server.deploy.VersionHistory.Version;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
@@ -81,6 +83,9 @@ final class VersionCache implements AutoCloseable {
     /** Used by the cache's thread alone. */
     private final List<Visit> visits = new ArrayList<>();
 
+    /** The last deployed version of each jar. Loaded as a lower one, it would get the quarantines that a deploy has ended. */
+    private final Map<Version, Long> releaseVersionsByKey = new ConcurrentHashMap<>();
+
     private Map<Version, Slot> slotsByKey = Map.of();
     /** By descending lastIdMs. */
     private volatile List<Bound> bounds = List.of();
@@ -90,6 +95,13 @@ final class VersionCache implements AutoCloseable {
     VersionCache(Blob.PartReader parts, long maxBytes) {
         this.parts = parts;
         this.maxBytes = maxBytes;
+    }
+
+    /** Records that the shards run release, or have run it. */
+    void recordRelease(Release release) {
+        if (release.jar() != null) {
+            releaseVersionsByKey.merge(release.toVersion(), release.version(), Math::max);
+        }
     }
 
     /** Replaces the versions. The caller holds those of loadedVersions, so they do not count towards the limit. */
@@ -111,8 +123,9 @@ final class VersionCache implements AutoCloseable {
         lastIdsByKey.forEach((key, lastIdMs) -> {
             Slot slot = slotsByKey.getOrDefault(key, new Slot(key));
             LoadedApplication previous = slot.application;
-            if (loadedByKey.containsKey(key)) {
-                slot.application = loadedByKey.get(key);
+            LoadedApplication loaded = loadedByKey.get(key);
+            if (loaded != null && loaded.catalog().getVersion() >= getReleaseVersion(key)) {
+                slot.application = loaded;
                 slot.chargedBytes = 0;
             } else if (previous != null && slot.chargedBytes == 0) {
                 retainApplication(slot, previous);
@@ -203,6 +216,10 @@ final class VersionCache implements AutoCloseable {
         return version.jar() == null ? version : new Version(version.jar(), null);
     }
 
+    private long getReleaseVersion(Version key) {
+        return releaseVersionsByKey.getOrDefault(key, 0L);
+    }
+
     private void queueVisit(Visit visit) {
         var _ = visit.future().whenComplete((_, _) -> waitingVisitCount.decrementAndGet());
         if (waitingVisitCount.incrementAndGet() > MAX_WAITING_VISIT_COUNT) {
@@ -268,7 +285,8 @@ final class VersionCache implements AutoCloseable {
         }
         unloadExcess(0);
         try {
-            LoadedApplication application = ApplicationCode.loadVersion(slot.version, parts);
+            LoadedApplication application =
+                    ApplicationCode.loadVersion(slot.version, getReleaseVersion(slot.version), parts);
             addApplication(slot, application);
             return application.catalog();
         } catch (IOException | RuntimeException e) {

@@ -125,6 +125,13 @@ final class VersionRegistry implements AutoCloseable {
         this.history = Objects.requireNonNullElse(stored, VersionHistory.EMPTY);
         this.storedHistory = history;
         this.mayStartHistory = stored == null && ownsData;
+        try {
+            files.listDeployments().forEach(deployment -> cache.recordRelease(deployment.engines()));
+        } catch (IOException e) {
+            LOGGER.warn(
+                    "Cannot read the earlier deployments, so an ended quarantine can apply to their jars: {}",
+                    e.toString());
+        }
         if (!ownsData && isFirstStart) {
             files.markUnfinishedFirstStart();
         } else if (!ownsData && stored == null) {
@@ -420,6 +427,7 @@ final class VersionRegistry implements AutoCloseable {
         List<Long> jarIds = deployment.usesConfiguredApplication() ? listOpenJarIds(current) : List.of();
         isKnownToAllNodes |= jarIds.size() == 1;
         isUnannounced = jarIds.size() > 1 && !isKnownToAllNodes;
+        cache.recordRelease(deployment.engines());
         cache.updateVersions(current, newUsage.applications());
         usage = newUsage;
         VersionCache.Slot frontEndSlot = cache.getSlot(identifyVersion(deployment.frontEnds()));

@@ -28,7 +28,7 @@ record ForwardedWrite(
      * What the other versions have shown, besides that no lookup found a result.
      *
      * @param isAmbiguous whether one of them makes the current call {@link ForwardedWrite#isAmbiguous ambiguous}
-     * @param hasSkippedLookup whether a quarantine has kept one of them from encoding the request
+     * @param hasSkippedLookup whether a quarantine or a transient failure has kept one of them from encoding the request
      */
     private record Absence(boolean isAmbiguous, boolean hasSkippedLookup) {}
 
@@ -108,22 +108,32 @@ record ForwardedWrite(
         if (staged == catalogs.current()) {
             return staged.getVersion();
         }
-        AtomicBoolean isQuarantined = new AtomicBoolean();
-        EncodedCall stagedCall = tryEncodeWrite(staged, isQuarantined);
+        AtomicBoolean isSkipped = new AtomicBoolean();
+        EncodedCall stagedCall = tryEncodeWrite(staged, true, isSkipped);
         boolean mayHaveOtherHome =
-                stagedCall == null ? isQuarantined.get() : stagedCall.getPartitionHash() != call.getPartitionHash();
+                stagedCall == null ? isSkipped.get() : stagedCall.getPartitionHash() != call.getPartitionHash();
         return (mayHaveOtherHome ? catalogs.current() : staged).getVersion();
     }
 
-    /** Returns null if catalog refuses the request, or if it is quarantined, in which case it sets isQuarantined. */
-    private @Nullable EncodedCall tryEncodeWrite(Catalog catalog, AtomicBoolean isQuarantined) {
+    /**
+     * Returns null if catalog refuses the request. It also does so, and sets isSkipped, if catalog is quarantined, or if it
+     * fails transiently and skipsFailure is set.
+     */
+    private @Nullable EncodedCall tryEncodeWrite(Catalog catalog, boolean skipsFailure, AtomicBoolean isSkipped) {
         // A quarantine can begin or expire during the encoding.
         boolean wasQuarantined = json.isQuarantinedIn(catalog);
-        EncodedCall call = json.tryEncodeWrite(catalog);
-        if (call == null && (wasQuarantined || json.isQuarantinedIn(catalog))) {
-            isQuarantined.set(true);
+        try {
+            EncodedCall call = json.tryEncodeWrite(catalog);
+            if (call != null || !(wasQuarantined || json.isQuarantinedIn(catalog))) {
+                return call;
+            }
+        } catch (HotshardException e) {
+            if (!skipsFailure) {
+                throw e;
+            }
         }
-        return call;
+        isSkipped.set(true);
+        return null;
     }
 
     /**
@@ -138,7 +148,8 @@ record ForwardedWrite(
         List<EncodedCall> calls = new ArrayList<>();
         CompletableFuture<byte[]> result = catalogs.others()
                 .visitCatalogs(minIdTimestampMs, catalog -> {
-                    EncodedCall call = tryEncodeWrite(catalog, hasSkippedLookup);
+                    EncodedCall call = tryEncodeWrite(
+                            catalog, !catalogs.others().mayHaveExecuted(minIdTimestampMs), hasSkippedLookup);
                     if (currentCall != null && isAmbiguous(currentCall, call)) {
                         isAmbiguous.set(true);
                     }

@@ -351,16 +351,45 @@ final class RetryAcrossVersionsTest {
         }
         executeRequest(isRollback ? PAY_AT_SENDER : PAY_AT_RECIPIENT, 0);
         deployJar(runningJarFile);
-        Deployer interrupted = new Deployer(cluster.file, step -> {
-            if (step.startsWith("Switching the shards")) {
-                throw new IllegalStateException("interrupted");
-            }
-        });
-        assertThrows(IllegalStateException.class, () -> interrupted.deployJar(Files.readAllBytes(stagedJarFile), true));
+        stageJar(stagedJarFile);
         InjectedQuarantine.quarantineArguments(stagedJarFile, 3, "pay");
 
         assertRetryDoesNotExecute();
         assertEquals("{\"status\":\"OK\",\"count\":2}", postPayment(RequestId.generate()));
+    }
+
+    @ParameterizedTest(name = "isStaged={0}")
+    @ValueSource(booleans = {true, false})
+    void executesNewRequestsWhileAnotherConstructorAlwaysOverflowsTheStack(boolean isStaged) throws IOException {
+        Path runningJarFile = AT_SENDER.buildJar(directory);
+        Path failingJarFile = AT_SENDER
+                .insertCode("check", "if (amount == " + RARE_AMOUNT + ") new Payment(0, 0, amount);")
+                .buildJar(directory);
+        startCluster(1, isStaged ? runningJarFile : failingJarFile);
+        if (isStaged) {
+            stageJar(failingJarFile);
+        } else {
+            deployJar(runningJarFile);
+        }
+
+        assertEquals("{\"status\":\"OK\",\"count\":1}", postPayment(RequestId.generate()));
+    }
+
+    @ParameterizedTest(name = "restartsNode={0}")
+    @ValueSource(booleans = {true, false})
+    void appliesNoQuarantineThatADeployOfTheSameJarHasEnded(boolean restartsNode) throws IOException {
+        Path firstJarFile = AT_SENDER.buildJar(directory);
+        startCluster(1, firstJarFile);
+        InjectedQuarantine.quarantineArguments(firstJarFile, "pay");
+        deployJar(firstJarFile);
+        executeRequest(PAY_AT_SENDER, 0);
+        deployJar(AT_RECIPIENT.buildJar(directory));
+        if (restartsNode) {
+            cluster.stopNode(0);
+            cluster.startAllNodes();
+        }
+
+        assertFirstHttpResults();
     }
 
     @Test
@@ -597,6 +626,15 @@ final class RetryAcrossVersionsTest {
     private void startCluster(int nodeCount, Path jarFile) throws IOException {
         cluster = new TestCluster(directory.resolve("cluster"), nodeCount, Transport.LOOPBACK, Map.of(), jarFile);
         cluster.startAllNodes();
+    }
+
+    private void stageJar(Path jarFile) {
+        Deployer interrupted = new Deployer(cluster.file, step -> {
+            if (step.startsWith("Switching the shards")) {
+                throw new IllegalStateException("interrupted");
+            }
+        });
+        assertThrows(IllegalStateException.class, () -> interrupted.deployJar(Files.readAllBytes(jarFile), true));
     }
 
     private void deployJar(Path jarFile) throws IOException {
