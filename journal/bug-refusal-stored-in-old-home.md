@@ -8,12 +8,12 @@ an old Java client retried it and got `FUNCTION_FAILED` with `NOT_APPLIED`. So d
 **Cause.** Without the constructor, the shard could not see that the client had selected the old home, and stored the refusal there.
 Later lookups found that refusal first. A constructor that exceeded a limit had the same effect.
 
-**Fix.** While another version is retained, a shard does not store such a transient refusal, and gives it the outcome `UNKNOWN`.
+**Fix.** A shard does not store such a transient refusal, and gives it the outcome `UNKNOWN`.
 `TransientFailures` classifies the failures for shards and front ends alike.
 
-**Cost.** For `resultRetentionMs` after a deploy, Java clients get `UNKNOWN` for these calls, as HTTP clients always do.
+**Cost.** Java clients get `UNKNOWN` for these calls, as HTTP clients always do.
 
-**Limit.** Once the old version has expired, a client of that version can get `NOT_APPLIED` for another client's request in this way.
-It has been unable to execute such calls since the deploy.
+**Failed attempt.** The first fix applied only while another version was retained. Independent testing, by a model, then got the wrong answer
+with a client of the next jar, before its deploy.
 
-**Test.** `RetryAcrossVersionsTest.storesNoRefusalInTheOldHomeWhileTheRunningConstructorFails`.
+**Tests.** `RetryAcrossVersionsTest`: `storesNoRefusalInTheOldHomeWhileTheRunningConstructorFails` and `storesNoRefusalInTheHomeOfAJarThatIsYetToBeDeployed`.

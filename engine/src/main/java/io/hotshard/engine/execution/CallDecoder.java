@@ -166,8 +166,7 @@ final class CallDecoder {
             TransactionFunction<?, ?> function,
             CallError error,
             boolean isTransient) {
-        boolean mayHaveOtherHome = isTransient && catalog.getComparator().getLastIdMs() != Long.MIN_VALUE;
-        Outcome outcome = mayHaveOtherHome && !error.code().isRetryable() ? Outcome.UNKNOWN : Outcome.NOT_APPLIED;
+        Outcome outcome = isTransient && !error.code().isRetryable() ? Outcome.UNKNOWN : Outcome.NOT_APPLIED;
         return function.isReadOnly()
                 ? refuseCall(call, error.code(), error.message())
                 : deferRefusal(catalog, call, frame, error.code(), outcome, error.message());

@@ -313,6 +313,25 @@ final class RetryAcrossVersionsTest {
         assertFirstResults();
     }
 
+    @Test
+    void storesNoRefusalInTheHomeOfAJarThatIsYetToBeDeployed() throws IOException {
+        Path firstJarFile = AT_SENDER.buildJar(directory);
+        startCluster(1, firstJarFile);
+        executeRequest(PAY_AT_SENDER, 0);
+        InjectedQuarantine.quarantineArguments(firstJarFile, "pay");
+
+        try (HotshardClient client = cluster.connectClient()) {
+            CompletableFuture<?> retry =
+                    client.callAsync(PAY_AT_RECIPIENT, PAYMENT, requestIds.getFirst(), TestCluster.TIMEOUT);
+            Throwable error =
+                    assertThrows(CompletionException.class, retry::join).getCause();
+            assertEquals(Outcome.UNKNOWN, ((HotshardException) error).getOutcome());
+        }
+
+        deployJar(AT_RECIPIENT.buildJar(directory));
+        assertRetryDoesNotExecute();
+    }
+
     /** The depth of a stack depends on whether the code has been compiled, and the loading of a class on the disk. */
     @ParameterizedTest(name = "statement={0} isDeployed={1}")
     @CsvSource({
