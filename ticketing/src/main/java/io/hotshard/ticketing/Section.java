@@ -24,7 +24,7 @@ public record Section(
         SeatLayout layout = new SeatLayout(firstSeat + spec.getSeatCount(), spec.seatsPerRow(), spec.priceCents());
         for (int probeIndex = 0; ; probeIndex++) {
             long key = computeKey(spec.name(), probeIndex);
-            Section section = context.get(SECTIONS, eventId, (int) (key >> 32), (int) key);
+            Section section = findByKey(context, eventId, key);
             if (section == null) {
                 return new Section(eventId, (int) (key >> 32), (int) key, spec.name(), firstSeat, layout);
             }
@@ -38,11 +38,17 @@ public record Section(
     static @Nullable Section findByName(TransactionContext context, long eventId, String name) {
         for (int probeIndex = 0; ; probeIndex++) {
             long key = computeKey(name, probeIndex);
-            Section section = context.get(SECTIONS, eventId, (int) (key >> 32), (int) key);
+            Section section = findByKey(context, eventId, key);
             if (section == null || section.name.equals(name)) {
                 return section;
             }
         }
+    }
+
+    private static @Nullable Section findByKey(TransactionContext context, long eventId, long key) {
+        int nameHash = (int) (key >> 32);
+        int nameChecksum = (int) key;
+        return context.get(SECTIONS, eventId, nameHash, nameChecksum);
     }
 
     /**
