@@ -11,6 +11,7 @@ import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.call.Caller;
 import io.hotshard.engine.call.ClientCall;
+import io.hotshard.engine.call.InvalidCall;
 import io.hotshard.engine.context.EngineContext;
 import io.hotshard.engine.heap.HeapPool;
 import io.hotshard.engine.statistics.CallStatistics;
@@ -283,8 +284,11 @@ public final class Requests {
         boolean isWide = ((long) result[NARROW_HEADER_BYTES] << Integer.SIZE & Fingerprinter.WIDE_FLAG) != 0;
         long fingerprint = isWide ? reader.readLong() : reader.readInt();
         long mask = isWide ? -1 : Integer.toUnsignedLong(-1);
-        if (((fingerprint ^ call.fingerprint) & mask) == 0
-                || ((fingerprint ^ computeConstructedFingerprint(call)) & mask) == 0) {
+        boolean isEqual = ((fingerprint ^ call.fingerprint) & mask) == 0;
+        CallError constructorError = isEqual ? null : findTransientConstructorError(call);
+        if (constructorError != null) {
+            failCall(call, constructorError);
+        } else if (isEqual || ((fingerprint ^ computeConstructedFingerprint(call)) & mask) == 0) {
             sendReply(call, result, reader.getPosition(), reader.getRemainingBytes());
         } else {
             String message = "the request ID was used with another function or other arguments";
@@ -292,9 +296,21 @@ public final class Requests {
         }
     }
 
+    /** Restores the arguments of call. Returns an error if only a later attempt can compare the constructed ones. */
+    private @Nullable CallError findTransientConstructorError(ClientCall call) {
+        if (call.arguments instanceof InvalidCall invalid) {
+            return invalid.outcome() == Outcome.UNKNOWN || invalid.code() == ErrorCode.OVERLOADED
+                    ? invalid.createError()
+                    : null;
+        }
+        return call.arguments != null || argumentDecoder.test(call)
+                ? null
+                : createOverloadError("the arguments could not be constructed again");
+    }
+
     /** Returns the fingerprint that call has over HTTP, where the constructor runs before the arguments are encoded. */
-    private long computeConstructedFingerprint(ClientCall call) {
-        if (!call.isValid() || (call.arguments == null && !argumentDecoder.test(call))) {
+    private static long computeConstructedFingerprint(ClientCall call) {
+        if (!call.isValid()) {
             return call.fingerprint;
         }
         ByteWriter encoded = new ByteWriter();

@@ -3,6 +3,7 @@ package io.hotshard.server.deploy;
 import io.hotshard.api.InvalidArgumentException;
 import io.hotshard.server.config.ConfigFiles;
 import io.hotshard.server.config.PrivateFiles;
+import io.hotshard.server.deploy.VersionHistory.Version;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -17,6 +18,8 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -163,7 +166,26 @@ final class ApplicationFiles {
     /** Returns null if the file is absent or damaged. */
     @Nullable
     VersionHistory readHistory() throws IOException {
-        byte[] content = readIfPresent(getHistoryFile());
+        return readHistoryFile(getHistoryFile());
+    }
+
+    /** Returns the versions that have run again, and that the deployment has yet to list as open. */
+    List<Version> readAnnouncedVersions() throws IOException {
+        return Objects.requireNonNullElse(readHistoryFile(getAnnouncedVersionsFile()), VersionHistory.EMPTY)
+                .listVersions();
+    }
+
+    /** Needs no disk space if versions is empty. */
+    void writeAnnouncedVersions(Set<Version> versions) throws IOException {
+        if (versions.isEmpty()) {
+            Files.deleteIfExists(getAnnouncedVersionsFile());
+        } else {
+            writeHistoryFile(getAnnouncedVersionsFile(), VersionHistory.EMPTY.recordUse(versions, 0, 0));
+        }
+    }
+
+    private static @Nullable VersionHistory readHistoryFile(Path file) throws IOException {
+        byte[] content = readIfPresent(file);
         if (content == null || content.length < DIGEST_LENGTH) {
             return null;
         }
@@ -173,9 +195,13 @@ final class ApplicationFiles {
     }
 
     /** Stores the digest of history's JSON, followed by that JSON. */
-    void writeHistory(VersionHistory history) throws IOException {
+    private static void writeHistoryFile(Path file, VersionHistory history) throws IOException {
         byte[] json = history.encodeJson();
-        ConfigFiles.writeText(getHistoryFile(), Blob.computeDigest(json) + new String(json, StandardCharsets.UTF_8));
+        ConfigFiles.writeText(file, Blob.computeDigest(json) + new String(json, StandardCharsets.UTF_8));
+    }
+
+    void writeHistory(VersionHistory history) throws IOException {
+        writeHistoryFile(getHistoryFile(), history);
         Files.deleteIfExists(getFirstStartFile());
     }
 
@@ -198,6 +224,10 @@ final class ApplicationFiles {
 
     private Path getHistoryFile() {
         return directory.resolve("versions");
+    }
+
+    private Path getAnnouncedVersionsFile() {
+        return directory.resolve("announced-versions");
     }
 
     private Path getDeploymentFile() {

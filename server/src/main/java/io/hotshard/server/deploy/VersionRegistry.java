@@ -25,6 +25,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -82,6 +83,8 @@ final class VersionRegistry implements AutoCloseable {
     /** Versions that a node has announced to run, until the deployment lists them as open. The directory can be down. */
     private final Set<Version> announcedVersions = new LinkedHashSet<>();
 
+    private Set<Version> storedAnnouncedVersions;
+
     /** The nodes that have confirmed the announcement of the configured application. */
     private final Set<Integer> informedNodeIds = ConcurrentHashMap.newKeySet();
 
@@ -124,6 +127,8 @@ final class VersionRegistry implements AutoCloseable {
         VersionHistory stored = files.readHistory();
         this.history = Objects.requireNonNullElse(stored, VersionHistory.EMPTY);
         this.storedHistory = history;
+        this.storedAnnouncedVersions = Set.copyOf(files.readAnnouncedVersions());
+        announcedVersions.addAll(storedAnnouncedVersions);
         this.mayStartHistory = stored == null && ownsData;
         try {
             files.listDeployments().forEach(deployment -> cache.recordRelease(deployment.engines()));
@@ -413,6 +418,14 @@ final class VersionRegistry implements AutoCloseable {
         Deployment deployment = newUsage.deployment();
         VersionHistory next = recordUse(newHistory, listRunningVersions(deployment));
         RetainedVersions nextRetained = RetainedVersions.readVersions(deployment, next, this::readPart);
+        Set<Version> unlistedVersions = announcedVersions.stream()
+                .filter(version -> deployment.usesConfiguredApplication() && !nextRetained.isOpen(version))
+                .collect(Collectors.toSet());
+        if (!unlistedVersions.equals(storedAnnouncedVersions)) {
+            // Once the history names another jar, nothing else records that these have run since their closing.
+            files.writeAnnouncedVersions(unlistedVersions);
+            storedAnnouncedVersions = unlistedVersions;
+        }
         if (!Objects.equals(next.configured(), storedHistory.configured())) {
             // Nothing else records that this jar has run.
             files.writeHistory(next);

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,8 +31,12 @@ record ForwardedWrite(
      *
      * @param isAmbiguous whether one of them makes the current call {@link ForwardedWrite#isAmbiguous ambiguous}
      * @param hasSkippedLookup whether a quarantine or a transient failure has kept one of them from encoding the request
+     * @param conflict set if another partition than the current call's has a result of the request ID
      */
-    private record Absence(boolean isAmbiguous, boolean hasSkippedLookup) {}
+    private record Absence(
+            boolean isAmbiguous,
+            boolean hasSkippedLookup,
+            @Nullable Throwable conflict) {}
 
     /** Returns the binary result. */
     CompletableFuture<byte[]> fetchResult() {
@@ -58,6 +64,11 @@ record ForwardedWrite(
                     List.of(call),
                     () -> CompletableFuture.failedFuture(
                             new HotshardException(ErrorCode.OVERLOADED, Outcome.UNKNOWN, message)));
+        }
+        Throwable conflict = absence.conflict();
+        if (conflict != null) {
+            return lookUpResult(
+                    List.of(call), () -> CompletableFuture.failedFuture(describeRefusal(conflict, absence)));
         }
         return absence.isAmbiguous() ? refuseAmbiguousCall(call) : executeCall(call);
     }
@@ -138,6 +149,7 @@ record ForwardedWrite(
 
     /**
      * Looks up the distinct encodings of the other versions that can have executed minIdTimestampMs, except currentCall.
+     * After a conflict in another partition, it continues with all retained versions, as {@link #executeCall} does.
      */
     private CompletableFuture<byte[]> lookUpOtherCalls(
             @Nullable EncodedCall currentCall,
@@ -145,6 +157,12 @@ record ForwardedWrite(
             Function<Absence, CompletableFuture<byte[]>> onAbsent) {
         AtomicBoolean isAmbiguous = new AtomicBoolean();
         AtomicBoolean hasSkippedLookup = new AtomicBoolean();
+        AtomicReference<@Nullable Throwable> conflict = new AtomicReference<>();
+        BiConsumer<EncodedCall, Throwable> onConflict = (call, failure) -> {
+            if (currentCall == null || call.getPartitionHash() != currentCall.getPartitionHash()) {
+                conflict.set(failure);
+            }
+        };
         List<EncodedCall> calls = new ArrayList<>();
         CompletableFuture<byte[]> result = catalogs.others()
                 .visitCatalogs(minIdTimestampMs, catalog -> {
@@ -160,22 +178,36 @@ record ForwardedWrite(
                     }
                 })
                 .thenCompose(_ -> lookUpResult(
-                        calls, () -> onAbsent.apply(new Absence(isAmbiguous.get(), hasSkippedLookup.get()))));
+                        calls,
+                        onConflict,
+                        () -> conflict.get() != null && minIdTimestampMs != Long.MIN_VALUE
+                                ? lookUpOtherCalls(currentCall, Long.MIN_VALUE, onAbsent)
+                                : onAbsent.apply(
+                                        new Absence(isAmbiguous.get(), hasSkippedLookup.get(), conflict.get()))));
         return deadline.limitWait(result);
     }
 
     private CompletableFuture<byte[]> lookUpResult(
             List<EncodedCall> calls, Supplier<CompletableFuture<byte[]>> onAbsent) {
+        return lookUpResult(calls, (_, _) -> {}, onAbsent);
+    }
+
+    private CompletableFuture<byte[]> lookUpResult(
+            List<EncodedCall> calls,
+            BiConsumer<EncodedCall, Throwable> onConflict,
+            Supplier<CompletableFuture<byte[]>> onAbsent) {
         deadline.requireRemainingTime();
         if (calls.isEmpty()) {
             return onAbsent.get();
         }
         EncodedCall lookup = calls.getFirst().createLookup(catalogs.current().getVersion());
         return caller.forwardCall(lookup, requestId).exceptionallyCompose(failure -> {
-            if (hasCode(failure, ErrorCode.UNKNOWN_FUNCTION) || hasCode(failure, ErrorCode.REQUEST_ID_CONFLICT)) {
-                return lookUpResult(calls.subList(1, calls.size()), onAbsent);
+            if (hasCode(failure, ErrorCode.REQUEST_ID_CONFLICT)) {
+                onConflict.accept(calls.getFirst(), failure);
+            } else if (!hasCode(failure, ErrorCode.UNKNOWN_FUNCTION)) {
+                return CompletableFuture.failedFuture(failure);
             }
-            return CompletableFuture.failedFuture(failure);
+            return lookUpResult(calls.subList(1, calls.size()), onConflict, onAbsent);
         });
     }
 

@@ -31,6 +31,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class RetainedVersionsTest {
     private static final Version CONFIGURED = new Version(new Blob(List.of("a")), new Blob(List.of("schema")));
@@ -114,8 +116,9 @@ final class RetainedVersionsTest {
         }
     }
 
-    @Test
-    void opensAClosedVersionThatTheNodeRanBeforeItsRestart() throws Exception {
+    @ParameterizedTest(name = "startCount={0}")
+    @ValueSource(ints = {1, 3})
+    void opensAClosedVersionThatTheNodeRanBeforeItsRestart(int startCount) throws Exception {
         ApplicationFiles files = ApplicationFiles.openDirectory(directory.resolve("application"));
         ApplicationCode running = ApplicationCode.loadFile(CounterJar.BASE.buildJar(directory));
         // The same schema in another jar.
@@ -132,13 +135,21 @@ final class RetainedVersionsTest {
                 new TestCluster(directory.resolve("cluster"), 1, Transport.LOOPBACK, Map.of()).file,
                 List::of,
                 Duration.ofSeconds(1));
-        try (VersionRegistry versions = new VersionRegistry(
-                running, files, peers, new ShardVersionProbe((_, _) -> new CompletableFuture<>()), 1000, true, false)) {
-            versions.admitConfiguredApplication(deployment, VersionHistory.EMPTY);
-            versions.activateDeployment(deployment, _ -> running.application);
+        for (int index = 0; index < startCount; index++) {
+            try (VersionRegistry versions = new VersionRegistry(
+                    running,
+                    files,
+                    peers,
+                    new ShardVersionProbe((_, _) -> new CompletableFuture<>()),
+                    1000,
+                    true,
+                    false)) {
+                versions.admitConfiguredApplication(deployment, VersionHistory.EMPTY);
+                versions.activateDeployment(deployment, _ -> running.application);
 
-            Catalog catalog = versions.createEngineCatalog(deployment.engines(), running.application, null);
-            assertEquals(Long.MAX_VALUE, catalog.getComparator().getLastIdMs());
+                Catalog catalog = versions.createEngineCatalog(deployment.engines(), running.application, null);
+                assertEquals(Long.MAX_VALUE, catalog.getComparator().getLastIdMs());
+            }
         }
     }
 

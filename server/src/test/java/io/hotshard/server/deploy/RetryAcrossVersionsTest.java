@@ -71,6 +71,8 @@ final class RetryAcrossVersionsTest {
                             })""");
     private static final CounterJar AT_RECIPIENT =
             AT_SENDER.insertCode("home", "payment.amount() == " + RARE_AMOUNT + " ? payment.recipientId() : ");
+    private static final CounterJar NORMALIZING =
+            AT_SENDER.insertCode("check", "if (amount == " + RARE_AMOUNT + ") amount = 1;");
     private static final CounterJar LIMITED =
             AT_SENDER.insertCode("check", "if (amount > 1000) throw new InvalidArgumentException(\"too much\");");
 
@@ -409,6 +411,52 @@ final class RetryAcrossVersionsTest {
         }
 
         assertFirstHttpResults();
+    }
+
+    /** The client has not run the constructor, so no version's encoding of the JSON matches the stored result. */
+    @Test
+    void executesNoHttpRetryWhoseIdConflictsInTheOldHome() throws IOException {
+        startCluster(1, NORMALIZING.buildJar(directory));
+        executeRequest(PAY_AT_SENDER, 0);
+        deployJar(AT_SENDER
+                .insertCode("check", "if (amount == " + RARE_AMOUNT + ") { amount = 1; senderId = recipientId; }")
+                .buildJar(directory));
+
+        String response = postPayment(requestIds.getFirst());
+
+        assertTrue(response.contains("REQUEST_ID_CONFLICT"), response);
+    }
+
+    @Test
+    void reportsNoConflictWhileTheNormalizingConstructorIsQuarantined() throws IOException {
+        Path jarFile = NORMALIZING.buildJar(directory);
+        startCluster(1, jarFile);
+        RequestId requestId = RequestId.generate();
+        assertEquals("{\"status\":\"OK\",\"count\":1}", postPayment(requestId));
+        InjectedQuarantine.quarantineArguments(jarFile, "pay");
+
+        try (HotshardClient client = cluster.connectClient()) {
+            CompletableFuture<?> retry = client.callAsync(PAY_AT_SENDER, PAYMENT, requestId, TestCluster.TIMEOUT);
+            HotshardException error = (HotshardException)
+                    assertThrows(CompletionException.class, retry::join).getCause();
+            assertEquals(ErrorCode.FUNCTION_FAILED, error.getErrorCode());
+            assertEquals(Outcome.UNKNOWN, error.getOutcome());
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a shard compares a retry only through the running constructor",
+            withExceptions = AssertionFailedError.class)
+    void returnsHttpResultToJavaRetryAfterRollbackOfNormalizingConstructor() throws IOException {
+        startCluster(1, NORMALIZING.buildJar(directory));
+        RequestId requestId = RequestId.generate();
+        postPayment(requestId);
+        deployJar(AT_SENDER.buildJar(directory));
+
+        try (HotshardClient client = cluster.connectClient()) {
+            assertEquals(1, assertDoesNotThrow(() -> pay(client, PAY_AT_SENDER, PAYMENT, requestId)));
+        }
     }
 
     @Test
