@@ -110,6 +110,11 @@ final class SimulatedOperator {
 
     /** Compares the directory with what the shards and the nodes really hold. */
     void checkPlacement() {
+        if (cluster.getLatestState().getShards().stream().anyMatch(ShardRecord::hasOperation)) {
+            // Some of the controller's delays exceed the quiet period of waitUntilSettled, and the directory lags a
+            // move.
+            waitUntilSettled();
+        }
         ClusterState state = cluster.getLatestState();
         for (ShardRecord shard : state.getDataShards()) {
             if (shard.isolation() != null) {
