@@ -4,8 +4,10 @@
 
 **Symptom.** Shard 0 had given away half of its hashes, and the directory still listed that move as in progress. All data checks had passed.
 
-**Cause.** The simulated operator takes 2 s without a change for the end of the controller's work. The controller waited 2.4 s for stable
-shard sizes, as configured, and then started the move.
+**Cause.** The simulated operator takes 2 s without a change for the end of the controller's work. The controller left shard 0 alone for 2.4 s
+because it had recently been hot, and then moved two replicas and the range. The final power loss came before the directory had recorded the move's end.
+
+**Wrong guess.** The pause equals the delay for stable shard sizes, but only by chance. An independent review noticed that replica moves do not use that delay.
 
 **Fix.** If the directory lists an operation at the final check, the controller must first settle again, within the same timeout. The comparison and
 everything before it are unchanged.
