@@ -58,15 +58,15 @@ record VersionCloser(
             return;
         }
         Set<Version> used = listOwnVersions(deployment);
-        // This node closes these only after the deployment has opened them, even if no node runs them any more.
-        List<Version> announced = deployment.engines().jar() == null ? versions.listAnnouncedVersions() : List.of();
-        used.addAll(announced);
         if (deployment.engines().jar() != null) {
             // A restore closes the configured version while the front ends still have it.
             retained.entries().stream()
                     .filter(RetainedVersions.Entry::closed)
                     .forEach(entry -> used.remove(entry.version()));
         }
+        // This node closes these only after the deployment has opened them, even if no node runs them any more.
+        List<Version> announced = versions.listAnnouncedVersions();
+        used.addAll(announced);
         if (announced.isEmpty() && !needsChange(retained, used, checksExpiry)) {
             return;
         }

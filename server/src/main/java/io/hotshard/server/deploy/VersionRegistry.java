@@ -247,7 +247,7 @@ final class VersionRegistry implements AutoCloseable {
 
     /** Takes the announcement of a node that has started with another configured application. */
     synchronized void receiveAnnouncement(VersionHistory announced) throws IOException {
-        if (announced.configured() != null) {
+        if (announced.configured() != null && getDeployment().usesConfiguredApplication()) {
             announcedVersions.add(announced.configured());
         }
         mergeHistory(announced);
@@ -418,8 +418,12 @@ final class VersionRegistry implements AutoCloseable {
         Deployment deployment = newUsage.deployment();
         VersionHistory next = recordUse(newHistory, listRunningVersions(deployment));
         RetainedVersions nextRetained = RetainedVersions.readVersions(deployment, next, this::readPart);
+        if (deployment.engines().jar() == null) {
+            // A deploy can replace it before the deployment has reopened it.
+            announcedVersions.add(configuredVersion);
+        }
         Set<Version> unlistedVersions = announcedVersions.stream()
-                .filter(version -> deployment.usesConfiguredApplication() && !nextRetained.isOpen(version))
+                .filter(version -> !nextRetained.isOpen(version))
                 .collect(Collectors.toSet());
         if (!unlistedVersions.equals(storedAnnouncedVersions)) {
             // Once the history names another jar, nothing else records that these have run since their closing.
@@ -436,7 +440,7 @@ final class VersionRegistry implements AutoCloseable {
         announcedVersions.removeIf(retained::isOpen);
         RetainedVersions current = deployment.usesConfiguredApplication()
                 ? retained.openVersions(List.of(configuredVersion)).openVersions(announcedVersions)
-                : retained;
+                : retained.openVersions(announcedVersions);
         List<Long> jarIds = deployment.usesConfiguredApplication() ? listOpenJarIds(current) : List.of();
         isKnownToAllNodes |= jarIds.size() == 1;
         isUnannounced = jarIds.size() > 1 && !isKnownToAllNodes;

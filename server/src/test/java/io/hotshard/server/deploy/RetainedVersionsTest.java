@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -150,6 +151,62 @@ final class RetainedVersionsTest {
                 Catalog catalog = versions.createEngineCatalog(deployment.engines(), running.application, null);
                 assertEquals(Long.MAX_VALUE, catalog.getComparator().getLastIdMs());
             }
+        }
+    }
+
+    @Test
+    void keepsAClosedVersionOpenIfADeployReplacesItBeforeItsReopening() throws Exception {
+        ApplicationFiles files = ApplicationFiles.openDirectory(directory.resolve("application"));
+        ApplicationCode running = ApplicationCode.loadFile(CounterJar.BASE.buildJar(directory));
+        Blob closedVersions = RetainedVersions.EMPTY
+                .openVersions(List.of(running.writeVersion(0, files::writePart)))
+                .closeEntries(Set.of(), 500, 100)
+                .writeBlob(files::writePart);
+        Deployment.Release release = new Deployment.Release(1, Blob.writeContent(new byte[] {1}, files::writePart), 0);
+        Deployment initial = Deployment.INITIAL.replaceRetainedVersions(closedVersions);
+        Deployment deployed = new Deployment(2, 4, null, release, release, release, closedVersions);
+        ApplicationPeers peers = new ApplicationPeers(
+                new TestCluster(directory.resolve("cluster"), 1, Transport.LOOPBACK, Map.of()).file,
+                List::of,
+                Duration.ofSeconds(1));
+        try (VersionRegistry versions = new VersionRegistry(
+                running, files, peers, new ShardVersionProbe((_, _) -> new CompletableFuture<>()), 1000, true, true)) {
+            versions.admitConfiguredApplication(initial, VersionHistory.EMPTY);
+            versions.activateDeployment(initial, _ -> running.application);
+            versions.activateDeployment(deployed, _ -> running.application);
+
+            Catalog catalog = versions.createEngineCatalog(release, running.application, null);
+            assertEquals(Long.MAX_VALUE, catalog.getComparator().getLastIdMs());
+        }
+    }
+
+    @Test
+    void closesAnAnnouncedVersionAgainAfterADeploy() throws IOException {
+        Path jarFile = CounterJar.BASE.buildJar(directory);
+        try (TestCluster cluster =
+                new TestCluster(directory.resolve("cluster"), 1, Transport.LOOPBACK, Map.of(), jarFile)) {
+            cluster.startAllNodes();
+            new Deployer(cluster.file, _ -> {}).deployJar(Files.readAllBytes(jarFile), false);
+            ApplicationFiles files =
+                    new ApplicationFiles(cluster.getNodeDirectory(0).path().resolve("data/application"));
+            Version configured = files.readHistory().requireConfigured();
+            Supplier<Entry> entryReader = () -> assertDoesNotThrow(() -> RetainedVersions.readVersions(
+                            files.readDeployment(), VersionHistory.EMPTY, files::findPart))
+                    .entries()
+                    .stream()
+                    .filter(entry -> entry.version().equals(configured))
+                    .findFirst()
+                    .orElseThrow();
+            cluster.waitForStatus(_ -> entryReader.get().closed());
+            long firstBoundMs = entryReader.get().lastIdMs();
+            cluster.stopNode(0);
+            files.writeAnnouncedVersions(Set.of(configured));
+
+            cluster.startAllNodes();
+
+            cluster.waitForStatus(_ -> entryReader.get().lastIdMs() > firstBoundMs
+                    && entryReader.get().closed());
+            assertEquals(List.of(), files.readAnnouncedVersions());
         }
     }
 

@@ -460,6 +460,20 @@ final class RetryAcrossVersionsTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "a lookup in another home compares only the raw arguments",
+            withExceptions = AssertionFailedError.class)
+    void returnsHttpResultToJavaRetryIfTheConstructorNormalizesTheHome() throws IOException {
+        startCluster(1, AT_SENDER.insertCode("check", "senderId = recipientId;").buildJar(directory));
+        RequestId requestId = RequestId.generate();
+        postPayment(requestId);
+
+        try (HotshardClient client = cluster.connectClient()) {
+            assertEquals(1, assertDoesNotThrow(() -> pay(client, PAY_AT_SENDER, PAYMENT, requestId)));
+        }
+    }
+
+    @Test
     void returnsFirstResultFromTheSameHomeAfterADeployEndsAQuarantine() throws IOException {
         deployAfterQuarantine(0, AT_SENDER.insertCode("check", "amount = Math.abs(amount);"));
 
