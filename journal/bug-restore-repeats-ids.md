@@ -19,7 +19,9 @@ negative, or if the counter had followed clocks that were ahead. Clocks 69 years
 - If a backup is ahead of the restored cluster's clocks, they give no bound. The restore then skips 3 to 6 days' worth of IDs.
 - A clock's ID near 2^53 is ignored.
 - If the counter is over a year ahead, `recover` skips the IDs of the time since the last surviving batch, up to 37 hours. Before, it continued
-  in the middle of the lost IDs unless a witness knew them. The limit keeps a later restore above those IDs.
+  in the middle of the lost IDs unless a witness knew them. The limit keeps a later restore above the IDs of one recovery.
+  Independent testing, by a model, exceeded it with three, so the restore of such a counter also skips the time since the backup, up to a year
+  (`LostIdTest.exceedsIdsOfRepeatedRecoveriesAfterRestore`).
 
 **Cost.** A new cluster's IDs start near 2^48 and not at 0, so they take as many bytes as those of a cluster that is two years
 old. The bound lasts until 2090.

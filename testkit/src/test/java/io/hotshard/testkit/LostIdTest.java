@@ -69,6 +69,23 @@ final class LostIdTest {
     }
 
     @Test
+    void exceedsIdsOfRepeatedRecoveriesAfterRestore() throws IOException {
+        electLeaderWithClocksAhead(2 * YEAR_MS);
+        SimulatedBackup backup = takeBackup();
+        for (int recoveryCount = 0; recoveryCount < 5; recoveryCount++) {
+            List<DiskImage> copies = copyDisks();
+            test.cluster.getNodes().forEach(node -> node.crashProcess(true));
+            setWallOffsetMs(wallOffsetMs + 38 * HOUR_MS);
+            recoverFromFirstCopy(copies);
+            issueIds(1);
+        }
+
+        restoreIntoNewCluster(backup, wallOffsetMs);
+
+        assertNextIdExceedsIssuedIds();
+    }
+
+    @Test
     @ExpectedToFail(value = "clocks that are behind give no bound", withExceptions = AssertionFailedError.class)
     void exceedsLostIdsIfClocksAreBehindDuringRecovery() {
         issueIds(1);
@@ -207,12 +224,16 @@ final class LostIdTest {
         return new ScriptedCommand(test.cluster, Interceptor.NONE).takeBackup();
     }
 
-    /** The new cluster's clocks continue from the correct time of the old one. */
     private void restoreIntoNewCluster(SimulatedBackup backup) throws IOException {
+        restoreIntoNewCluster(backup, 0);
+    }
+
+    /** The new cluster's clocks continue from the correct time of the old one, which includes downtimeMs. */
+    private void restoreIntoNewCluster(SimulatedBackup backup, long downtimeMs) throws IOException {
         long elapsedMs = test.cluster.getEvents().getWallTimeMs() - EventQueue.START_WALL_TIME_MS;
         test.close();
         test = createCluster();
-        setWallOffsetMs(elapsedMs);
+        setWallOffsetMs(elapsedMs + downtimeMs);
         test.cluster.runFor(SETTLING_MS);
         new ScriptedCommand(test.cluster, Interceptor.NONE).restoreBackup(backup);
     }

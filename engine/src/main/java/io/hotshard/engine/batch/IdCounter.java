@@ -26,7 +26,7 @@ final class IdCounter {
     /** What the clock's ID advances in about three days. */
     private static final long MIN_RESTORE_GAP = 1L << 40;
 
-    /** About 37 hours. Its IDs are fewer than MIN_RESTORE_GAP, so a restore continues above a recovered shard. */
+    /** About 37 hours. Its IDs are fewer than MIN_RESTORE_GAP, so that gap covers one recovery. */
     private static final long MAX_RECOVERY_SKIP_MS = MIN_RESTORE_GAP / 2 / MAX_IDS_PER_MILLI;
 
     private long lastId;
@@ -121,6 +121,10 @@ final class IdCounter {
         continueAfterMove(backup.lastId(), backup.idOriginMs());
         long clockId = computeClockId(quorumTimeMs);
         skipIds(quorumTimeMs);
+        if (backup.lastId() >= clockId && computeLeadMs(backup.timeMs()) > MAX_ORIGIN_SHIFT_MS) {
+            // Together, the old cluster's recoveries can have skipped the IDs of all the time since the backup.
+            lastId += Math.clamp(quorumTimeMs - backup.timeMs(), 0, MAX_ORIGIN_SHIFT_MS) * MAX_IDS_PER_MILLI;
+        }
         if (backup.lastId() >= clockId || backup.timeMs() > quorumTimeMs || clockId > MAX_CLOCK_ID) {
             // The clocks of one cluster were wrong. The gap varies, so that two restores of one backup differ too.
             lastId += MIN_RESTORE_GAP + Math.floorMod(clockId, MIN_RESTORE_GAP);
