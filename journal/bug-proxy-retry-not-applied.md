@@ -9,7 +9,10 @@ at `maxClientConnections`. The TypeScript client reported `NOT_APPLIED`.
 when the token is wrong. Even a lookup would miss a delivery that is still in transit.
 
 **Fix.** Errors and batch responses name the connection's source port in `Hotshard-Peer-Port`. If that is not its socket's port, the TypeScript
-client reports `UNKNOWN`, except for the errors that a shard stores. The header omits the address, which would disclose a proxy's to any caller.
+client reports `UNKNOWN`, except for `FUNCTION_FAILED`, which a shard stores. The header omits the address, which would disclose a proxy's to any caller.
+
+The first fix also trusted `INVALID_ARGUMENT` and `TOO_LARGE`, which a front end does not store. In independent testing, by a model, a delayed
+delivery then executed after a deploy had made its arguments valid.
 
 **Cost.** A new header. Behind any proxy, or a NAT that changes ports, refusals are `UNKNOWN` although most had no effect.
 

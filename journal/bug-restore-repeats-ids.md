@@ -27,7 +27,7 @@ negative, or if the counter had followed clocks that were ahead. Clocks 69 years
 old. The bound lasts until 2090.
 
 **What remains.** After a counter has followed clocks that were over a year ahead, an ID that only a client has seen can repeat in two
-cases. A restore of a backup repeats none. Both tests of `LostIdTest` are expected to fail.
+cases. Both tests of `LostIdTest` are expected to fail.
 
 | Case | Test |
 |---|---|
@@ -35,6 +35,13 @@ cases. A restore of a backup repeats none. Both tests of `LostIdTest` are expect
 | Two recoveries use the same copy, which is over 37 hours old | `exceedsLostIdsAfterSecondRecoveryFromOldCopyIfClocksWereYearsAhead` |
 
 Skipping in every term and without the limit was not attempted: the shard would overtake the gap of a restore within six days.
+
+Independent testing, by a model, also got lower IDs from a restore of such a cluster's backup. No fix was attempted for either case.
+
+- With several shards, one recovery can add their skips, so three still exceed the restore's. The skip causes this case, and was kept because
+  without it a single recovery repeats IDs. It has no test of its own.
+- Once its lead is below a year, the old cluster shifts its origin, while a backup that is older than its lead gets no gap
+  (`exceedsSourceIdsAfterRestoreOfBackupThatIsOlderThanItsLead`, expected to fail).
 
 **Tests.** `WrongClockScenarioTest`: `repeatsNoIdAfterRestoreIntoOlderCluster`, `repeatsNoLostIdInClusterThatWasCreatedAhead`,
 `repeatsNoLostIdAfterElectionWithClocksAhead` and `keepsIdsExactInJsonAfterElectionWithClocksFarAhead`.

@@ -8,8 +8,6 @@ import type { NodeSelector } from "./node-selector.js";
 /** Shorter than the server's, so that the client is the one that closes an idle connection. */
 const IDLE_TIMEOUT_MS = 20_000;
 const MAX_CONNECTIONS_PER_NODE = 256;
-/** A shard stores these errors like results, so they cover every delivery of a request. */
-const STORED_ERROR_CODES = new Set(["INVALID_ARGUMENT", "TOO_LARGE", "FUNCTION_FAILED"]);
 
 export interface Request {
   readonly requestId: string;
@@ -233,7 +231,8 @@ function parseFailure(
   return {
     code: body.error as ErrorCode,
     // A refusal covers one delivery, and a proxy may have delivered the request to another node too.
-    outcome: hasProxy && !STORED_ERROR_CODES.has(body.error) ? "UNKNOWN" : body.outcome,
+    // Only FUNCTION_FAILED is known to be stored, since a front end refuses arguments without a shard.
+    outcome: hasProxy && body.error !== "FUNCTION_FAILED" ? "UNKNOWN" : body.outcome,
     detail: String(body.message),
     retryDelayMs: retryDelaySeconds > 0 ? retryDelaySeconds * 1000 : 0,
     httpStatus: response.statusCode,

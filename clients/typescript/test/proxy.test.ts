@@ -82,10 +82,12 @@ describe("a cluster behind a proxy", () => {
     await Promise.all(calls.map((call) => assert.rejects(call, { code: "UNKNOWN_FUNCTION", outcome: "UNKNOWN" })));
   });
 
-  test("reports NOT_APPLIED for a stored error, and for a refusal without a proxy", async (context) => {
+  test("reports NOT_APPLIED for a front end's refusal only without a proxy", async (context) => {
     const { token } = cluster.config;
     const client = createClient(context, token, await startRepeatingProxy(context, token));
-    await assertDepositsFail(client, -1, { code: "INVALID_ARGUMENT", outcome: "NOT_APPLIED" });
+    await assertDepositsFail(client, -1, { code: "INVALID_ARGUMENT", outcome: "UNKNOWN" });
+    const validClient = createClient(context, token, cluster.getNode(0).httpUrl);
+    await assertDepositsFail(validClient, -1, { code: "INVALID_ARGUMENT", outcome: "NOT_APPLIED" });
     const directClient = createClient(context, "invalid", cluster.getNode(0).httpUrl);
     await assertDepositsFail(directClient, 1, { code: "UNAUTHENTICATED", outcome: "NOT_APPLIED" });
   });

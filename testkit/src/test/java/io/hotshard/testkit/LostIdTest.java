@@ -86,6 +86,26 @@ final class LostIdTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "the backup does not record the later shift of the origin",
+            withExceptions = AssertionFailedError.class)
+    void exceedsSourceIdsAfterRestoreOfBackupThatIsOlderThanItsLead() throws IOException {
+        long dayMs = 24 * HOUR_MS;
+        electLeaderWithClocksAhead(400 * dayMs);
+        SimulatedBackup backup = takeBackup();
+        for (long dayCount : new long[] {40, 200, 410}) {
+            test.cluster.runFor(SETTLING_MS);
+            setWallOffsetMs(dayCount * dayMs);
+            restartNodes();
+            issueIds(1);
+        }
+
+        restoreIntoNewCluster(backup, wallOffsetMs);
+
+        assertNextIdExceedsIssuedIds();
+    }
+
+    @Test
     @ExpectedToFail(value = "clocks that are behind give no bound", withExceptions = AssertionFailedError.class)
     void exceedsLostIdsIfClocksAreBehindDuringRecovery() {
         issueIds(1);
