@@ -17,9 +17,11 @@
     <module>cluster</module>
     <module>client</module>
     <module>server</module>
+    <module>cli</module>
     <module>testkit</module>
     <module>ticketing</module>
     <module>bench</module>
+    <module>system-tests</module>
     <module>distribution</module>
   </modules>
 
@@ -78,6 +80,11 @@
       <dependency>
         <groupId>io.hotshard</groupId>
         <artifactId>hotshard-server</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.hotshard</groupId>
+        <artifactId>hotshard-cli</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>io.hotshard</groupId>
-      <artifactId>hotshard-server</artifactId>
+      <artifactId>hotshard-cli</artifactId>
     </dependency>
     <dependency>
       <groupId>io.hotshard</groupId>

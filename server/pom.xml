@@ -7,7 +7,7 @@
     <version>0.1.0-SNAPSHOT</version>
   </parent>
   <artifactId>hotshard-server</artifactId>
-  <description>Process wiring: network, disks, HTTP, CLI and metrics</description>
+  <description>Process wiring: network, disks, HTTP and metrics</description>
 
   <dependencies>
     <dependency>
@@ -39,10 +39,6 @@
       <groupId>org.slf4j</groupId>
       <artifactId>slf4j-simple</artifactId>
       <scope>runtime</scope>
-    </dependency>
-    <dependency>
-      <groupId>info.picocli</groupId>
-      <artifactId>picocli</artifactId>
     </dependency>
     <dependency>
       <groupId>io.hotshard</groupId>

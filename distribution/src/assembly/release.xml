@@ -32,6 +32,7 @@
       </includes>
       <excludes>
         <exclude>*:hotshard-bench</exclude>
+        <exclude>*:hotshard-cli</exclude>
         <exclude>*:hotshard-server</exclude>
       </excludes>
     </dependencySet>

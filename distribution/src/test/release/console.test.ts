@@ -8,7 +8,7 @@ import { REPOSITORY_ROOT, runProgram, waitUntil } from "../../../../clients/type
 import type { Snapshot } from "../../../../server/src/main/resources/io/hotshard/server/console/snapshot.js";
 import { findProgram, ReleaseCluster } from "./release-cluster.js";
 
-const OUTPUT_DIRECTORY = join(REPOSITORY_ROOT, "server/target");
+const OUTPUT_DIRECTORY = join(REPOSITORY_ROOT, "system-tests/target");
 /** ConsoleSnapshotTest writes this file, so that the page is tested on the server's own output. */
 const LARGE_SNAPSHOT_FILE = join(OUTPUT_DIRECTORY, "console-1000-nodes.json");
 

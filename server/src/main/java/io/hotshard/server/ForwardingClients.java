@@ -7,17 +7,17 @@ import io.hotshard.server.node.Node;
 import java.util.List;
 
 /** The clients that forward a node's HTTP calls: one for each loop that serves HTTP, so a call stays on its thread. */
-final class ForwardingClients implements AutoCloseable {
+public final class ForwardingClients implements AutoCloseable {
     private final List<HotshardClient> clients;
 
-    ForwardingClients(Node node, ClusterFile cluster) {
+    public ForwardingClients(Node node, ClusterFile cluster) {
         this.clients = node.getClientEventLoops().stream()
                 .map(loop -> HotshardClient.create(cluster, ClientOptions.DEFAULT, loop)
                         .setLocalNodeId(node.getNodeId()))
                 .toList();
     }
 
-    HotshardClient getCurrentLoopClient() {
+    public HotshardClient getCurrentLoopClient() {
         for (HotshardClient client : clients) {
             if (client.getEventLoop().inEventLoop()) {
                 return client;

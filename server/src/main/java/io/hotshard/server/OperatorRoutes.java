@@ -24,19 +24,19 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The HTTP routes through which operators watch and administer one node. */
-final class OperatorRoutes {
+public final class OperatorRoutes {
     private static final Logger LOGGER = LoggerFactory.getLogger(OperatorRoutes.class);
     private static final int MAX_FAULT_MS = 60_000;
 
     private final Node node;
     private final @Nullable Instant certificateExpiry;
 
-    OperatorRoutes(Node node, @Nullable Instant certificateExpiry) {
+    public OperatorRoutes(Node node, @Nullable Instant certificateExpiry) {
         this.node = node;
         this.certificateExpiry = certificateExpiry;
     }
 
-    void addTo(HttpRouter router) {
+    public void addTo(HttpRouter router) {
         // Formatting takes too long for an event loop.
         router.addRoute(
                 HttpMethod.GET,

@@ -19,6 +19,7 @@ import io.hotshard.server.net.ConnectionLimit;
 import io.hotshard.server.node.DataDirectory;
 import io.hotshard.server.node.Node;
 import io.hotshard.server.node.NodeTls;
+import io.hotshard.server.warmup.WarmUps;
 import io.hotshard.storage.Prefaulter;
 import io.hotshard.storage.results.EncodingBuffers;
 import java.io.IOException;

@@ -1,10 +1,10 @@
 package io.hotshard.bench.check;
 
 import io.hotshard.bench.check.Caller.Transport;
+import io.hotshard.cli.ClusterFileOption;
+import io.hotshard.cli.Subcommand;
 import io.hotshard.client.ClusterFile;
 import io.hotshard.client.HotshardClient;
-import io.hotshard.server.cli.ClusterFileOption;
-import io.hotshard.server.cli.Subcommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

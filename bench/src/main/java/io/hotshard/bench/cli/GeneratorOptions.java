@@ -1,8 +1,8 @@
 package io.hotshard.bench.cli;
 
+import io.hotshard.cli.ClusterFileOption;
+import io.hotshard.cli.local.LocalCluster;
 import io.hotshard.client.ClusterFile;
-import io.hotshard.server.cli.ClusterFileOption;
-import io.hotshard.server.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.hotshard.bench.measurement.TimelinePlot;
 import io.hotshard.bench.measurement.Window;
 import io.hotshard.bench.workload.Json;
-import io.hotshard.server.cli.Subcommand;
+import io.hotshard.cli.Subcommand;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -2,10 +2,10 @@ package io.hotshard.bench.cli;
 
 import io.hotshard.bench.results.ResultRetentionCheck;
 import io.hotshard.bench.run.TemporaryCluster;
-import io.hotshard.server.cli.Subcommand;
+import io.hotshard.cli.Subcommand;
+import io.hotshard.cli.local.LocalCluster;
+import io.hotshard.cli.local.LocalClusterOptions;
 import io.hotshard.server.config.Setting;
-import io.hotshard.server.local.LocalCluster;
-import io.hotshard.server.local.LocalClusterOptions;
 import java.io.IOException;
 import java.util.List;
 import picocli.CommandLine.Command;

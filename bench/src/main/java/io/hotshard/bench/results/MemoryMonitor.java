@@ -1,7 +1,7 @@
 package io.hotshard.bench.results;
 
+import io.hotshard.cli.local.LocalCluster;
 import io.hotshard.cluster.ShardStatus;
-import io.hotshard.server.local.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

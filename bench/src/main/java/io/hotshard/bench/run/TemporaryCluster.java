@@ -1,8 +1,8 @@
 package io.hotshard.bench.run;
 
+import io.hotshard.cli.local.LocalCluster;
+import io.hotshard.cli.local.LocalClusterOptions;
 import io.hotshard.server.config.LoopbackPorts;
-import io.hotshard.server.local.LocalCluster;
-import io.hotshard.server.local.LocalClusterOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

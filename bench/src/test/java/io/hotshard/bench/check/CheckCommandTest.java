@@ -3,10 +3,10 @@ package io.hotshard.bench.check;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.cli.local.LocalCluster;
+import io.hotshard.cli.local.LocalClusterOptions;
 import io.hotshard.server.config.LoopbackPorts;
 import io.hotshard.server.config.Setting;
-import io.hotshard.server.local.LocalCluster;
-import io.hotshard.server.local.LocalClusterOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;

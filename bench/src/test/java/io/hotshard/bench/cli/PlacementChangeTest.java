@@ -3,14 +3,14 @@ package io.hotshard.bench.cli;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import io.hotshard.cli.local.LocalCluster;
+import io.hotshard.cli.local.LocalClusterOptions;
 import io.hotshard.cluster.controller.Command;
 import io.hotshard.cluster.directory.Isolation;
 import io.hotshard.server.admin.AdminClient;
 import io.hotshard.server.admin.ClusterStatus;
 import io.hotshard.server.config.LoopbackPorts;
 import io.hotshard.server.config.Setting;
-import io.hotshard.server.local.LocalCluster;
-import io.hotshard.server.local.LocalClusterOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

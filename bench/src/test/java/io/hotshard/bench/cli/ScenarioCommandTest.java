@@ -6,8 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.hotshard.bench.workload.Json;
+import io.hotshard.cli.Main;
 import io.hotshard.client.ClusterFile;
-import io.hotshard.server.cli.Main;
 import io.hotshard.server.config.ClusterConfig;
 import io.hotshard.server.config.ClusterInitializer;
 import io.hotshard.server.config.LoopbackPorts;

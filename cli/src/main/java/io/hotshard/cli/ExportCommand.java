@@ -1,0 +1,110 @@
+package io.hotshard.cli;
+
+import io.hotshard.api.Table;
+import io.hotshard.client.ClusterFile;
+import io.hotshard.client.HotshardClient;
+import io.hotshard.cluster.backup.Backup;
+import io.hotshard.cluster.backup.Progress;
+import io.hotshard.protocol.json.RecordJson;
+import io.hotshard.server.backup.ParallelTaskRunner;
+import io.hotshard.server.deploy.ApplicationArchive;
+import io.hotshard.server.deploy.TableResolver;
+import java.io.BufferedOutputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+        name = "export",
+        description = "Streams a table as JSON Lines, from a backup or, with the admin token, from a cluster.")
+@SuppressWarnings("NullAway.Init") // picocli injects the fields.
+final class ExportCommand extends BaseCommand {
+    private static final int BUFFER_BYTES = 64 * 1024;
+
+    @Parameters(paramLabel = "TABLE", description = "The table's name.")
+    private String tableName;
+
+    @Option(
+            names = "--application",
+            paramLabel = "JAR",
+            description = "The cluster's application. Default: the last deployed jar, or ticketing.")
+    private @Nullable Path applicationJar;
+
+    @Option(
+            names = "--cluster",
+            paramLabel = "FILE",
+            defaultValue = ClusterFileOption.DEFAULT_PATH,
+            description = ClusterFileOption.DESCRIPTION)
+    private @Nullable Path clusterPath;
+
+    @Option(
+            names = "--backup",
+            paramLabel = "DIR",
+            description = "Reads this backup instead of a cluster, so that all tables are of one moment.")
+    private @Nullable Path backupDirectory;
+
+    @Override
+    public Integer call() throws IOException {
+        // The application's initializers and constructors run in this process, and must not print between the rows.
+        System.setOut(System.err);
+        // Unlike System.out, this stream reports a full disk or a closed pipe.
+        OutputStream output = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), BUFFER_BYTES);
+        if (backupDirectory != null) {
+            exportBackup(RestoreCommand.openBackup(backupDirectory, Progress.NONE), output);
+        } else if (clusterPath != null) {
+            exportCluster(ClusterFile.readFile(clusterPath), output);
+        } else {
+            throw createUsageError("Missing required option: '--cluster=FILE' or '--backup=DIR'");
+        }
+        output.flush();
+        return SUCCESS;
+    }
+
+    private void exportCluster(ClusterFile cluster, OutputStream output) throws IOException {
+        Table<?> table = TableResolver.resolveTable(cluster, tableName, applicationJar);
+        try (HotshardClient client = HotshardClient.connect(cluster)) {
+            client.exportTable(table, row -> writeRow(output, row));
+        }
+    }
+
+    /** The shards are read in parallel. Each passes output whole lines, in one call. */
+    private void exportBackup(Backup backup, OutputStream output) throws IOException {
+        Table<?> table = new ApplicationArchive(backup).resolveTable(tableName, applicationJar);
+        new ParallelTaskRunner().runTasks(backup.getManifest().shards(), shard -> {
+            ByteArrayOutputStream lines = new ByteArrayOutputStream();
+            backup.exportShard(shard, table, row -> {
+                writeRow(lines, row);
+                if (lines.size() >= BUFFER_BYTES) {
+                    moveLines(lines, output);
+                }
+            });
+            moveLines(lines, output);
+        });
+    }
+
+    private synchronized void moveLines(ByteArrayOutputStream lines, OutputStream output) {
+        try {
+            lines.writeTo(output);
+            lines.reset();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static void writeRow(OutputStream output, Record row) {
+        try {
+            output.write(RecordJson.formatRecord(row));
+            output.write('\n');
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+}

@@ -1,0 +1,95 @@
+package io.hotshard.cli;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.hotshard.server.config.ClusterConfig;
+import io.hotshard.server.config.ClusterInitializer;
+import io.hotshard.server.config.NodeAddress;
+import io.hotshard.server.config.NodeDirectory;
+import io.hotshard.server.config.Transport;
+import io.hotshard.server.config.Zones;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(name = "init", description = "Writes the configuration and the credentials of a new cluster.")
+@SuppressWarnings("NullAway.Init") // picocli injects the fields.
+final class InitCommand extends BaseCommand {
+    @Option(names = "--directory", paramLabel = "DIR", required = true, description = "A new or empty directory.")
+    private Path directory;
+
+    @Option(
+            names = "--hosts",
+            paramLabel = "HOST[:PORT][/ZONE]",
+            required = true,
+            split = ",",
+            description = "The nodes. PORT is 7400 by default, and HTTP uses the next port.")
+    private List<String> hosts;
+
+    @Option(
+            names = "--reserved-hosts",
+            paramLabel = "HOST[:PORT][/ZONE]",
+            split = ",",
+            description = "Further nodes, which host only isolated partitions.")
+    private List<String> reservedHosts = List.of();
+
+    @Option(
+            names = "--data-directory",
+            paramLabel = "PATH",
+            description = "Where each node keeps its replicas. Default: data, in the node's directory.")
+    private String dataDirectory = ClusterInitializer.DEFAULT_DATA_DIRECTORY;
+
+    @Option(
+            names = "--transport",
+            paramLabel = "MODE",
+            description = "${COMPLETION-CANDIDATES}. Default: TLS, or LOOPBACK if all hosts are loopback.")
+    private @Nullable Transport transport;
+
+    @Mixin
+    private CreationOptions creation = new CreationOptions();
+
+    @Override
+    public Integer call() throws IOException {
+        List<NodeAddress> nodes = Zones.interleaveZones(
+                hosts.stream().map(NodeAddress::parseAddress).toList());
+        List<NodeAddress> reservedNodes =
+                reservedHosts.stream().map(NodeAddress::parseAddress).toList();
+        ClusterConfig cluster = ClusterConfig.createCluster(
+                        nodes,
+                        requireNonNullElse(creation.shardCount, nodes.size()),
+                        ClusterConfig.selectReplicaCount(creation.replicaCount, nodes.size(), reservedNodes.size()),
+                        requireNonNullElse(
+                                transport,
+                                Transport.selectDefault(Stream.concat(nodes.stream(), reservedNodes.stream())
+                                        .toList())))
+                .withReservedNodes(reservedNodes);
+        new ClusterInitializer(cluster, creation.settings, dataDirectory, creation.applicationJar)
+                .writeCluster(directory);
+        printInstructions(cluster);
+        return SUCCESS;
+    }
+
+    private void printInstructions(ClusterConfig cluster) {
+        getOutput().println("Move each directory to its host, and run 'hotshard server --config DIRECTORY' there:");
+        for (int nodeId = 0; nodeId < cluster.nodes().size(); nodeId++) {
+            getOutput()
+                    .printf(
+                            "  %s  %s%n",
+                            NodeDirectory.locateInCluster(directory, nodeId).path(),
+                            cluster.nodes().get(nodeId).formatAddress());
+        }
+        getOutput().println("Operators use cluster.json. Applications use client.json, which has no admin token.");
+        if (cluster.replicaCount() == 1) {
+            getErrorOutput().println("Warning: each shard has one replica, so the loss of a disk loses its data.");
+        }
+        List<Integer> exposedShardIds = Zones.findExposedShardIds(cluster);
+        if (!exposedShardIds.isEmpty()) {
+            getErrorOutput().println("Warning: the loss of one zone or host can stop shards " + exposedShardIds + ".");
+        }
+    }
+}

@@ -1,0 +1,44 @@
+package io.hotshard.cli.local;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.server.config.NodeDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class NodeProcessTest {
+    private static final Pattern LIVE_STATE = Pattern.compile("State:\t[RSD]");
+
+    @Test
+    void findsKilledProcessUntilItHasExited(@TempDir Path directory) throws IOException {
+        NodeProcess node = new NodeProcess(new NodeDirectory(directory));
+        for (int attempt = 0; attempt < 500; attempt++) {
+            Process process = new ProcessBuilder("bash", "-c", "echo; read", directory.toString()).start();
+            process.getInputStream().read();
+            Files.writeString(node.getPidFile(), process.pid() + "\n");
+            assertTrue(node.findProcess().isPresent());
+
+            Thread.startVirtualThread(process::destroyForcibly);
+            while (node.findProcess().isPresent()) {
+                Thread.onSpinWait();
+            }
+
+            assertFalse(isLive(process), "attempt=" + attempt);
+        }
+    }
+
+    private static boolean isLive(Process process) {
+        try {
+            return LIVE_STATE
+                    .matcher(Files.readString(Path.of("/proc/" + process.pid() + "/status")))
+                    .find();
+        } catch (IOException e) {
+            return false;
+        }
+    }
+}

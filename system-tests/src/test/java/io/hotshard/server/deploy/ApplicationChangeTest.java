@@ -1,0 +1,262 @@
+package io.hotshard.server.deploy;
+
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.hotshard.api.RequestId;
+import io.hotshard.cli.CommandRunner;
+import io.hotshard.client.ClusterFile;
+import io.hotshard.server.TestCluster;
+import io.hotshard.server.admin.NodeHttpClient;
+import io.hotshard.server.application.CounterJar;
+import io.hotshard.server.config.ConfigurationException;
+import io.hotshard.server.config.Transport;
+import java.io.IOException;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Changes the application of servers in this process, by deploying a jar or by replacing its file. */
+final class ApplicationChangeTest {
+    private static final CounterJar ADDER =
+            CounterJar.BASE.replaceCode("public record Selection", """
+                    public record Addition(long id, long amount /*addition*/) { public Addition { /*check*/ } }
+                    public record Total(long count /*total*/) { public Total { /*totalCheck*/ } }
+                    public record Selection""").insertCode("functions", """
+                    , TransactionFunction.define("add", Addition.class, Total.class)
+                            .homeIn(KIND, Addition::id)
+                            .rejectWith(Rejection.class)
+                            .writes((context, addition) -> {
+                                /*addStart*/
+                                long count = readCounter(context, addition.id()).count() + addition.amount();
+                                context.put(COUNTERS, new Counter(addition.id(), count, Color.RED));
+                                return Result.ok(new Total(count /*totalValues*/));
+                            })""");
+    private static final CounterJar LIMITED = ADDER.insertCode(
+            "check", "if (amount > 1000) throw new InvalidArgumentException(\"amount exceeds 1000\");");
+    private static final CounterJar EXTENDED = ADDER.insertCode("addition", ", @Nullable String note")
+            .insertCode("total", ", long version")
+            .insertCode("totalValues", ", 2")
+            .insertCode("rejections", ", ZERO")
+            .insertCode("addStart", "if (addition.amount() == 0) return Result.reject(Rejection.ZERO);");
+    private static final CounterJar SWAPPED = ADDER.replaceCode("long id, long amount", "long amount, long id");
+
+    private record Request(RequestId id, String arguments, String response) {}
+
+    private final List<Request> requests = new ArrayList<>();
+
+    @TempDir
+    private Path directory;
+
+    @AutoClose
+    private TestCluster cluster;
+
+    @Test
+    void repeatsEveryHttpResponseAfterEachDeployAndRestart() throws IOException {
+        startCluster(1);
+        executeRequest(0, "{\"id\": 1, \"amount\": 5000}");
+        executeRequest(0, "{\"id\": 2, \"amount\": -7}");
+        deployJar(EXTENDED);
+        executeRequest(0, "{\"id\": 3, \"amount\": 1, \"note\": \"gift\"}");
+        executeRequest(0, "{\"id\": 3, \"amount\": 0}");
+        assertResponsesRepeat(0);
+
+        for (CounterJar jar : List.of(
+                ADDER,
+                ADDER.insertCode("check", "amount = Math.abs(amount);"),
+                ADDER.insertCode("totalCheck", "if (count < 0) throw new IllegalArgumentException();"),
+                ADDER.replaceCode("\"add\"", "\"credit\""),
+                LIMITED)) {
+            deployJar(jar);
+            assertResponsesRepeat(0);
+        }
+        restartNode(0);
+        assertResponsesRepeat(0);
+
+        // The first release stored only deployments and jars.
+        Files.delete(cluster.getNodeDirectory(0).path().resolve("data/application/versions"));
+        restartNode(0);
+        assertResponsesRepeat(0);
+
+        assertEquals(
+                "{\"error\":\"INVALID_ARGUMENT\",\"message\":\"amount exceeds 1000\",\"outcome\":\"NOT_APPLIED\"}",
+                postAddition(0, RequestId.generate(), requests.getFirst().arguments()));
+        assertContains(
+                "REQUEST_ID_CONFLICT", postAddition(0, requests.getFirst().id(), "{\"id\": 1, \"amount\": 1}"));
+        assertContains("\"count\":5001", postAddition(0, RequestId.generate(), "{\"id\": 1, \"amount\": 1}"));
+    }
+
+    @Test
+    void refusesDeployWithOtherHomeOrMissingLibrary() throws IOException {
+        startCluster(1);
+        assertRefused(
+                "the home partition of function add changes",
+                () -> deployJar(ADDER.replaceCode("Addition::id", "Addition::amount")));
+
+        Path jarFile = new CounterJar(ADDER.source() + "class Library { static void run() {} }")
+                .insertCode("addStart", "Library.run();")
+                .buildJar(directory);
+        try (FileSystem jar = FileSystems.newFileSystem(jarFile)) {
+            Files.delete(jar.getPath("Library.class"));
+        }
+        Deployer deployer = new Deployer(cluster.file, _ -> {});
+        assertRefused("Library, used by Counters", () -> deployer.deployJar(Files.readAllBytes(jarFile), false));
+        assertEquals(1, deployer.deployJar(Files.readAllBytes(jarFile), false, true));
+    }
+
+    @Test
+    void deploysJarWhoseUnusedClassExtendsMissingClass() throws IOException {
+        startCluster(1);
+        Path jarFile = new CounterJar(
+                        ADDER.source() + "class Library {} class Adapter extends Library { static void run() {} }")
+                .addFunction("unused", "Adapter.run();")
+                .buildJar(directory);
+        try (FileSystem jar = FileSystems.newFileSystem(jarFile)) {
+            Files.delete(jar.getPath("Library.class"));
+        }
+        Deployer deployer = new Deployer(cluster.file, _ -> {});
+        assertRefused("Library, used by Adapter", () -> deployer.deployJar(Files.readAllBytes(jarFile), false));
+
+        deployer.deployJar(Files.readAllBytes(jarFile), false, true);
+
+        executeRequest(0, "{\"id\": 1, \"amount\": 1}");
+    }
+
+    @Test
+    void refusesIncompatibleReplacementAndAcceptsOriginalAgain() throws IOException {
+        startCluster(1);
+        executeRequest(0, "{\"id\": 1, \"amount\": 5000}");
+        cluster.stopNode(0);
+
+        replaceJar(0, SWAPPED);
+        assertRefused("argument id would be read as amount", () -> cluster.startNode(0));
+        replaceJar(0, ADDER.replaceCode("Addition::id", "Addition::amount"));
+        assertRefused("the home partition of function add changes", () -> cluster.startNode(0));
+
+        replaceJar(0, LIMITED);
+        cluster.startAllNodes();
+        assertResponsesRepeat(0);
+        deployJar(ADDER);
+    }
+
+    @Test
+    void tellsPeersOfCompatibleReplacement() throws IOException {
+        startCluster(3);
+        replaceJar(0, EXTENDED);
+        restartNode(0);
+        ApplicationPeers peer =
+                new ApplicationPeers(cluster.file, () -> List.of(cluster.file.getNode(1)), TestCluster.TIMEOUT);
+        cluster.waitForStatus(
+                _ -> assertDoesNotThrow(peer::fetchVersionHistory).entries().size() == 2);
+        stopAllNodes();
+
+        replaceJar(1, ADDER.insertCode("addition", ", @Nullable Long limit"));
+
+        assertRefused("argument note would be read as limit", () -> cluster.startNode(1));
+    }
+
+    @Test
+    void checksJarOfEmptyNodeAgainstPeersBeforeItServes() throws IOException {
+        startCluster(3);
+        executeRequest(0, "{\"id\": 1, \"amount\": 5000}");
+        cluster.stopNode(2);
+        cluster.deleteData(2);
+        replaceJar(2, SWAPPED);
+        assertRefused("argument id would be read as amount", () -> cluster.startNode(2));
+
+        replaceJar(2, LIMITED);
+        cluster.startAllNodes();
+        assertResponsesRepeat(2);
+
+        stopAllNodes();
+        cluster.deleteData(2);
+        replaceJar(2, SWAPPED);
+        for (int startCount = 0; startCount < 2; startCount++) {
+            cluster.startNode(2);
+            assertContains("has yet to get the application", postAddition(2, RequestId.generate(), "{}"));
+            cluster.stopNode(2);
+        }
+
+        replaceJar(2, ADDER);
+        cluster.startNode(2);
+        cluster.startNode(0);
+        cluster.waitForStatus(_ -> assertDoesNotThrow(() -> postAddition(2, RequestId.generate(), "{}"))
+                .contains("version=0 of the application refuses the call"));
+        // Only a shard can confirm that version, and after a restart with an empty disk the shards need a recovery.
+        cluster.startNode(1);
+        CommandRunner.runCommand(
+                0, "recover", "--accept-data-loss", "--cluster=" + directory.resolve("cluster/cluster.json"));
+        cluster.waitForStatus(_ -> assertDoesNotThrow(() -> postAddition(2, RequestId.generate(), "{}"))
+                .contains("id is required"));
+    }
+
+    private void startCluster(int nodeCount) throws IOException {
+        cluster = new TestCluster(
+                directory.resolve("cluster"), nodeCount, Transport.LOOPBACK, Map.of(), ADDER.buildJar(directory));
+        cluster.startAllNodes();
+    }
+
+    private void restartNode(int nodeId) throws IOException {
+        cluster.stopNode(nodeId);
+        cluster.startAllNodes();
+    }
+
+    private void stopAllNodes() throws IOException {
+        for (ClusterFile.Node node : cluster.file.nodes()) {
+            cluster.stopNode(node.id());
+        }
+    }
+
+    private void deployJar(CounterJar jar) throws IOException {
+        new Deployer(cluster.file, _ -> {}).deployJar(Files.readAllBytes(jar.buildJar(directory)), true);
+    }
+
+    private void replaceJar(int nodeId, CounterJar jar) throws IOException {
+        Path jarFile = cluster.getNodeDirectory(nodeId).path().resolve("application.jar");
+        Files.copy(jar.buildJar(directory), jarFile, StandardCopyOption.REPLACE_EXISTING);
+    }
+
+    private void executeRequest(int nodeId, String arguments) throws IOException {
+        RequestId id = RequestId.generate();
+        String response = postAddition(nodeId, id, arguments);
+        assertContains("\"status\"", response);
+        requests.add(new Request(id, arguments, response));
+    }
+
+    private void assertResponsesRepeat(int nodeId) throws IOException {
+        for (Request request : requests) {
+            assertEquals(
+                    request.response(), postAddition(nodeId, request.id(), request.arguments()), request.arguments());
+        }
+    }
+
+    private String postAddition(int nodeId, RequestId id, String arguments) throws IOException {
+        return new NodeHttpClient(cluster.file, cluster.file.token(), TestCluster.TIMEOUT)
+                .sendPost(
+                        cluster.file.getNode(nodeId),
+                        "/v1/functions/add",
+                        Map.of("Idempotency-Key", id.toString()),
+                        arguments)
+                .getText();
+    }
+
+    private static void assertRefused(String expectedText, Executable action) {
+        assertContains(
+                expectedText, assertThrows(ConfigurationException.class, action).getMessage());
+    }
+
+    private static void assertContains(String expectedText, String text) {
+        assertTrue(text.contains(expectedText), text);
+    }
+}

@@ -1,0 +1,220 @@
+package io.hotshard.server.upgrade;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.hotshard.api.RequestId;
+import io.hotshard.cli.CommandRunner;
+import io.hotshard.client.ClusterFile;
+import io.hotshard.server.TestCluster;
+import io.hotshard.server.admin.ClusterStatus.IsolationSummary;
+import io.hotshard.server.admin.NodeHttpClient;
+import io.hotshard.server.config.Transport;
+import io.hotshard.server.upgrade.ReleasedCluster.Call;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Starts this build on clusters that the releases wrote. Each has checkpoints, log tails, spilled results, lent
+ * rows, an outbox row, pending scheduled calls and an isolated partition. One serves the bundled application; the other
+ * has a deployed jar and a failed scheduled call.
+ */
+class ReleasedDataTest {
+    private static final int CONNECTION_COUNT = 12;
+
+    private final AtomicInteger callCount = new AtomicInteger();
+    private TestCluster cluster;
+    private NodeHttpClient http;
+
+    @ParameterizedTest
+    @ValueSource(strings = {"b3c411d/ticketing", "b3c411d/deployed", "a1e7bf5d/ticketing", "a1e7bf5d/deployed"})
+    void continuesFromReleasedData(String archiveName, @TempDir Path directory) throws Exception {
+        ReleasedCluster released = ReleasedCluster.unpackArchive(archiveName, directory);
+        cluster = new TestCluster(directory);
+        http = new NodeHttpClient(cluster.file, cluster.file.token(), TestCluster.TIMEOUT);
+        try {
+            cluster.startAllNodes();
+            waitUntilEqual(List.of(), this::readOpenLoanMetrics);
+            for (Call read : released.scheduledReads()) {
+                waitUntilEqual(read.response(), () -> sendCall(read));
+            }
+            assertPlacement(released);
+            assertTransfersPayOnce(released.retries());
+            assertResponses(released.retries());
+            assertResponses(released.reads());
+            List<Call> writes = executeWrites(released.writes());
+            assertResponses(released.readsAfterWrites());
+
+            cluster.close();
+            cluster.startAllNodes();
+            assertPlacement(released);
+            assertResponses(released.retries());
+            assertResponses(writes);
+            assertResponses(released.readsAfterWrites());
+            waitUntilEqual(List.of(), this::readOpenLoanMetrics);
+        } finally {
+            cluster.close();
+        }
+    }
+
+    /** That release deleted the marker, so a rollout that copies the configuration again leaves an unused one. */
+    @Test
+    void paysOnceAfterUpgradeWithRedeployedMarkers(@TempDir Path directory) throws Exception {
+        ReleasedCluster released = ReleasedCluster.unpackArchive("b3c411d/ticketing", directory);
+        cluster = new TestCluster(directory);
+        http = new NodeHttpClient(cluster.file, cluster.file.token(), TestCluster.TIMEOUT);
+        for (var node : cluster.file.nodes()) {
+            Files.writeString(cluster.getNodeDirectory(node.id()).getFirstStartMarker(), "");
+        }
+        try {
+            cluster.startAllNodes();
+            waitUntilEqual(List.of(), this::readOpenLoanMetrics);
+            for (Call read : released.scheduledReads()) {
+                waitUntilEqual(read.response(), () -> sendCall(read));
+            }
+            assertTransfersPayOnce(released.retries());
+        } finally {
+            cluster.close();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a1e7bf5d/ticketing", "a1e7bf5d/deployed"})
+    void restoresReleasedBackup(String archiveName, @TempDir Path directory) throws Exception {
+        ReleasedCluster released = ReleasedCluster.unpackArchive(archiveName, directory);
+        Path target = directory.resolve("target");
+        cluster = new TestCluster(target, 2, Transport.LOOPBACK, Map.of("resultRetentionMs", 1L << 40));
+        http = new NodeHttpClient(cluster.file, cluster.file.token(), TestCluster.TIMEOUT);
+        try {
+            cluster.startAllNodes();
+            CommandRunner.runCommand(
+                    0,
+                    "restore",
+                    "--cluster=" + target.resolve("cluster.json"),
+                    "--directory=" + directory.resolve("backup"));
+            for (Call read : released.scheduledReads()) {
+                waitUntilEqual(read.response(), () -> sendCall(read));
+            }
+            assertTransfersPayOnce(released.retries());
+            assertResponses(released.retries());
+            assertResponses(released.reads());
+            executeWrites(released.writes());
+            assertResponses(released.readsAfterWrites());
+        } finally {
+            cluster.close();
+        }
+    }
+
+    /**
+     * The release stored a transfer's result at the wallet that its home named. These transfers form a ring, so only the
+     * balance directly after a retry shows a second payment.
+     */
+    private void assertTransfersPayOnce(List<Call> calls) throws IOException {
+        for (Call call : calls) {
+            if (call.arguments().has("home")) {
+                JsonNode sender = ReleasedCluster.MAPPER
+                        .createObjectNode()
+                        .set("fanId", call.arguments().get("fromFanId"));
+                Call read = new Call("getWallet", null, sender, null);
+                JsonNode expectedWallet = sendCall(read);
+                assertEquals(call.response(), sendCall(call));
+                ObjectNode arguments = call.arguments().deepCopy();
+                arguments.put("home", arguments.get("home").asText().equals("SENDER") ? "RECIPIENT" : "SENDER");
+                JsonNode response = sendCall(new Call(call.function(), call.requestId(), arguments, null));
+                assertEquals("REQUEST_ID_CONFLICT", response.path("error").asText(), response::toString);
+                assertEquals(expectedWallet, sendCall(read), call::toString);
+            }
+        }
+    }
+
+    private void assertPlacement(ReleasedCluster released) throws IOException {
+        for (Map.Entry<String, Integer> entry : released.shardIds().entrySet()) {
+            assertEquals(
+                    entry.getValue(),
+                    cluster.admin.locatePartition(entry.getKey()).shardId(),
+                    entry.getKey());
+        }
+        assertEquals(
+                List.of(released.isolatedPartition()),
+                cluster.admin.getClusterStatus().isolations().stream()
+                        .map(IsolationSummary::partition)
+                        .toList());
+    }
+
+    private void assertResponses(List<Call> calls) throws Exception {
+        try (ExecutorService executor = Executors.newFixedThreadPool(CONNECTION_COUNT)) {
+            List<Future<JsonNode>> responses = calls.stream()
+                    .map(call -> executor.submit(() -> sendCall(call)))
+                    .toList();
+            try {
+                for (int index = 0; index < calls.size(); index++) {
+                    assertEquals(
+                            calls.get(index).response(), responses.get(index).get(), calls.get(index)::toString);
+                }
+            } finally {
+                executor.shutdownNow();
+            }
+        }
+    }
+
+    /** Returns the calls with their request IDs and their whole responses. */
+    private List<Call> executeWrites(List<Call> writes) throws IOException {
+        List<Call> executedCalls = new ArrayList<>();
+        for (Call write : writes) {
+            String requestId = RequestId.generate().toString();
+            JsonNode response = sendCall(new Call(write.function(), requestId, write.arguments(), null));
+            write.response().forEachEntry((field, value) -> assertEquals(value, response.get(field), write::toString));
+            executedCalls.add(new Call(write.function(), requestId, write.arguments(), response));
+        }
+        return executedCalls;
+    }
+
+    /** Uses the nodes in turn. */
+    private JsonNode sendCall(Call call) throws IOException {
+        ClusterFile.Node node = cluster.file.getNode(
+                callCount.getAndIncrement() % cluster.file.nodes().size());
+        Map<String, String> headers = call.requestId() == null ? Map.of() : Map.of("Idempotency-Key", call.requestId());
+        String path = "/v1/functions/" + call.function();
+        return ReleasedCluster.MAPPER.readTree(
+                http.sendPost(node, path, headers, call.arguments().toString()).body());
+    }
+
+    private List<String> readOpenLoanMetrics() throws IOException {
+        List<String> samples = new ArrayList<>();
+        for (ClusterFile.Node node : cluster.file.nodes()) {
+            http.sendGet(node, "/metrics")
+                    .requireOk()
+                    .getText()
+                    .lines()
+                    .filter(line -> line.matches("hotshard_(lent_rows|borrowed_rows|unacknowledged_returns)\\{.*"))
+                    .forEach(samples::add);
+        }
+        assertFalse(samples.isEmpty(), "the nodes report no loan metrics");
+        return samples.stream().filter(sample -> !sample.endsWith(" 0.0")).toList();
+    }
+
+    private static <T> void waitUntilEqual(T expected, Callable<T> probe) throws Exception {
+        long deadlineNs = System.nanoTime() + TestCluster.TIMEOUT.toNanos();
+        T actual = probe.call();
+        while (!expected.equals(actual) && System.nanoTime() - deadlineNs < 0) {
+            Thread.sleep(20);
+            actual = probe.call();
+        }
+        assertEquals(expected, actual);
+    }
+}
