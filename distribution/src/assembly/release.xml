@@ -112,8 +112,8 @@
       <outputDirectory></outputDirectory>
       <includes>
         <include>*.md</include>
-        <include>docs/*</include>
-        <include>journal/*</include>
+        <include>docs/**</include>
+        <include>journal/**</include>
         <include>bench/peers/**</include>
       </includes>
       <excludes>

@@ -245,7 +245,7 @@ final class CheckpointScheduler {
      * A busy shard lets its log grow as long as its rows, which bounds the share of its thread and disk that
      * checkpoints take. A quiet shard takes them early, because a restart loads rows several times faster than it
      * replays them. So does a shard whose disk cannot hold a long log beside two checkpoints. On a full disk the log no
-     * longer grows, so one segment is enough. Removed rows log few bytes, but take space until the next checkpoint. See journal/checkpoints.md and journal/full-disk.md.
+     * longer grows, so one segment is enough. Removed rows log few bytes, but take space until the next checkpoint. See journal/design/checkpoints.md and journal/design/full-disk.md.
      */
     private boolean isCheckpointDue(long appliedIndex) {
         long checkpointIndex = store.getCheckpointPosition().index();

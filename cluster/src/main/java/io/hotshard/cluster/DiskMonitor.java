@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps the space for the next checkpoint of every replica on a disk, beside the reserve of minUsableDiskBytes. It
  * reports one replica's claim to the {@link DiskBudget}, and derives that replica's state from all claims. See
- * journal/bug-log-fills-disk.md.
+ * journal/bugs/storage/log-fills-disk.md.
  */
 final class DiskMonitor implements TransferAdmission {
     private static final long CLAIM_INTERVAL_NS = 5_000_000;

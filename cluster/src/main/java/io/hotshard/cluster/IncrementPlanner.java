@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the log after a checkpoint, to find how much of it an incremental checkpoint can replace within the free space.
- * That frees a disk on which no whole checkpoint fits. See journal/bug-log-fills-disk.md.
+ * That frees a disk on which no whole checkpoint fits. See journal/bugs/storage/log-fills-disk.md.
  */
 final class IncrementPlanner implements EffectSink {
     private static final int MAX_PART_BYTES = 256 * 1024;

@@ -6,7 +6,7 @@ import java.util.stream.IntStream;
 
 /**
  * Assigns the initial replicas to the ring of unreserved node IDs. A cluster's configuration stores the offsets, so the
- * way in which they are selected can change between releases. See journal/placement.md.
+ * way in which they are selected can change between releases. See journal/design/placement.md.
  *
  * @param shardOffsets the replicas of shard s are on the nodes s + offset, with the preferred leader first
  * @param directoryOffsets the same for the directory shard, counted backward from the last node

@@ -30,7 +30,7 @@ public record ShardOptions(
     private static final int MIB = 1024 * 1024;
     /**
      * About a tenth of an on-sale. An owner's failover depends on each of its hot borrowers, so ordinary traffic should
-     * stay below this. See journal/early-grants.md.
+     * stay below this. See journal/design/early-grants.md.
      */
     private static final int DEFAULT_HOT_BORROWER_ROWS_PER_SECOND = 20_000;
 

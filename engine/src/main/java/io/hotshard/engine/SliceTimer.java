@@ -2,7 +2,7 @@ package io.hotshard.engine;
 
 /**
  * Decides how long the executor runs before it yields its thread to the sockets and to other replicas. No frame is read
- * or sent during a slice, so each step of a commit or a loan waits for one. See journal/latency.md.
+ * or sent during a slice, so each step of a commit or a loan waits for one. See journal/measurements/latency.md.
  */
 final class SliceTimer {
     /** Shorter than the fsync of a fast disk, and many times as long as a pass over idle sockets. */

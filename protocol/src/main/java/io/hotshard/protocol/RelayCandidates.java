@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The nodes from which clients and nodes derive each shard's relays. See journal/relays.md.
+ * The nodes from which clients and nodes derive each shard's relays. See journal/design/relays.md.
  *
  * @param spareNodeIds the reserved nodes that hold no rows. They relay only for sales: they have no load of their own
  *     by which to decline, so a uniformly busy cluster would saturate them.

@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * The last time that a quorum confirmed while all voters reported, advanced by this replica's monotonic clock. It lets a
- * replica whose wall clock is behind keep up while another is down. See journal/bug-slow-clock-and-crash.md.
+ * replica whose wall clock is behind keep up while another is down. See journal/bugs/clocks-and-ids/slow-clock-and-crash.md.
  */
 final class ConfirmedTime {
     static final long NONE = 0;

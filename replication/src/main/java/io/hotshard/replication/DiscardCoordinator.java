@@ -6,7 +6,7 @@ import java.util.Map;
 
 /**
  * Permits a follower without the space for two checkpoints to delete its own first, while a majority of other replicas
- * stores its entries. See journal/bug-no-space-for-two-checkpoints.md.
+ * stores its entries. See journal/bugs/storage/no-space-for-two-checkpoints.md.
  */
 final class DiscardCoordinator {
     /** Within this time, other replicas whose files were removed at once have reported that too. */

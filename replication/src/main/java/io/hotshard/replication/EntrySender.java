@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * Decides when each follower is sent new entries. The followers that complete a quorum get them at once. The others
  * get several in one frame, and so share one fsync among them, unless a commit is overdue. The first to acknowledge
  * then takes the slow follower's position. Among equals, the one on the less loaded node comes first. See
- * journal/threading.md.
+ * journal/design/threading.md.
  */
 final class EntrySender {
     /** The least time between two frames to a follower that no commit waits for. */

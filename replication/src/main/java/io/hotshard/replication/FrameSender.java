@@ -7,7 +7,7 @@ import java.util.ArrayDeque;
 /**
  * Sends a leader's frames to one follower in order, and large ones as fragments, each of which resets the follower's
  * election timer and is acknowledged on arrival. A window keeps the connection's queue short, so that the heartbeats of
- * other shards pass too. See journal/bug-slow-link-causes-elections.md.
+ * other shards pass too. See journal/bugs/network/slow-link-causes-elections.md.
  */
 final class FrameSender {
     private static final int MIN_WINDOW_BYTES = 128 * 1024;

@@ -6,7 +6,7 @@ import java.util.function.ToLongFunction;
 /**
  * The wall time that a majority of the voters have reached. It is the leader's own reading while the followers' recent
  * reports agree with that, so correct clocks give the exact time. Otherwise it is the time that a majority has
- * certainly reached, so one wrong clock has no effect. See journal/shard-time.md.
+ * certainly reached, so one wrong clock has no effect. See journal/design/shard-time.md.
  */
 final class QuorumClock {
     /** After this long without a report, a voter no longer keeps the others from correcting the shard's time. */

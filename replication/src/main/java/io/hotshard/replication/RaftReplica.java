@@ -30,7 +30,7 @@ import java.util.random.RandomGenerator;
 /**
  * Raft for replicas whose directories can be lost, rolled back or copied, and whose replaced processes can return. A
  * replica counts toward a majority only while the log registers its process (see {@link Registrar} and {@link Quorum}).
- * journal/replication.md gives the safety argument.
+ * journal/design/replication.md gives the safety argument.
  *
  * <p>This class dispatches messages and makes all role transitions:
  *

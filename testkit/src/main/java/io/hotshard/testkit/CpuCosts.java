@@ -1,7 +1,7 @@
 package io.hotshard.testkit;
 
 /**
- * The CPU time that a simulated node spends on each kind of work. journal/cpu-model.md has the calibration.
+ * The CPU time that a simulated node spends on each kind of work. journal/design/cpu-model.md has the calibration.
  *
  * @param callNs one execution of a function
  * @param byteNs encrypting, copying and coding one byte of a frame

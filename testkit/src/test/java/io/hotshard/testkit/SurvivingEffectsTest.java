@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * HOME loses a transaction in a recovery. Its effects on other shards must stay where their removal would split it, or
- * contradict a later transaction. See journal/bug-lost-commits-overwritten.md.
+ * contradict a later transaction. See journal/bugs/recovery/lost-commits-overwritten.md.
  */
 final class SurvivingEffectsTest {
     /** Exceeds an election, and the shards' comparison of their histories. */

@@ -2,7 +2,7 @@ package io.hotshard.transport;
 
 /**
  * Tells overload from a burst, by the backlog of a receiver and all its senders together. A burst stops growing, and a
- * short slowdown leaves little work behind. Senders shed calls only in overload. See journal/streams.md.
+ * short slowdown leaves little work behind. Senders shed calls only in overload. See journal/design/streams.md.
  */
 final class BacklogMonitor {
     private static final long MIN_GROWTH_NS = 500_000_000;

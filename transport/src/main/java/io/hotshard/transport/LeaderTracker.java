@@ -100,7 +100,7 @@ public final class LeaderTracker<N extends ReplicaNode> {
      * Connects and probes. Call it only while calls wait for the shard. Returns when to call it again.
      *
      * @param searchCount the shards that the client is probing. When many are, the cause is overload and not failed
-     *     leaders, and probing them all at the full rate would sustain it. See journal/scale-runs.md.
+     *     leaders, and probing them all at the full rate would sustain it. See journal/measurements/scale-runs.md.
      */
     public long poll(long nowNs, int searchCount) {
         if (leader != null) {

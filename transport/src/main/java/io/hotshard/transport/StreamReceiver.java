@@ -14,7 +14,7 @@ import java.util.function.IntPredicate;
  * further backlog stays at the senders.
  *
  * <p>Quanta are divided at three levels: between priorities here, between partitions in {@link PriorityQueues}, and
- * between connections in {@link FairQueue}. See journal/streams.md and journal/admission.md.
+ * between connections in {@link FairQueue}. See journal/design/streams.md and journal/design/admission.md.
  */
 public final class StreamReceiver<C extends StreamConnection> {
     /** High priority gets most quanta, but not all. */

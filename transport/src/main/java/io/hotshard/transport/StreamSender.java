@@ -8,7 +8,7 @@ import java.util.ArrayDeque;
 /**
  * The sending half of a stream of calls to one shard. It decides when the next burst of frames may leave, and how many
  * calls it may hold. A busy receiver has one unanswered burst at a time, so the slower it answers, the fewer and larger
- * the frames that it gets. A client's HIGH calls can add bursts. See journal/streams.md.
+ * the frames that it gets. A client's HIGH calls can add bursts. See journal/design/streams.md.
  */
 public final class StreamSender {
     /** The calls of each priority that may be sent before the first answer. */

@@ -56,7 +56,7 @@ final class Loader {
         pipeline.waitUntilDrained();
     }
 
-    /** In the order of their IDs, the calls for a large cluster would each take a packet. See journal/bulk-load.md. */
+    /** In the order of their IDs, the calls for a large cluster would each take a packet. See journal/design/bulk-load.md. */
     private void loadWallets(int startFanIndex, int endFanIndex) {
         long[] hashes = IntStream.range(startFanIndex, endFanIndex)
                 .mapToLong(fanIndex -> Tables.FAN.hashPartition(dataset.getFanId(fanIndex)))

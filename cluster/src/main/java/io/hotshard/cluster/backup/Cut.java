@@ -22,7 +22,7 @@ import java.util.function.BinaryOperator;
 
 /**
  * Advances scanned copies to a consistent cut: a prefix of each shard's log, such that each includes the positions on
- * which the others depend. The shards log those dependencies anyway, so they take no part. See journal/backup.md.
+ * which the others depend. The shards log those dependencies anyway, so they take no part. See journal/design/backup.md.
  *
  * <p>A dependency had committed before its dependent entry was written. So no copy advances past the moment of the last
  * barrier, and the search ends however busy the shards are.

@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Chooses the replica from which each shard is copied, and limits what each node serves. Thread-safe. */
 final class SourceSelector {
-    /** What one node scans while the cluster is busy. journal/backup.md has its effect on a sale. */
+    /** What one node scans while the cluster is busy. journal/design/backup.md has its effect on a sale. */
     private static final long PACED_BYTES_PER_SECOND = 16L << 20;
     /** Serving one scan counts as much as executing this many calls, when nodes are compared. */
     private static final long SCAN_CALLS_PER_SECOND = 30_000;

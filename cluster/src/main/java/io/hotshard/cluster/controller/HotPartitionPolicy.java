@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 /**
  * Isolates a hot partition whose node is busy, and ends that once it has cooled. A move that surely gains starts within
  * seconds: one to reserved nodes, or to nodes with far less other load. Any other move only separates the partition from
- * the rest of its shard, and waits for isolationDelayMs. See journal/placement.md.
+ * the rest of its shard, and waits for isolationDelayMs. See journal/design/placement.md.
  */
 final class HotPartitionPolicy implements Policy {
     private static final int MIN_SOURCE_BUSY_PERCENT = 50;

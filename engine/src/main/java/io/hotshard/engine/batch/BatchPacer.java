@@ -4,7 +4,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Chooses the time between the batches of a busy shard. A batch costs an fsync on each replica and a packet for each
- * connection, whatever its size, so the interval follows what those cost on this cluster. See journal/threading.md.
+ * connection, whatever its size, so the interval follows what those cost on this cluster. See journal/design/threading.md.
  */
 final class BatchPacer {
     /** Commits that take longer are due to distance or to a slow disk, and fewer batches would not shorten them. */

@@ -8,7 +8,7 @@ import java.time.Instant;
 
 /**
  * A shard's IDs. The time since the origin, at a fixed rate, gives the clock's ID, which exceeds every ID that the shard
- * has allocated, also in entries that it has lost. See journal/bug-restore-repeats-ids.md.
+ * has allocated, also in entries that it has lost. See journal/bugs/clocks-and-ids/restore-repeats-ids.md.
  */
 final class IdCounter {
     /** The latest origin of any cluster. It is a constant, so no clock determines it, and no loss of data affects it. */

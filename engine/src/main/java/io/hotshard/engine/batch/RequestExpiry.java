@@ -6,7 +6,7 @@ import io.hotshard.storage.rows.RowStore;
 /**
  * Decides which request IDs a shard refuses as expired: those below its floor, and those with an expired timestamp.
  * Results below the floor are deleted. If wrong clocks have moved the floor into the future, it returns, and the
- * timestamps of those results become expired. See journal/bug-wrong-shard-time.md.
+ * timestamps of those results become expired. See journal/bugs/clocks-and-ids/wrong-shard-time.md.
  */
 final class RequestExpiry {
     /** The floor of a shard that has never had a quorum's time. */

@@ -4,7 +4,7 @@ import java.util.function.LongSupplier;
 
 /**
  * A shard's time: the greatest that a majority of its voters' clocks have reached. It decreases only if all those clocks
- * are far behind it, which no minority of wrong clocks can cause. See journal/bug-wrong-shard-time.md.
+ * are far behind it, which no minority of wrong clocks can cause. See journal/bugs/clocks-and-ids/wrong-shard-time.md.
  */
 final class ShardTime {
     /** A time that is at most this far ahead of the clocks stands still until they reach it. */

@@ -10,7 +10,7 @@ import java.util.function.Predicate;
 
 /**
  * Runs a call so that transaction IDs increase in commit order. Later calls can have committed while it waited for rows,
- * so it gets a new ID, unless those rows depend on the one that it has. See journal/bug-transaction-ids-decrease.md.
+ * so it gets a new ID, unless those rows depend on the one that it has. See journal/bugs/clocks-and-ids/transaction-ids-decrease.md.
  */
 final class IdOrderingRunner<C extends FunctionCall> {
     private final FunctionRunner runner;

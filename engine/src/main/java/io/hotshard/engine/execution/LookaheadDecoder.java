@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Has another thread decode large frames while they are queued. The executor never waits for that thread: it decodes any
- * call that is not ready itself. See journal/throughput.md.
+ * call that is not ready itself. See journal/measurements/throughput.md.
  */
 final class LookaheadDecoder {
     /** Decoding a smaller frame takes about as long as waking the thread. */

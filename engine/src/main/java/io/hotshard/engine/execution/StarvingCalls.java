@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Parks the calls that have missed rows, and lets those finish that need other rows in each execution. If the keys depend on
  * the time, the call borrows the rows for a future time, and executes when the shard's time reaches that. If they depend on
- * rows, it takes the {@link PartitionLock}. Both only choose when calls execute. See journal/bug-changing-row-keys.md.
+ * rows, it takes the {@link PartitionLock}. Both only choose when calls execute. See journal/bugs/loans/changing-row-keys.md.
  */
 final class StarvingCalls {
     /** A wrong prediction of the rows causes one change. */

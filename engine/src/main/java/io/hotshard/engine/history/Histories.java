@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 /**
  * A leader's record of its shard's history, and of how far the shard depends on those of its peers: the shards with
  * which it has exchanged frames. It detects the loss of committed entries that another shard has acted on.
- * journal/shard-history.md gives the argument.
+ * journal/design/shard-history.md gives the argument.
  */
 public final class Histories {
     private final int shardId;

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Compares a leader's history with the positions that the witnesses have recorded. A shard that lacks one serves nothing
  * until it is recovered. A shard that has resumed without a verified majority may have been restored from copies, so it
- * also waits for the answers, for a bounded time. journal/shard-history.md gives the argument.
+ * also waits for the answers, for a bounded time. journal/design/shard-history.md gives the argument.
  */
 public final class WitnessCheck {
     private static final Logger LOGGER = LoggerFactory.getLogger(WitnessCheck.class);

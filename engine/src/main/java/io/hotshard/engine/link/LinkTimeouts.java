@@ -5,7 +5,7 @@ import java.util.function.IntSupplier;
 /**
  * The timeouts of all links of one leader. They follow the measured response time, so that a slow cluster gets no more
  * probes than a fast one. The links share the estimate, since in a large cluster each has too few samples of its own.
- * See journal/large-clusters.md.
+ * See journal/measurements/large-clusters.md.
  */
 final class LinkTimeouts {
     /** Longer than a commit on a busy shard, and about as long as the election after a crash. */

@@ -24,7 +24,7 @@ public final class ShardLinks {
 
     /**
      * Links flush twice per batch while batches are short, and about once where they are long because packets are
-     * expensive. See journal/sequenced-links.md.
+     * expensive. See journal/design/sequenced-links.md.
      */
     private static final long MAX_FLUSH_LEAD_NS = 1_000_000;
 

@@ -7,7 +7,7 @@ import io.hotshard.protocol.Clock;
  * the shard ID. They decide only who waits, so a wrong clock cannot cause a wrong result.
  *
  * <p>A shard's calls share a timestamp for most of the time that recent calls had to wait. Busy rows then reach each
- * shard together, and serve all its calls in one visit. See journal/busy-rows.md.
+ * shard together, and serve all its calls in one visit. See journal/design/busy-rows.md.
  */
 final class CallTimestamps {
     /** Later than every call. */

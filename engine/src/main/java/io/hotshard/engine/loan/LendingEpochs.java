@@ -12,7 +12,7 @@ import java.util.Set;
 import org.agrona.collections.Int2ObjectHashMap;
 
 /**
- * Decides which grants may be sent before their loan records commit. See journal/early-grants.md.
+ * Decides which grants may be sent before their loan records commit. See journal/design/early-grants.md.
  *
  * <p>A lending epoch is a committed row which tells later leaders that one borrower may hold loans whose records they
  * lack. This class has the epochs of the current term, and {@link Fences} those of earlier terms.

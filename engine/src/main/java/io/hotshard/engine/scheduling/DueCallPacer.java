@@ -2,7 +2,7 @@ package io.hotshard.engine.scheduling;
 
 /**
  * Limits the load that a backlog of scheduled calls puts on their shard and on its lenders, because clients wait for
- * the same threads. Each execution delays the start of further calls by its cost. See journal/tasks.md.
+ * the same threads. Each execution delays the start of further calls by its cost. See journal/measurements/tasks.md.
  *
  * <p>A call that a client schedules adds a permit to start one due call, so no rate of clients' calls outruns the pace.
  */

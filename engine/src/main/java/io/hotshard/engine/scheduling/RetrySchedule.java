@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when the scheduled calls that failed run again. Such a call keeps its row, so a retry pass rereads the rows
- * that the scheduler has passed, and no memory is kept per call. See journal/scheduled-calls.md.
+ * that the scheduler has passed, and no memory is kept per call. See journal/design/scheduled-calls.md.
  */
 final class RetrySchedule {
     private static final long MIN_BACKOFF_MS = 1_000;

@@ -97,7 +97,7 @@ public enum Setting {
         return () -> option.applyAsLong(ShardOptions.createDefault(0, Long.MAX_VALUE));
     }
 
-    /** From three cores on, leaves one to the disk threads, the collector and the kernel. See journal/threading.md. */
+    /** From three cores on, leaves one to the disk threads, the collector and the kernel. See journal/design/threading.md. */
     private static long computeEventLoopCount() {
         int coreCount = Runtime.getRuntime().availableProcessors();
         return coreCount <= 2 ? coreCount : Math.min(coreCount - 1, 8);
@@ -123,7 +123,7 @@ public enum Setting {
 
     /**
      * The JVM and the request results need a fixed amount, and a large machine also keeps a fifth for fragmentation and
-     * the page cache. See journal/control-plane.md.
+     * the page cache. See journal/design/control-plane.md.
      */
     static long computeRowMemoryBytes(long machineMemoryBytes) {
         long reservedBytes = Math.max(MIN_RESERVED_MEMORY_BYTES, machineMemoryBytes / 5);

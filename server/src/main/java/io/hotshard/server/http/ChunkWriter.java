@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes the parts of a response's body in the order in which they complete. To share a packet with the remaining
- * ones, a part waits for as long as it took to complete, up to MAX_DELAY_NS. See journal/http-batches.md.
+ * ones, a part waits for as long as it took to complete, up to MAX_DELAY_NS. See journal/design/http-batches.md.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // No part fails, and after a failed write the last one fails too.
 final class ChunkWriter {

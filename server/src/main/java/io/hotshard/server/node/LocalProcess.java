@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * This run of a node. Several processes can have a node's configuration, and only the one that answers at the node's
- * address is the node. See journal/connection-identity.md. Thread-safe.
+ * address is the node. See journal/design/connection-identity.md. Thread-safe.
  */
 final class LocalProcess {
     private static final SecureRandom RANDOM = new SecureRandom();

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Generates warm-up calls for an application that declares none. Random arguments would reach only the first rejection
  * of each function. So each call mutates the bindings of a successful one from the {@link CallCorpus}, and thereby
- * refers to rows that earlier calls created. One thread at a time. See journal/warm-up.md.
+ * refers to rows that earlier calls created. One thread at a time. See journal/design/warm-up.md.
  */
 final class CallGenerator {
     /** Where the value of a component comes from. A source that has no value of the right type acts as RANDOM. */

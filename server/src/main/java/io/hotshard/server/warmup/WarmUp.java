@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Compiled code is discarded at the first branch that its profile lacks. So the first cluster takes the rare
  * branches: those of many shards, backlogs, failovers, late requests, exports, a backup and a shutdown. The second
- * runs cheap, steady traffic until the JIT is idle, through relays if the real cluster has any. See journal/warm-up.md.
+ * runs cheap, steady traffic until the JIT is idle, through relays if the real cluster has any. See journal/design/warm-up.md.
  */
 final class WarmUp {
     private static final Logger LOGGER = LoggerFactory.getLogger(WarmUp.class);

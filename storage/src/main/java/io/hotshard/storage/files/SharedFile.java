@@ -13,7 +13,7 @@ import java.util.function.Consumer;
 public final class SharedFile {
     /**
      * The fsyncs of all logs wait while extents are freed, for the file system's journal or for the device's discards.
-     * This keeps each wait below 1 ms. See journal/latency.md.
+     * This keeps each wait below 1 ms. See journal/measurements/latency.md.
      */
     private static final long TRUNCATION_STEP_BYTES = 2L << 20;
 

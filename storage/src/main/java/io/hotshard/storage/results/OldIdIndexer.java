@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Keeps new request IDs with old timestamps off the disk, for as long as they are common. It then takes most of the
  * memory budget from the generations for a filter of the files' keys, and merges the files, so that a false match needs
- * few reads. Traffic with fresh IDs pays for neither. See journal/request-results.md. Shard thread only.
+ * few reads. Traffic with fresh IDs pays for neither. See journal/design/request-results.md. Shard thread only.
  */
 final class OldIdIndexer {
     /** A generation then spans about 20 windows of the detector. */

@@ -8,7 +8,7 @@ import java.io.IOException;
 
 /** Writes one file in {@link ResultFileFormat}, a window of consecutive blocks at a time. */
 final class ResultFileEncoder {
-    /** An fsync of any log on the disk can wait behind one append. See journal/latency.md. */
+    /** An fsync of any log on the disk can wait behind one append. See journal/measurements/latency.md. */
     static final int APPEND_BYTES = 512 * 1024;
 
     private final EncodingBuffers buffers = EncodingBuffers.acquireBuffers();

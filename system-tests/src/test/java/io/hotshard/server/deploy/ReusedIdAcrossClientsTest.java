@@ -24,7 +24,7 @@ import org.opentest4j.AssertionFailedError;
 
 /**
  * A deploy removes a constructor that limits amount to 100. The cluster then receives the same bytes in both tests, which
- * require different responses. See journal/bug-retry-conflicts-between-clients.md.
+ * require different responses. See journal/bugs/requests/retry-conflicts-between-clients.md.
  */
 final class ReusedIdAcrossClientsTest {
     record LimitedPayment(long amount) {

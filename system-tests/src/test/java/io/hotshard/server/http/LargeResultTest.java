@@ -23,7 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.AssertionFailedError;
 
-/** The two ways in which large HTTP results delay a node's heartbeats. See journal/bug-large-results-cause-elections.md. */
+/** The two ways in which large HTTP results delay a node's heartbeats. See journal/bugs/replication/large-results-cause-elections.md. */
 final class LargeResultTest implements Application {
     public record Query(long hallId) {}
 

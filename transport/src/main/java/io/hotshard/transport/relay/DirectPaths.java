@@ -7,7 +7,7 @@ import io.hotshard.transport.relay.RoutedLinkFrame.Reason;
 /**
  * Tracks the nodes to which this one has a working connection, and decides when to open another. A ping opens a
  * connection or tests a suspected one. Both nodes must have budget for a handshake, so no node gets a burst of them,
- * however many others need it at once. See journal/reachability.md. One thread makes all calls but {@link #isDirect}.
+ * however many others need it at once. See journal/design/reachability.md. One thread makes all calls but {@link #isDirect}.
  */
 final class DirectPaths {
     private static final long PING_INTERVAL_NS = 250_000_000;
