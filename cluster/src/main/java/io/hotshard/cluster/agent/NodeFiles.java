@@ -7,7 +7,7 @@ import io.hotshard.api.codec.MalformedDataException;
 import io.hotshard.api.codec.UnsupportedFormatException;
 import io.hotshard.cluster.directory.ClusterState;
 import io.hotshard.cluster.directory.StateDelta;
-import io.hotshard.engine.history.HistoryPosition;
+import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.storage.disk.FileSystem;
 import io.hotshard.storage.files.BlockChecksum;
 import java.io.IOException;

@@ -1,9 +1,9 @@
 package io.hotshard.cluster.agent;
 
 import io.hotshard.cluster.agent.NodeFiles.ShardPosition;
-import io.hotshard.engine.history.HistoryPosition;
 import io.hotshard.engine.history.WitnessReply;
 import io.hotshard.engine.history.WitnessReport;
+import io.hotshard.protocol.HistoryPosition;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;

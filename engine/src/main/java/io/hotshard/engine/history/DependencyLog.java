@@ -4,6 +4,7 @@ import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.engine.batch.EffectSink;
 import io.hotshard.engine.batch.SystemTables;
+import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.storage.rows.RowStore;
 import java.util.Collection;
 import java.util.Map;

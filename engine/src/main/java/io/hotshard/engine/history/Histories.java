@@ -4,6 +4,7 @@ import io.hotshard.api.Catalog;
 import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.history.HistoryTable.RowKind;
+import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
 import java.util.List;

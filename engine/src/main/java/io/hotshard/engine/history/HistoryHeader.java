@@ -2,6 +2,7 @@ package io.hotshard.engine.history;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
+import io.hotshard.protocol.HistoryPosition;
 
 /**
  * What a frame between two shards says about their histories.

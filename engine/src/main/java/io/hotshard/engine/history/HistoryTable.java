@@ -5,6 +5,7 @@ import io.hotshard.api.codec.ByteWriter;
 import io.hotshard.api.codec.Codecs;
 import io.hotshard.engine.batch.EffectWriter;
 import io.hotshard.engine.batch.SystemTables;
+import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.storage.rows.RowStore;
 import java.util.ArrayList;
 import java.util.List;

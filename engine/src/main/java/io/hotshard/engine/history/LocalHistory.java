@@ -3,6 +3,7 @@ package io.hotshard.engine.history;
 import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.batch.ShardMetadata;
 import io.hotshard.engine.history.HistoryTable.RowKind;
+import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.replication.Terms;
 
 /** Tells which positions this shard's log has passed through. It keeps two rows per term, which outlive compaction. */

@@ -1,10 +1,11 @@
 package io.hotshard.engine.history;
 
-import static io.hotshard.engine.history.HistoryPosition.NONE;
+import static io.hotshard.protocol.HistoryPosition.NONE;
 
 import io.hotshard.api.Catalog;
 import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.history.HistoryTable.RowKind;
+import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.replication.Terms;
 import java.util.List;
 import java.util.function.Supplier;

@@ -3,6 +3,7 @@ package io.hotshard.engine.history;
 import io.hotshard.engine.batch.CommitPipeline;
 import io.hotshard.engine.history.HistoryTable.CheckedTimeline;
 import io.hotshard.engine.history.HistoryTable.RowKind;
+import io.hotshard.protocol.HistoryPosition;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;

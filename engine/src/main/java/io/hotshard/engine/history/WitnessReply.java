@@ -1,5 +1,7 @@
 package io.hotshard.engine.history;
 
+import io.hotshard.protocol.HistoryPosition;
+
 /**
  * A witness's answer to the {@link WitnessReport} of reportedPosition.
  *

@@ -1,5 +1,7 @@
 package io.hotshard.engine.history;
 
+import io.hotshard.protocol.HistoryPosition;
+
 /**
  * From a shard's leader to a witness, which is a node that records the shard's committed position.
  *

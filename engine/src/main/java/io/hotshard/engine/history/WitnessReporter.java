@@ -1,7 +1,8 @@
 package io.hotshard.engine.history;
 
-import static io.hotshard.engine.history.HistoryPosition.NONE;
+import static io.hotshard.protocol.HistoryPosition.NONE;
 
+import io.hotshard.protocol.HistoryPosition;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.BooleanSupplier;

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.engine.batch.RowStoreSink;
+import io.hotshard.protocol.HistoryPosition;
 import io.hotshard.storage.rows.OffHeapRowStore;
 import io.hotshard.storage.rows.RowStore;
 import java.util.List;

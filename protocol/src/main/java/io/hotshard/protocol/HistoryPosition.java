@@ -1,4 +1,4 @@
-package io.hotshard.engine.history;
+package io.hotshard.protocol;
 
 import io.hotshard.api.codec.ByteReader;
 import io.hotshard.api.codec.ByteWriter;
@@ -27,11 +27,11 @@ public record HistoryPosition(long term, int nonce, long lastId) {
         }
     }
 
-    boolean isInSameTerm(HistoryPosition other) {
+    public boolean isInSameTerm(HistoryPosition other) {
         return term == other.term && nonce == other.nonce;
     }
 
-    HistoryPosition withLastId(long newLastId) {
+    public HistoryPosition withLastId(long newLastId) {
         return new HistoryPosition(term, nonce, newLastId);
     }
 }
