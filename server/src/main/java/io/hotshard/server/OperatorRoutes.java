@@ -26,7 +26,6 @@ import org.slf4j.LoggerFactory;
 /** The HTTP routes through which operators watch and administer one node. */
 public final class OperatorRoutes {
     private static final Logger LOGGER = LoggerFactory.getLogger(OperatorRoutes.class);
-    private static final int MAX_FAULT_MS = 60_000;
 
     private final Node node;
     private final @Nullable Instant certificateExpiry;
@@ -56,9 +55,6 @@ public final class OperatorRoutes {
                 _ -> node.collectStatus().thenApplyAsync(ApiResponse::createJson));
         router.addRoute(HttpMethod.GET, AdminPaths.CLUSTER_STATE, Access.ADMIN, _ -> getClusterState());
         router.addRoute(HttpMethod.POST, AdminPaths.COMMANDS, Access.ADMIN, this::submitCommand);
-        router.addRoute(HttpMethod.POST, AdminPaths.STALL_EXECUTOR, Access.ADMIN, this::stallExecutor);
-        router.addRoute(HttpMethod.POST, AdminPaths.PARTITION_NODE, Access.ADMIN, this::partitionNode);
-        router.addRoute(HttpMethod.POST, AdminPaths.SLOW_DISK, Access.ADMIN, this::slowDisk);
         router.addRoute(HttpMethod.POST, AdminPaths.FORCE_VERIFICATION, Access.ADMIN, this::forceVerification);
         router.addRoute(HttpMethod.POST, AdminPaths.ADOPT_VOTERS, Access.ADMIN, this::adoptVoters);
         router.addRoute(
@@ -81,29 +77,6 @@ public final class OperatorRoutes {
                 .orElseThrow(() -> new InvalidArgumentException("the path names no known command"));
         Command command = (Command) RecordJson.parseRecord(type.asSubclass(Record.class), request.body());
         return node.submitCommand(command).thenApply(version -> ApiResponse.createJson(Map.of("version", version)));
-    }
-
-    private CompletionStage<ApiResponse> stallExecutor(ApiRequest request) {
-        int durationMs = getIntParameter(request, "durationMs", MAX_FAULT_MS);
-        return runCommand(
-                request,
-                "stall the executor for durationMs=" + durationMs,
-                replica -> replica.stallExecutor(durationMs));
-    }
-
-    private CompletionStage<ApiResponse> partitionNode(ApiRequest request) {
-        int durationMs = getIntParameter(request, "durationMs", MAX_FAULT_MS);
-        node.getInjectedFaults().startPartition(durationMs);
-        LOGGER.warn("An administrator partitioned this node from all others for durationMs={}", durationMs);
-        return CompletableFuture.completedFuture(createOkResponse());
-    }
-
-    private CompletionStage<ApiResponse> slowDisk(ApiRequest request) {
-        int delayMs = getIntParameter(request, "delayMs", MAX_FAULT_MS);
-        int durationMs = getIntParameter(request, "durationMs", MAX_FAULT_MS);
-        node.getInjectedFaults().startSlowDisk(delayMs, durationMs);
-        LOGGER.warn("An administrator delayed each disk task by delayMs={} for durationMs={}", delayMs, durationMs);
-        return CompletableFuture.completedFuture(createOkResponse());
     }
 
     private CompletionStage<ApiResponse> forceVerification(ApiRequest request) {
@@ -140,11 +113,11 @@ public final class OperatorRoutes {
         return node.submitCommand(shardId, command).thenApply(_ -> createOkResponse());
     }
 
-    private static ApiResponse createOkResponse() {
+    static ApiResponse createOkResponse() {
         return ApiResponse.createJson(Map.of("status", "OK"));
     }
 
-    private static int getIntParameter(ApiRequest request, String name, int maxValue) {
+    static int getIntParameter(ApiRequest request, String name, int maxValue) {
         String text = request.findParameter(name);
         if (text == null || !text.matches("[0-9]{1,10}") || Long.parseLong(text) > maxValue) {
             throw new InvalidArgumentException("query parameter " + name + " must be an integer from 0 to " + maxValue);

@@ -95,7 +95,9 @@ public final class Server implements AutoCloseable {
             ApplicationHost applications = new ApplicationHost(
                     initialApplication, data.getPath().resolve("application"), cluster, config, isFirstStart);
             server = new Server(config, cluster, applications, data, tls);
-            server.serveHttp(tls == null ? null : directory.readCertificateExpiry());
+            server.serveHttp(
+                    tls == null ? null : directory.readCertificateExpiry(),
+                    config.getIntSetting(Setting.FAULT_INJECTION) == 1);
             server.quarantines.startReporting(server.node::getClusterState, applications::getEngineCatalog);
             server.warmUps.startFirst(server::isLoadingReplicas);
             applications.followDeployments(
@@ -161,7 +163,7 @@ public final class Server implements AutoCloseable {
                 || replica.lastIndex() - replica.appliedIndex() > MAX_LIVE_UNAPPLIED_ENTRY_COUNT;
     }
 
-    private void serveHttp(@Nullable Instant certificateExpiry) {
+    private void serveHttp(@Nullable Instant certificateExpiry, boolean allowsFaultInjection) {
         new FunctionRoutes(
                         applications::getFrontEndCatalogs,
                         forwardingClients::getCurrentLoopClient,
@@ -173,6 +175,7 @@ public final class Server implements AutoCloseable {
         quarantines.addRoutes(router);
         new BackupRoute(node).addTo(router);
         new OperatorRoutes(node, certificateExpiry).addTo(router);
+        new FaultRoutes(node, allowsFaultInjection).addTo(router);
         console.addTo(router);
         health.addTo(router);
         node.bindHttpPort(router);

@@ -1,18 +1,22 @@
 package io.hotshard.server;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.hotshard.server.admin.ClusterStatus.ShardSummary;
 import io.hotshard.server.admin.NodeHttpClient;
+import io.hotshard.server.config.Setting;
 import io.hotshard.server.config.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The faults that an administrator can inject take effect: a node that suffers one loses its leadership. */
@@ -51,6 +55,22 @@ final class InjectedFaultTest {
         cluster.admin.slowDisk(0, Duration.ZERO, Duration.ZERO);
         cluster.admin.waitUntilHealthy(TestCluster.TIMEOUT);
         assertEquals(TestCluster.getFundedBalances(), cluster.readBalances());
+    }
+
+    @Test
+    void refusesEveryFaultByDefault(@TempDir Path directory) throws IOException {
+        Map<String, Long> settings = Map.of("faultInjection", Setting.FAULT_INJECTION.getDefaultValue());
+        try (TestCluster production = new TestCluster(directory, 1, Transport.LOOPBACK, settings).startAllNodes()) {
+            for (Executable injection : List.<Executable>of(
+                    () -> production.admin.stallExecutor(0, 0, LONGEST_FAULT),
+                    () -> production.admin.partitionNode(0, LONGEST_FAULT),
+                    () -> production.admin.slowDisk(0, LONGEST_FAULT, LONGEST_FAULT))) {
+                String message = assertThrows(Exception.class, injection).getMessage();
+                assertTrue(message.contains("faultInjection=1"), message);
+            }
+            production.fundWallets();
+            assertEquals(TestCluster.getFundedBalances(), production.readBalances());
+        }
     }
 
     private double readDroppedFrameCount() throws IOException {

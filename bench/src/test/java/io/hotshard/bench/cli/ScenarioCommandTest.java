@@ -98,7 +98,10 @@ class ScenarioCommandTest {
         ClusterConfig config = ClusterConfig.createCluster(
                 LoopbackPorts.createAddresses(basePort, NODE_COUNT), NODE_COUNT, NODE_COUNT, Transport.LOOPBACK);
         ClusterFile cluster = new ClusterInitializer(
-                        config, Map.of("warmUpMs", 0L), ClusterInitializer.DEFAULT_DATA_DIRECTORY, null)
+                        config,
+                        Map.of("warmUpMs", 0L, "faultInjection", 1L),
+                        ClusterInitializer.DEFAULT_DATA_DIRECTORY,
+                        null)
                 .writeCluster(directory.resolve("cluster"));
         String coordinator = "127.0.0.1:" + (basePort + 2 * NODE_COUNT);
         List<String> hosts = new ArrayList<>(List.of(selectedHosts));

@@ -108,6 +108,7 @@ final class LocalClusterFiles {
         if (options.cpuList() == null && Runtime.getRuntime().availableProcessors() < 2 * nodeCount) {
             settings.putIfAbsent(Setting.WARM_UP_MS.getKey(), SHORT_WARM_UP_MS);
         }
+        settings.putIfAbsent(Setting.FAULT_INJECTION.getKey(), 1L);
         return settings;
     }
 

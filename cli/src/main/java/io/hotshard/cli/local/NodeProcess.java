@@ -18,6 +18,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.StringTokenizer;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 final class NodeProcess {
     private static final String MAIN_CLASS = "io.hotshard.cli.Main";
     private static final String JVM_OPTIONS_NAME = "server.jvm-options";
+    /** bin/hotshard omits the same jars for the server command. */
+    private static final Pattern TOOL_JAR = Pattern.compile("(.*/)?hotshard-(bench|testkit)-[^/]*\\.jar");
+
     private static final Duration POLL_INTERVAL = Duration.ofMillis(5);
     private static final int LOG_TAIL_LINES = 8;
     private static final int MAX_COMMAND_LINE_BYTES = 256 << 10;
@@ -68,8 +73,14 @@ final class NodeProcess {
                 .redirectInput(new File("/dev/null"))
                 .redirectErrorStream(true)
                 .redirectOutput(Redirect.appendTo(getLogFile().toFile()));
-        builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+        builder.environment().put("CLASSPATH", removeToolJars(System.getProperty("java.class.path")));
         ConfigFiles.writeText(getPidFile(), builder.start().pid() + "\n");
+    }
+
+    static String removeToolJars(String classPath) {
+        return Stream.of(classPath.split(File.pathSeparator, -1))
+                .filter(TOOL_JAR.asMatchPredicate().negate())
+                .collect(Collectors.joining(File.pathSeparator));
     }
 
     /** Returns the node's process for as long as it can hold its ports and its data directory. */

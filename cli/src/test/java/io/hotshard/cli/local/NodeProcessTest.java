@@ -1,5 +1,6 @@
 package io.hotshard.cli.local;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -13,6 +14,14 @@ import org.junit.jupiter.api.io.TempDir;
 
 class NodeProcessTest {
     private static final Pattern LIVE_STATE = Pattern.compile("State:\t[RSD]");
+
+    @Test
+    void omitsToolJarsFromClassPath() {
+        assertEquals(
+                "/hotshard-bench-1/hotshard-server-1.jar:netty.jar",
+                NodeProcess.removeToolJars(
+                        "hotshard-bench-1.jar:/hotshard-bench-1/hotshard-server-1.jar:lib/hotshard-testkit-1.jar:netty.jar"));
+    }
 
     @Test
     void findsKilledProcessUntilItHasExited(@TempDir Path directory) throws IOException {

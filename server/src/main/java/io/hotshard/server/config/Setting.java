@@ -19,6 +19,8 @@ public enum Setting {
     MAX_CLIENT_CONNECTIONS("maxClientConnections", 1, 1_000_000, () -> 10_000),
     HELLO_TIMEOUT_MS("helloTimeoutMs", 10, 600_000, () -> 5_000),
     DRAIN_TIMEOUT_MS("drainTimeoutMs", 0, 600_000, () -> 1_000),
+    /** Off, because a holder of the admin token could otherwise stop a production node. Turn it on for fault tests. */
+    FAULT_INJECTION("faultInjection", 0, 1, () -> 0),
     ROW_MEMORY_BYTES("rowMemoryBytes", 1 << 20, Long.MAX_VALUE, Setting::computeRowMemoryBytes),
     RESULT_RETENTION_MS("resultRetentionMs", 1_000, 1L << 40, fromShard(ShardOptions::resultRetentionMs)),
     RESULT_MEMORY_BYTES("resultMemoryBytes", 1 << 20, Long.MAX_VALUE, Setting::computeResultMemoryBytes),
