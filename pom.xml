@@ -278,6 +278,8 @@
     <profile>
       <id>lint</id>
       <build>
+        <!-- Tests can run from the ordinary directory meanwhile. -->
+        <directory>${project.basedir}/target/lint</directory>
         <plugins>
           <plugin>
             <artifactId>maven-compiler-plugin</artifactId>

@@ -1,5 +1,6 @@
 import { execFile } from "node:child_process";
 import { randomInt } from "node:crypto";
+import { createSocket } from "node:dgram";
 import { once } from "node:events";
 import { mkdtemp, readFile, rm } from "node:fs/promises";
 import { createServer } from "node:net";
@@ -67,6 +68,9 @@ export function createTemporaryDirectory(): Promise<string> {
 export async function findFreePorts(portCount: number): Promise<number> {
   for (;;) {
     const basePort = randomInt(10_000, 20_000);
+    if (!(await reservePorts(basePort, portCount))) {
+      continue;
+    }
     const servers = Array.from({ length: portCount }, (_, index) =>
       createServer().listen(basePort + index, "127.0.0.1"),
     );
@@ -76,6 +80,17 @@ export async function findFreePorts(portCount: number): Promise<number> {
       return basePort;
     }
   }
+}
+
+/** Binds UDP sockets to the port numbers, which excludes the searches of concurrent tests until this process exits. */
+async function reservePorts(basePort: number, portCount: number): Promise<boolean> {
+  const sockets = Array.from({ length: portCount }, (_, index) =>
+    createSocket("udp4")
+      .bind(basePort + index, "127.0.0.1")
+      .unref(),
+  );
+  const bindings = await Promise.allSettled(sockets.map((socket) => once(socket, "listening")));
+  return bindings.every((binding) => binding.status === "fulfilled");
 }
 
 export async function waitUntil(description: string, condition: () => boolean | Promise<boolean>): Promise<void> {

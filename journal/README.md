@@ -1,0 +1,331 @@
+# Journal
+
+Each entry records a problem, the options that were tried with their numbers, and the choice. An entry describes the code
+as it was then; the [manual](../README.md#manual) describes it now, and lists the [open bugs](../docs/known-issues.md).
+`BASELINE` names the commit against which speed is compared. `scripts/write-journal-index` writes this page.
+
+## Design
+
+- [Admission under overload](design/admission.md)
+- [Backups](design/backup.md)
+- [Bulk loading and the size of a node](design/bulk-load.md)
+- [A few busy rows on different shards](design/busy-rows.md)
+- [The call path](design/call-path.md)
+- [Checkpoints](design/checkpoints.md)
+- [The client](design/client.md)
+- [Record codecs](design/codecs.md)
+- [The collector of a node](design/collector.md)
+- [Checking the code against what it relies on](design/conformance.md)
+- [Which process is a node](design/connection-identity.md)
+- [The control plane](design/control-plane.md)
+- [The simulator's CPU model](design/cpu-model.md)
+- [Deploying an application](design/deploy.md)
+- [Early grants](design/early-grants.md)
+- [The executor and its batches](design/engine.md)
+- [Checking the guarantees on real machines](design/fault-check.md)
+- [Recovering from a full disk](design/full-disk.md)
+- [Stopping a runaway function](design/function-guard.md)
+- [One loan for the rows of many calls](design/group-loans.md)
+- [Batches over HTTP](design/http-batches.md)
+- [Loans](design/loans.md)
+- [The log's files](design/log.md)
+- [What operators see during a sale](design/monitoring.md)
+- [Placement, popular events and the defaults at scale](design/placement.md)
+- [Pulled against pushed loans](design/pushed-loans.md)
+- [A radix trie with dense pages](design/radix-trie.md)
+- [Moving a hash range](design/range-moves.md)
+- [Range ownership after a loss of history](design/range-recovery.md)
+- [Partial reachability and connections](design/reachability.md)
+- [Relays](design/relays.md)
+- [Replication: Raft when directories and processes can come back](design/replication.md)
+- [Request results](design/request-results.md)
+- [The row store](design/row-store.md)
+- [One command for a run on many machines](design/scenarios.md)
+- [Scheduled calls that fail](design/scheduled-calls.md)
+- [Seat inventory](design/seat-inventory.md)
+- [Sequenced links between shard leaders](design/sequenced-links.md)
+- [Shards whose histories disagree](design/shard-history.md)
+- [Shard time](design/shard-time.md)
+- [The simulator and the history checker](design/simulator.md)
+- [Stored formats across releases](design/stored-formats.md)
+- [Streams of calls, with credits](design/streams.md)
+- [Threads, sockets, batches and JVM options of a node](design/threading.md)
+- [Warming up a node](design/warm-up.md)
+- [The TypeScript client and the web console](design/web-clients.md)
+- [From a put to the stored row](design/write-path.md)
+
+## Measurements
+
+- [The load generator and the audit](measurements/benchmark.md)
+- [The end of an overload, many clients, and a failover's backlog](measurements/crowds.md)
+- [Overload, and a failover with a backlog](measurements/failover.md)
+- [The first runs on 240 to 1,000 machines](measurements/first-large-runs.md)
+- [The cost of a function](measurements/function-cost.md)
+- [The hot leader's CPU](measurements/hot-path.md)
+- [Links and relays in a large cluster](measurements/large-clusters.md)
+- [Where a paid order's time goes](measurements/latency.md)
+- [The slow seconds of a long run](measurements/long-runs.md)
+- [The cost of many owners](measurements/owner-fanout.md)
+- [Comparing with other systems](measurements/peer-comparison.md)
+- [Figures of the release b3c411d](measurements/release-b3c411d.md)
+- [Runs on rented machines](measurements/scale-runs.md)
+- [The on-sale on eight two-core servers](measurements/small-cluster.md)
+- [The slow seconds of `churn`](measurements/tail-latency.md)
+- [HTTP, clients, loading, export and cancellation](measurements/tasks.md)
+- [One shard's highest rate](measurements/throughput.md)
+
+## Bugs
+
+### Backup
+
+- [A backup had the wrong schema or an empty jar part, or failed for a lost jar](bugs/backup/backup-application.md)
+- [A backup contained the images of moved ranges](bugs/backup/backup-contains-images.md)
+- [A backup gave up during a series of faults](bugs/backup/backup-gives-up-under-faults.md)
+- [A second backup overwrote one that had exited with 0](bugs/backup/concurrent-backups.md)
+- [A suspended `restore` replaced a newer jar](bugs/backup/concurrent-restores.md)
+- [An emptied node of a restored cluster exited with code 78](bugs/backup/emptied-node-exits-after-restore.md)
+- [A backup did not restore into a cluster with the same options](bugs/backup/restore-exceeds-shard-memory.md)
+- [Two overlapping restores lost rows](bugs/backup/restore-loads-former-owners.md)
+- [A restore omitted the shards that the controller had added](bugs/backup/restore-omits-added-shards.md)
+- [A repeated restore waited for an abandoned shard](bugs/backup/restore-waits-for-abandoned-shard.md)
+- [A cluster that a1e7bf5d had restored never served after the upgrade](bugs/backup/upgrade-of-restored-cluster.md)
+
+### Clients
+
+- [One call's field name failed all calls of a TypeScript client's batch](bugs/clients/batch-fails-for-one-call.md)
+- [Java calls and exports never completed](bugs/clients/calls-never-complete.md)
+- [Running clients did not learn of new nodes](bugs/clients/clients-miss-new-nodes.md)
+- [A fast reader lost the end of a large response after a half-close](bugs/clients/half-close-truncates-fast-reader.md)
+- [A node that was added after the initial nodes had gone failed every HTTP call](bugs/clients/http-after-node-replacement.md)
+- [Over HTTP, an exception of the arguments' constructor was reported as the server's defect](bugs/clients/http-argument-exception.md)
+- [HTTP requests evaded admission, or got no timely response](bugs/clients/http-edge-cases.md)
+- [HTTP batches held memory without a limit](bugs/clients/http-memory.md)
+- [A cold front end charged its JSON parsing to the application](bugs/clients/json-parsing-counts-as-cpu-time.md)
+- [Timeouts under overload made every client request the directory](bugs/clients/timeouts-request-directory.md)
+- [A half-close over TLS drops the response](bugs/clients/tls-half-close.md)
+- [A truncated error message ended in half a character](bugs/clients/truncation-splits-surrogates.md)
+- [The TypeScript client kept choosing a bad node](bugs/clients/typescript-bad-node.md)
+- [The TypeScript client dropped an argument that was a getter](bugs/clients/typescript-drops-getters.md)
+- [The TypeScript client changed or dropped arguments that JSON cannot represent](bugs/clients/typescript-drops-values.md)
+- [A TypeScript client forgot the other nodes while its listed node was being removed](bugs/clients/typescript-forgets-nodes.md)
+- [After one failure, a TypeScript client sent all calls to nodes that it could not reach](bugs/clients/typescript-unreachable-spares.md)
+- [The TypeScript client dropped the path of httpUrl](bugs/clients/typescript-url-path.md)
+
+### Clocks and ids
+
+- [A clock step expired recent results below a wrong floor of a1e7bf5d](bugs/clocks-and-ids/clock-step-below-old-floor.md)
+- [A clock step deleted the parts of an upload in progress](bugs/clocks-and-ids/clock-step-deletes-upload.md)
+- [Results expired late after an idle period or a late first start](bugs/clocks-and-ids/late-expiry.md)
+- [The holds of a burst expired late](bugs/clocks-and-ids/late-hold-expiry.md)
+- [A scheduled call ran before its time after a correction of the clocks](bugs/clocks-and-ids/parked-call-runs-before-its-time.md)
+- [Calls with a key from the time and a busy row held the partition lock too long](bugs/clocks-and-ids/planned-time-holds-partition-lock.md)
+- [After `recover`, an expired request ran again and transaction IDs could repeat](bugs/clocks-and-ids/recover-repeats-ids.md)
+- [A restore issued order IDs again](bugs/clocks-and-ids/restore-repeats-ids.md)
+- [One slow clock and one crash refused all writes](bugs/clocks-and-ids/slow-clock-and-crash.md)
+- [After clocks were behind, a restore issued IDs below those of the old cluster](bugs/clocks-and-ids/slow-clock-lowers-restored-ids.md)
+- [A slow link left a shard without a time](bugs/clocks-and-ids/slow-link-stops-time.md)
+- [One wrong clock set a shard's time through an outdated confirmed time](bugs/clocks-and-ids/stale-confirmed-time.md)
+- [A call saw the time from before a suspension](bugs/clocks-and-ids/stale-time-after-suspend.md)
+- [Transaction IDs did not increase in commit order](bugs/clocks-and-ids/transaction-ids-decrease.md)
+- [A request ID executed twice after an upgrade with clocks that were behind](bugs/clocks-and-ids/upgrade-with-slow-clocks.md)
+- [A wrong clock elsewhere, or in the past, became a shard's time](bugs/clocks-and-ids/wrong-shard-time.md)
+
+### Deploy
+
+- [The crash of a node with a new `application.jar` stopped all writes](bugs/deploy/announced-jar-stops-writes.md)
+- [No node got the application once the initial nodes were replaced](bugs/deploy/application-after-node-replacement.md)
+- [A function that printed hung its nodes behind a stalled log collector](bugs/deploy/application-output-hangs-nodes.md)
+- [An application's output corrupted an export](bugs/deploy/application-output-in-export.md)
+- [One regular expression ended all three replicas](bugs/deploy/blocking-call-ends-nodes.md)
+- [A record with a component named like its codec failed to load](bugs/deploy/codec-name-collision.md)
+- [`deploy` refused a valid jar, and a repeated `restore` left HTTP on the wrong application](bugs/deploy/deploy-refuses-valid-jar.md)
+- [An ended quarantine applied again after the next deploy](bugs/deploy/ended-quarantine-returns.md)
+- [The upgrade from b3c411d could forget a version, and a retry executed twice](bugs/deploy/first-release-versions-missed.md)
+- [A node that had missed a deploy refused valid calls](bugs/deploy/front-end-misses-deploy.md)
+- [A node without the application counted as healthy](bugs/deploy/healthy-without-application.md)
+- [Nodes could make their first start with incompatible jars](bugs/deploy/incompatible-first-starts.md)
+- [A jar's services were not found, and a method named generate could not return null](bugs/deploy/jar-class-loading.md)
+- [Deployed jars were never deleted](bugs/deploy/jars-never-deleted.md)
+- [A request executed twice through a node that had missed a deploy](bugs/deploy/outdated-front-end-executes-twice.md)
+- [A node that could not load a deployed jar ran the replaced one, and counted as healthy](bugs/deploy/outdated-node-runs-replaced-version.md)
+- [A call's limits can leave a reflectively loaded class unusable](bugs/deploy/reflective-class-initialization.md)
+- [A retry executed twice during a rolling replacement of `application.jar`](bugs/deploy/replaced-jar-executes-twice.md)
+- [A scheduled call at the size limit could not reschedule itself after a deploy](bugs/deploy/reschedule-too-large-after-deploy.md)
+- [A retry executed twice after two restarts with a replaced jar](bugs/deploy/restart-forgets-reopened-jar.md)
+- [Retained jars filled the heap, and the nodes could not start again](bugs/deploy/retained-jars-exhaust-heap.md)
+- [A Java client's retry got the refusal of an HTTP attempt](bugs/deploy/retry-inherits-version-limit.md)
+- [The retry of an applied request was refused on some nodes](bugs/deploy/retry-refused-after-deploy.md)
+- [The retry of a request at the size limit got TOO_LARGE after a deploy](bugs/deploy/retry-too-large-after-deploy.md)
+- [A second start trusted a jar that the first had not](bugs/deploy/second-start-trusts-jar.md)
+- [The jar of an interrupted deploy stayed for ever](bugs/deploy/staged-jars-never-deleted.md)
+- [`status` omitted an interrupted deploy](bugs/deploy/status-omits-interrupted-deploy.md)
+- [For a minute after the upgrade, each write reloads earlier jars](bugs/deploy/upgrade-reloads-versions.md)
+
+### Loans
+
+- [The acquires of abandoned calls filled two kinds of heap](bugs/loans/abandoned-acquires-fill-heap.md)
+- [Abandoned or starving calls blocked loans between healthy shards](bugs/loans/abandoned-and-starving-waiters.md)
+- [Each aborted move leaves a copy of the range's request results on the destination](bugs/loans/aborted-moves-multiply-results.md)
+- [An acknowledgement covered returns that were never applied](bugs/loans/acknowledged-unapplied-returns.md)
+- [A call whose borrowed key was a scheduled call's ID never committed](bugs/loans/call-id-key-never-commits.md)
+- [A call starved if the key of a borrowed row changed between executions](bugs/loans/changing-row-keys.md)
+- [A deposed leader reported a lost move](bugs/loans/deposed-leader-reports-lost-move.md)
+- [The calls for a failed shard disabled the partition lock](bugs/loans/failed-owner-disables-partition-lock.md)
+- [Calls that borrowed large rows ended each leader in turn](bugs/loans/grants-exhaust-heap.md)
+- [Large loans were retransmitted until their calls timed out](bugs/loans/loan-retransmission-storm.md)
+- [Writes to borrowed rows took their owner far beyond its row memory](bugs/loans/loans-exceed-row-memory.md)
+- [Writes through loans filled their owner's disks](bugs/loans/loans-fill-owner-disks.md)
+- [With slow commits, a move pauses its range repeatedly and does not end](bugs/loans/move-freeze-timeout-too-short.md)
+- [A range move does not end while over 256 KiB of its changes are in flight](bugs/loans/move-never-freezes-at-high-write-rate.md)
+- [A large outbox ended every later leader of its shard](bugs/loans/outbox-crash-loop.md)
+- [A stream of calls with a random key kept the partition lock held](bugs/loans/random-key-calls-hold-partition-lock.md)
+- [A call with a slower owner timed out beside calls with a fast one](bugs/loans/slower-owner-starves-behind-fast-calls.md)
+
+### Memory
+
+- [Scattered deletions of small rows freed no row memory](bugs/memory/deletions-free-no-row-memory.md)
+- [One `exportPartitions` ended two of three nodes](bugs/memory/export-exhausts-heap.md)
+- [Gaps between rows of over 8 KiB are not compacted](bugs/memory/gaps-between-large-rows.md)
+- [Growing rows stopped all writes at 80% of `rowMemoryBytes`](bugs/memory/growing-rows-stop-writes.md)
+- [Isolating a partition that does not fit twice makes every shard refuse inserts](bugs/memory/isolate-exhausts-row-memory.md)
+- [Queues and caches were bounded for each replica, and not for the node](bugs/memory/limits-for-each-replica.md)
+- [Thousands of clients that read seat maps exhausted a relay's heap](bugs/memory/reply-buffers-exhaust-heap.md)
+- [Rows took twice `rowMemoryBytes`](bugs/memory/rows-exceed-row-memory.md)
+- [A swallowed OutOfMemoryError lost acknowledged transactions](bugs/memory/swallowed-out-of-memory-error.md)
+- [One large deletion ended every leader](bugs/memory/undo-log-exhausts-heap.md)
+- [Unread replies of many connections exceed a node's memory](bugs/memory/unread-replies-exceed-node-memory.md)
+- [A waiting call kept its decoded arguments and its version](bugs/memory/waiting-call-keeps-arguments.md)
+
+### Network
+
+- [After `connectToPartition`, bulk calls with the admin token were denied](bugs/network/bulk-call-uses-relay.md)
+- [`restartSafe` missed a cut between two followers](bugs/network/cut-between-followers.md)
+- [A follower that was cut from its leader stayed behind](bugs/network/cut-follower-stays-behind.md)
+- [The Java client's detour took 1.3 s on any real link](bugs/network/detour-after-partial-frame.md)
+- [A client repeated waiting calls through a follower although the leader answered](bugs/network/detour-repeats-parked-calls.md)
+- [The Java client's detours wasted a very slow link](bugs/network/detour-wastes-slow-link.md)
+- [Detours through the grid lost frames after an overload, and after the loss of adjacent nodes](bugs/network/detours-lose-frames.md)
+- [An export returned wrong rows after a failed detour](bugs/network/export-after-failed-detour.md)
+- [Exports and bulk calls timed out if their client could not reach the leader](bugs/network/export-has-no-detour.md)
+- [An automatic isolation changed the relays of a sale](bugs/network/isolation-changes-relays.md)
+- [A client that is cut off from over 16 leaders takes no detour](bugs/network/no-detour-for-many-shards.md)
+- [Commands and a memory limit kept an outdated list of nodes](bugs/network/outdated-node-list.md)
+- [A move or an answer sent a frame above the limit](bugs/network/oversized-frames.md)
+- [A relay that paused repeatedly was kept](bugs/network/pausing-relay-is-kept.md)
+- [A reachable node was not reached](bugs/network/reachable-node-not-reached.md)
+- [Several shards that saturated one slow link held elections](bugs/network/shards-share-slow-link.md)
+- [Single calls took over a second after the loss of adjacent nodes](bugs/network/slow-calls-after-adjacent-nodes-are-lost.md)
+- [A slow link or disk caused elections and transfers without end](bugs/network/slow-link-causes-elections.md)
+- [On a slow link, the Java client completed no call](bugs/network/slow-link-livelock.md)
+- [A repair alternated between two nodes that its leader could not reach](bugs/network/unreachable-learners-alternate.md)
+- [Unsent frames had no limit for the node](bugs/network/unsent-peer-frames.md)
+
+### Operations
+
+- [One faulty entry of the cluster file failed commands and Java clients](bugs/operations/commands-fail-through-first-node.md)
+- [Commands reached only the first address of a host name](bugs/operations/commands-use-first-address.md)
+- [Commands failed when they were repeated or ran at once](bugs/operations/concurrent-commands.md)
+- [The console stayed healthy while its node was paused](bugs/operations/console-misses-own-pause.md)
+- [The console omitted the directory](bugs/operations/console-omits-directory.md)
+- [The console showed unknown figures as 0, and cut off digits](bugs/operations/console-unknown-figures.md)
+- [The application token could read and write the directory](bugs/operations/directory-access.md)
+- [Equally busy nodes reported unequal loads](bugs/operations/equal-nodes-report-unequal-loads.md)
+- [`export` wrote what an overridden accessor returns](bugs/operations/export-calls-accessors.md)
+- [The verdict was `HEALTHY` while no write could succeed](bugs/operations/healthy-without-progress.md)
+- [Two failures in a row erased the hot partition](bugs/operations/hot-partition-forgotten.md)
+- [A hot partition showed no errors during an overload](bugs/operations/hot-partition-omits-refusals.md)
+- [Commands exited with 0 although their output was missing or corrupt](bugs/operations/incomplete-output.md)
+- [The parts of an interrupted upload stayed for ever](bugs/operations/interrupted-uploads-never-deleted.md)
+- [A kill during the first start left a new shard unavailable](bugs/operations/killed-first-start.md)
+- [Names of an application collided with those of the metrics](bugs/operations/metric-name-collisions.md)
+- [No partition was hot while most of its calls were refused](bugs/operations/refused-partition-not-hot.md)
+- [A node that returned after its repair stopped creating replicas](bugs/operations/removal-check-never-ends.md)
+- [The next owner of a removed node's address could end nodes](bugs/operations/removed-address-ends-nodes.md)
+- [A repeated `remove-node` failed on a local cluster](bugs/operations/repeated-local-removal.md)
+- [Errors printed secrets, and a caller's text forged log lines](bugs/operations/secrets-and-forged-lines.md)
+- [The stopped nodes of an ended isolation could not be removed](bugs/operations/spare-shard-blocks-removal.md)
+- [A stalled log collector hung every node](bugs/operations/stalled-log.md)
+- [`status` asked for more nodes than a shard needed](bugs/operations/status-asks-for-too-many-nodes.md)
+- [`status` advised `recover` for a shard that was being created](bugs/operations/status-blames-new-shard.md)
+- [`status` was healthy while a range had no owner](bugs/operations/status-misses-unowned-range.md)
+- [`status` threw a NullPointerException for nodes of the previous release](bugs/operations/status-of-older-release.md)
+- [Under load, the takeover after a cut link lost its election](bugs/operations/takeover-loses-under-load.md)
+- [The unit could stop restarting a node, and the critical alert was wrong in both directions](bugs/operations/unit-and-alerts.md)
+- [A restart that `status` called safe stopped the shard](bugs/operations/unsafe-restart-called-safe.md)
+
+### Recovery
+
+- [After `recover`, a range that had passed through an abandoned shard had no owner](bugs/recovery/abandoned-shard-leaves-range-unowned.md)
+- [A replica that was still loading was deleted with the only copy of acknowledged commits](bugs/recovery/closed-replica-deleted-with-commits.md)
+- [`recover` reported an intact range as lost](bugs/recovery/intact-range-reported-as-lost.md)
+- [`recover` left a shard without a leader](bugs/recovery/leaderless-after-recover.md)
+- [A returning replica's commits were overwritten without a report](bugs/recovery/lost-commits-overwritten.md)
+- [`recover` lost a partition that was older than the surviving copies](bugs/recovery/recover-loses-moved-range.md)
+- [`recover` named no half-applied transaction after a change of leader](bugs/recovery/recover-omits-half-applied-shards.md)
+- [`recover` overwrote a replica that was still loading](bugs/recovery/recover-overwrites-loading-replica.md)
+- [A partition could not be isolated again after a refused `--undo`](bugs/recovery/refused-undo-cannot-be-revoked.md)
+- [Copies of removed nodes served a second history without a report](bugs/recovery/removed-copies-unreported.md)
+- [A restored shard served its old state while `status` was healthy](bugs/recovery/restored-shard-serves.md)
+- [First-start markers created an existing shard again](bugs/recovery/shard-founded-again.md)
+
+### Replication
+
+- [Large HTTP results cause elections (open)](bugs/replication/large-results-cause-elections.md)
+- [`status` blamed the network for an outage that a full disk caused](bugs/replication/outage-hides-full-follower.md)
+- [On full disks, refused calls were logged, and a follower dropped out](bugs/replication/refused-calls-strand-follower.md)
+- [A repair or a removal never ended](bugs/replication/repair-never-ends.md)
+- [A leader with a slow CPU keeps leading (open)](bugs/replication/slow-leader-keeps-leading.md)
+- [A batch of slow ticketing calls deposed its leader](bugs/replication/slow-round-causes-election.md)
+- [A shard's only replica took damage to its last commit for a torn write](bugs/replication/sole-voter-loses-last-group.md)
+
+### Requests
+
+- [Clients changed values silently](bugs/requests/changed-values.md)
+- [A retry executed twice while an earlier version's constructor timed out](bugs/requests/constructor-timeout-skips-lookup.md)
+- [In a large crowd, calls to quiet partitions are refused with the hot one's](bugs/requests/crowd-sheds-quiet-partitions.md)
+- [Valid calls got a final failure from a cache, an estimate, a full heap or a deploy](bugs/requests/failure-depends-on-node.md)
+- [A full disk reordered a partition's scheduled calls](bugs/requests/full-disk-reorders-scheduled-calls.md)
+- [`HIGH` calls of a large crowd waited for credit and for answers](bugs/requests/high-priority-latency.md)
+- [A shard recovered late from an overload of slow `HIGH` calls](bugs/requests/high-priority-overload.md)
+- [A deploy that declares a new home partition refuses valid HTTP calls](bugs/requests/home-change-refuses-calls.md)
+- [A Java retry of an HTTP call got a conflict](bugs/requests/java-retry-of-http-call-conflicts.md)
+- [One large scheduled call made every backup impossible to restore](bugs/requests/large-scheduled-call.md)
+- [A scheduled call's first retry could take 60 s](bugs/requests/late-first-retry.md)
+- [An HTTP retry of a Java call executed twice after a deploy](bugs/requests/lookup-conflict-executes-twice.md)
+- [Behind a proxy that repeats requests, an applied call ended with NOT_APPLIED](bugs/requests/proxy-retry-not-applied.md)
+- [A retry executed twice after a deploy that ended a quarantine](bugs/requests/quarantined-constructor-skips-lookup.md)
+- [A deploy that changed a read's home made Java clients time out](bugs/requests/read-home-change.md)
+- [The retry of an applied request was reported as not applied](bugs/requests/refusal-stored-in-old-home.md)
+- [A reused request ID could get the result of other arguments](bugs/requests/request-fingerprint.md)
+- [A retry executed twice after a deploy that changed its home partition](bugs/requests/retry-after-home-change.md)
+- [A retry through another kind of client got REQUEST_ID_CONFLICT](bugs/requests/retry-conflicts-between-clients.md)
+- [`scan` ignored the CPU and allocation limits](bugs/requests/scan-ignores-limits.md)
+- [A scan after many writes quarantined its function](bugs/requests/scan-sort-quarantines-function.md)
+- [Scheduled calls never ran after a deploy had changed their home](bugs/requests/scheduled-call-stranded-by-home-change.md)
+- [A new section name got SECTION_EXISTS](bugs/requests/section-name-collision.md)
+- [A section name of 100 characters was refused](bugs/requests/section-name-length.md)
+- [A stack overflow in a constructor counted as a refusal of the arguments](bugs/requests/stack-overflow-skips-lookup.md)
+- [Old refusals by another cluster failed a Java client's later calls](bugs/requests/stale-refusals.md)
+- [A `transferFunds` retry that changed only `home` paid twice](bugs/requests/transfer-home.md)
+
+### Storage
+
+- [A replica with unreadable or removed files was never rebuilt](bugs/storage/damaged-replica-never-rebuilt.md)
+- [A replica deleted its rows after its manifest was deleted](bugs/storage/deleted-manifest.md)
+- [A full disk and a power loss left a shard without a leader](bugs/storage/discard-blocks-restart.md)
+- [A completely full file system prevented the discard of a checkpoint](bugs/storage/discard-marker-needs-space.md)
+- [Accepted settings kept a node from starting](bugs/storage/large-segment.md)
+- [The log filled a disk for good](bugs/storage/log-fills-disk.md)
+- [A log without its checkpoint was deleted with the only copy of a commit](bugs/storage/log-without-checkpoint-deleted.md)
+- [A replica without space for two checkpoints stayed behind, or stayed full](bugs/storage/no-space-for-two-checkpoints.md)
+- [A leader's failed read for an empty follower stopped the shard](bugs/storage/read-fault-stops-shard.md)
+- [The warm-up filled the real node's disk](bugs/storage/warm-up-fills-disk.md)
+
+### Tests
+
+- [`bench --step audit` could not read a run of b3c411d](bugs/tests/audit-of-first-release.md)
+- [The manual contradicted itself](bugs/tests/contradictions-in-manual.md)
+- [Checks that had been loosened, and fixes without a test](bugs/tests/loosened-checks.md)
+- [The simulator compared the placement during a move](bugs/tests/placement-check-during-move.md)
+- [The test kit passed what fails in production](bugs/tests/test-kit-answers.md)
+- [Unfinished audits, and a request without a result](bugs/tests/unfinished-audits.md)
